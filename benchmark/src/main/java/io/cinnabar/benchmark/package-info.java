@@ -1,0 +1,2 @@
+/** Load generator and scenarios. */
+package io.cinnabar.benchmark;

@@ -1,0 +1,2 @@
+/** The cinnabar command. */
+package io.cinnabar.cli;

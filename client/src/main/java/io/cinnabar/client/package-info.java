@@ -1,0 +1,2 @@
+/** The asynchronous Java client. */
+package io.cinnabar.client;

@@ -1,0 +1,2 @@
+/** Raft without I/O, threads or clocks. */
+package io.cinnabar.consensus;

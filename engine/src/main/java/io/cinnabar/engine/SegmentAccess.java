@@ -1,0 +1,40 @@
+package io.cinnabar.engine;
+
+import io.cinnabar.protocol.ByteWriter;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * One segment, restricted to the parts that a request declared; any other access throws {@link IllegalStateException}.
+ *
+ * <p>A part is a resizable range of mutable bytes. It may also have details: append-only records that a snapshot shares
+ * instead of copying, and that commands need not have in memory. A segment with only empty parts does not exist.
+ */
+public interface SegmentAccess {
+    long getKey();
+
+    int getPartLength(int part);
+
+    /** Points {@code view} at the part, until it is resized. The caller must not write through it. */
+    void wrapForRead(int part, UnsafeBuffer view);
+
+    /** Points {@code view} at the part, until it is resized. */
+    void wrapForWrite(int part, UnsafeBuffer view);
+
+    /** Sets the part's length in amortized constant time per byte, zeroes added bytes, and wraps it for writing. */
+    void resizePart(int part, int length, UnsafeBuffer view);
+
+    /** Returns the bytes in the part's details, including records that the state machine no longer refers to. */
+    int getDetailsLength(int part);
+
+    /** Appends a record to the part's details and returns its offset. It occupies {@code length + 4} bytes. */
+    int appendDetails(int part, byte[] source, int sourceOffset, int length);
+
+    /** Appends the record at {@code detailsOffset}, as a 32-bit length and its bytes, to {@code target}. */
+    void readDetails(int part, int detailsOffset, ByteWriter target);
+
+    /**
+     * Replaces the part's details by the records at the first {@code count} of {@code detailsOffsets}, in that order,
+     * and overwrites each offset with the new one. A count of zero frees the details.
+     */
+    void compactDetails(int part, int[] detailsOffsets, int count);
+}

@@ -1,0 +1,40 @@
+package io.cinnabar.engine;
+
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.MalformedMessageException;
+
+/**
+ * A deterministic application whose whole state is in segments. Each thread has its own instance, so fields may hold
+ * scratch space but no state. A request is an {@link Envelope} at {@code offset} in {@code array}.
+ *
+ * <p>The bytes written to parts, details and results must depend only on the request, the log time and the declared
+ * parts. An exception from execution stops the replica.
+ */
+public interface StateMachine {
+    /** Returns the number of parts of every segment, at most 64, including those that {@link Envelope} reserves. */
+    int getPartCount();
+
+    /** Returns the mask of the parts that may have details. */
+    long getDetailsPartMask();
+
+    /**
+     * Checks a request with a valid header before it enters the log. Whatever passes must execute without an exception
+     * in every state, and touch only what it declares.
+     *
+     * @throws MalformedMessageException if the body or the declared keys are invalid
+     */
+    void validate(byte[] array, int offset, boolean isCommand);
+
+    /** Returns whether a valid command needs the admin role rather than the sell role. */
+    boolean isAdministrative(byte[] array, int offset);
+
+    /** Executes a command and appends its result. */
+    void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result);
+
+    /** Executes a read and appends its result. Writing to a segment throws. */
+    void executeRead(byte[] array, int offset, ExecutionContext context, ByteWriter result);
+
+    /** Reclaims expired data in segment 0 of {@code context}, which is declared whole. An empty segment stays empty. */
+    void sweep(ExecutionContext context);
+}

@@ -1,0 +1,2 @@
+/** State machine interface, schedulers, segments, checkpoints and digests. */
+package io.cinnabar.engine;

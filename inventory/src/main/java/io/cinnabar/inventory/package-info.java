@@ -1,0 +1,2 @@
+/** The seat-inventory state machine. */
+package io.cinnabar.inventory;

@@ -1,0 +1,2 @@
+/** Runs a cluster of replica processes on one machine. */
+package io.cinnabar.localcluster;

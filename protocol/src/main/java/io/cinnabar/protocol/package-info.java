@@ -1,0 +1,2 @@
+/** Commands, results and their versioned binary encoding. */
+package io.cinnabar.protocol;

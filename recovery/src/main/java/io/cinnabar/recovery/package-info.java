@@ -1,0 +1,2 @@
+/** Plans and runs a rejoin, and serves state to other replicas. */
+package io.cinnabar.recovery;

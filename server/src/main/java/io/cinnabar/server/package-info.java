@@ -1,0 +1,2 @@
+/** Wires a replica together. */
+package io.cinnabar.server;

@@ -1,0 +1,21 @@
+package io.cinnabar.storage;
+
+/** What a log entry means. Ordinals are stored, so constants may only be appended. */
+public enum EntryType {
+    /** Only advances log time: the first entry of a term, or an idle leader's clock. */
+    TIME,
+    /** Records the replica ids. Consensus defines the payload. */
+    MEMBERSHIP,
+    /** Records the new incarnation of a stale replica. Consensus defines the payload. */
+    INCARNATION,
+    /** A batch of commands. */
+    COMMANDS,
+    /** Reclaims expired data in one bucket of segments. The payload is the i32 bucket. */
+    SWEEP,
+    /** Every replica stores its state at this entry, and compares its digest. */
+    CHECKPOINT,
+    /** Every replica computes and compares the digest of its state at this entry. */
+    DIGEST,
+    /** Every replica holds its state at this entry under a lease. Recovery defines the payload. */
+    SNAPSHOT
+}

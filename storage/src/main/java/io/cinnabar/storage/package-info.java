@@ -1,0 +1,2 @@
+/** Log, checkpoint and metadata files. */
+package io.cinnabar.storage;

@@ -1,0 +1,2 @@
+/** Reads GTFS feeds, coach layouts and train compositions. */
+package io.cinnabar.timetable;

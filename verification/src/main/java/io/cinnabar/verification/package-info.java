@@ -1,0 +1,2 @@
+/** Deterministic simulator, fault harness and history checker. */
+package io.cinnabar.verification;
