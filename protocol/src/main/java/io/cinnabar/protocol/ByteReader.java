@@ -1,7 +1,11 @@
 package io.cinnabar.protocol;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
 
 /** Reads what {@link ByteWriter} writes. Bad input throws {@link MalformedMessageException}. Not thread-safe. */
 public final class ByteReader {
@@ -101,6 +105,14 @@ public final class ByteReader {
     public String readString() {
         int byteCount = readUnsignedShort();
         return new String(array, skip(byteCount), byteCount, StandardCharsets.UTF_8);
+    }
+
+    public <T> List<T> readList(Function<ByteReader, T> elementDecoder) {
+        List<T> elements = new ArrayList<>();
+        for (int remaining = readCount(1); remaining > 0; remaining--) {
+            elements.add(elementDecoder.apply(this));
+        }
+        return Collections.unmodifiableList(elements);
     }
 
     public void requireEnd() {

@@ -2,6 +2,8 @@ package io.cinnabar.protocol;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
 
 /** A growable, reusable output buffer. Not thread-safe. */
 public final class ByteWriter {
@@ -96,6 +98,13 @@ public final class ByteWriter {
             throw new IllegalArgumentException("string length=%d exceeds 65535 bytes".formatted(encoded.length));
         }
         return writeShort(encoded.length).writeBytes(encoded);
+    }
+
+    /** Writes a 32-bit count and the elements. */
+    public <T> ByteWriter writeList(Collection<T> elements, BiConsumer<T, ByteWriter> elementEncoder) {
+        writeInt(elements.size());
+        elements.forEach(element -> elementEncoder.accept(element, this));
+        return this;
     }
 
     /** Returns the written bytes; the backing array itself if it is exactly full, so do not reuse the writer. */

@@ -1,0 +1,26 @@
+package io.cinnabar.protocol;
+
+/** Why a replica answered one attempt without results. Ordinals are sent, so constants may only be appended. */
+public enum Refusal {
+    /** The replica is catching up; another one can answer. */
+    RECOVERING,
+    /** The replica knows no leader. */
+    NO_LEADER,
+    /** The replica's request queue is full. */
+    OVERLOADED,
+    /** The replica is shutting down. */
+    DRAINING,
+    /** The replica's disk is almost full, so it accepts no commands. */
+    DISK_FULL,
+    /** The request does not follow its format or exceeds a limit. */
+    MALFORMED,
+    /** The token's role does not permit the request. */
+    FORBIDDEN,
+    /** The replica stopped waiting for a command that may be in the log. */
+    OUTCOME_UNKNOWN;
+
+    /** Returns whether this attempt certainly was not applied. */
+    public boolean isNotApplied() {
+        return this != OUTCOME_UNKNOWN;
+    }
+}

@@ -1,0 +1,34 @@
+package io.cinnabar.protocol.admin;
+
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+
+/**
+ * A request to one replica, which starts the action and answers at once with its {@link ReplicaStatus}. The caller
+ * polls the status to see the effect.
+ *
+ * @param argument the target replica id of {@link Action#TRANSFER_LEADERSHIP}, where 0 lets the leader choose
+ */
+public record AdminRequest(Action action, int argument) {
+    public static final AdminRequest GET_STATUS = new AdminRequest(Action.GET_STATUS, 0);
+    public static final AdminRequest COMPUTE_DIGEST = new AdminRequest(Action.COMPUTE_DIGEST, 0);
+    public static final AdminRequest CHECKPOINT = new AdminRequest(Action.CHECKPOINT, 0);
+
+    /** Ordinals are sent, so constants may only be appended. Only {@link #GET_STATUS} needs no admin role. */
+    public enum Action {
+        GET_STATUS,
+        /** Makes every replica compute its digest at one position; see {@link ReplicaStatus#digests}. */
+        COMPUTE_DIGEST,
+        /** Makes every replica store a checkpoint at one position. */
+        CHECKPOINT,
+        TRANSFER_LEADERSHIP
+    }
+
+    public static AdminRequest decode(ByteReader reader) {
+        return new AdminRequest(reader.readEnum(Action.values()), reader.readUnsignedByte());
+    }
+
+    public void encode(ByteWriter writer) {
+        writer.writeEnum(action).writeByte(argument);
+    }
+}

@@ -1,0 +1,14 @@
+package io.cinnabar.server.replica;
+
+/** Receives what a {@link PeerTransport} delivers. Called on any thread, and never blocks. */
+public interface PeerListener {
+    /** The control connection to the peer is established. */
+    void onConnected(int peerId);
+
+    /** The control connection to the peer is closed. */
+    void onDisconnected(int peerId);
+
+    void onControlMessage(int peerId, byte[] message);
+
+    void onBulkMessage(int peerId, byte[] message);
+}

@@ -1,0 +1,15 @@
+package io.cinnabar.server.replica;
+
+/**
+ * Sends messages to other replicas. Thread-safe and non-blocking; a message is dropped if the peer is disconnected or
+ * its queue is full. The caller does not modify a message after sending it.
+ */
+public interface PeerTransport {
+    int MAX_MESSAGE_BYTES = 8 * 1024 * 1024;
+
+    /** Sends on the control connection, which bulk traffic never delays. */
+    void sendControl(int peerId, byte[] message);
+
+    /** Sends on a bulk connection; {@code streamIndex} is taken modulo their number. */
+    void sendBulk(int peerId, int streamIndex, byte[] message);
+}

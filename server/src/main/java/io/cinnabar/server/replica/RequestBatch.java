@@ -1,0 +1,28 @@
+package io.cinnabar.server.replica;
+
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Refusal;
+
+/**
+ * Validated envelopes from one client, all commands or all reads, that are answered together.
+ *
+ * @param envelopes exactly {@code count} envelopes, never modified afterwards
+ */
+public record RequestBatch(boolean isCommand, byte[] envelopes, int count, Callback callback) {
+    public static final int MAX_BYTES = 1024 * 1024;
+    public static final int MAX_COUNT = 4096;
+
+    /** Exactly one method is called, once, on any thread. It must not block. */
+    public interface Callback {
+        /** {@code results} is valid only during the call. */
+        void onResults(Results results);
+
+        void onRefused(Refusal refusal);
+    }
+
+    /** The results of a batch. */
+    public interface Results {
+        /** Appends each result, in request order, as a 32-bit length and its bytes. */
+        void copyTo(ByteWriter target);
+    }
+}

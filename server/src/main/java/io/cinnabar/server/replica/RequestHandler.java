@@ -1,0 +1,19 @@
+package io.cinnabar.server.replica;
+
+import io.cinnabar.protocol.admin.AdminRequest;
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import java.util.function.Consumer;
+
+/** A replica as its front ends see it. Thread-safe and non-blocking. */
+public interface RequestHandler {
+    void submit(RequestBatch batch);
+
+    /** Starts the action and passes the replica's status to {@code callback}, on any thread. */
+    void administer(AdminRequest request, Consumer<ReplicaStatus> callback);
+
+    /** Returns whether requests are accepted now. */
+    boolean isServing();
+
+    /** Returns the latest log time that this replica knows. It is current only while {@link #isServing}. */
+    long getLogTime();
+}
