@@ -1,0 +1,190 @@
+package io.cinnabar.storage.file;
+
+import static io.cinnabar.storage.file.DiskFileSystem.createFailure;
+import static io.cinnabar.storage.file.FileSystem.BLOCK_BYTES;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** A real file, opened twice: with O_DIRECT for reads and aligned writes, and buffered for everything else. */
+final class DiskFileHandle implements FileHandle {
+    private static final int STAGING_BYTES = 1024 * 1024 + 2 * BLOCK_BYTES;
+    private static final ThreadLocal<ByteBuffer> STAGING_BUFFER = ThreadLocal.withInitial(
+            () -> ByteBuffer.allocateDirect(STAGING_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES));
+
+    private final Path path;
+    private final FileChannel bufferedChannel;
+
+    /** The same as {@link #bufferedChannel} on a file system without direct I/O. */
+    private final FileChannel directChannel;
+
+    DiskFileHandle(Path path, boolean isNew) {
+        this.path = path;
+        try {
+            bufferedChannel =
+                    isNew ? FileChannel.open(path, CREATE_NEW, READ, WRITE) : FileChannel.open(path, READ, WRITE);
+        } catch (IOException e) {
+            throw createFailure("open", path, e);
+        }
+        FileChannel channel = openDirect(path);
+        directChannel = channel == null ? bufferedChannel : channel;
+    }
+
+    @Override
+    public String getPath() {
+        return path.toString();
+    }
+
+    @Override
+    public long getSize() {
+        try {
+            return bufferedChannel.size();
+        } catch (IOException e) {
+            throw createFailure("stat", path, e);
+        }
+    }
+
+    @Override
+    public int read(long position, ByteBuffer target) {
+        int start = target.position();
+        try {
+            if (isAligned(position, target.remaining()) && hasAlignedAddress(target)) {
+                readBlocks(position, target);
+            } else {
+                readThroughStagingBuffer(position, target);
+            }
+        } catch (IOException e) {
+            throw createFailure("read", path, e);
+        }
+        return target.position() - start;
+    }
+
+    @Override
+    public void write(long position, ByteBuffer source) {
+        try {
+            if (!isAligned(position, source.remaining())) {
+                writeThroughStagingBuffer(bufferedChannel, position, source);
+            } else if (hasAlignedAddress(source)) {
+                writeFully(directChannel, position, source);
+            } else {
+                writeThroughStagingBuffer(directChannel, position, source);
+            }
+        } catch (IOException e) {
+            throw createFailure("write", path, e);
+        }
+    }
+
+    @Override
+    public void truncate(long size) {
+        try {
+            bufferedChannel.truncate(size);
+        } catch (IOException e) {
+            throw createFailure("truncate", path, e);
+        }
+    }
+
+    @Override
+    public void sync() {
+        try {
+            bufferedChannel.force(false);
+        } catch (IOException e) {
+            throw createFailure("sync", path, e);
+        }
+    }
+
+    @Override
+    public void close() {
+        try (bufferedChannel) {
+            directChannel.close();
+        } catch (IOException e) {
+            throw createFailure("close", path, e);
+        }
+    }
+
+    private void readThroughStagingBuffer(long position, ByteBuffer target) throws IOException {
+        ByteBuffer staging = STAGING_BUFFER.get();
+        long nextPosition = position;
+        while (target.hasRemaining()) {
+            int skippedBytes = (int) (nextPosition % BLOCK_BYTES);
+            int expectedBytes = Math.min(target.remaining(), STAGING_BYTES - skippedBytes);
+            staging.clear().limit(Math.ceilDiv(skippedBytes + expectedBytes, BLOCK_BYTES) * BLOCK_BYTES);
+            readBlocks(nextPosition - skippedBytes, staging);
+            int actualBytes = Math.min(expectedBytes, staging.position() - skippedBytes);
+            if (actualBytes > 0) {
+                target.put(staging.limit(skippedBytes + actualBytes).position(skippedBytes));
+            }
+            if (actualBytes < expectedBytes) {
+                return;
+            }
+            nextPosition += actualBytes;
+        }
+    }
+
+    private void readBlocks(long position, ByteBuffer target) throws IOException {
+        long nextPosition = position;
+        // A partial block is the end of the file, and a direct read cannot continue from there.
+        while (target.hasRemaining() && nextPosition % BLOCK_BYTES == 0) {
+            int byteCount = directChannel.read(target, nextPosition);
+            if (byteCount <= 0) {
+                return;
+            }
+            nextPosition += byteCount;
+        }
+    }
+
+    private static void writeThroughStagingBuffer(FileChannel channel, long position, ByteBuffer source)
+            throws IOException {
+        ByteBuffer staging = STAGING_BUFFER.get();
+        long nextPosition = position;
+        while (source.hasRemaining()) {
+            int byteCount = Math.min(source.remaining(), STAGING_BYTES);
+            staging.clear().limit(byteCount).put(0, source, source.position(), byteCount);
+            writeFully(channel, nextPosition, staging);
+            source.position(source.position() + byteCount);
+            nextPosition += byteCount;
+        }
+    }
+
+    private static void writeFully(FileChannel channel, long position, ByteBuffer source) throws IOException {
+        long nextPosition = position;
+        while (source.hasRemaining()) {
+            nextPosition += channel.write(source, nextPosition);
+        }
+    }
+
+    private static boolean isAligned(long position, int length) {
+        return position % BLOCK_BYTES == 0 && length % BLOCK_BYTES == 0;
+    }
+
+    private static boolean hasAlignedAddress(ByteBuffer buffer) {
+        return buffer.isDirect() && buffer.alignmentOffset(buffer.position(), BLOCK_BYTES) == 0;
+    }
+
+    /** Returns null if the platform has no direct I/O, or requires an alignment above {@code BLOCK_BYTES}. */
+    private static @Nullable FileChannel openDirect(Path path) {
+        try {
+            // A direct reference to this JDK-specific option is a compiler warning that cannot be suppressed.
+            OpenOption direct = (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+            FileChannel channel = FileChannel.open(path, READ, WRITE, direct);
+            try {
+                // Reads nothing, but the JDK checks the position against the file system's block size.
+                channel.read(STAGING_BUFFER.get().clear().limit(0), BLOCK_BYTES);
+                return channel;
+            } catch (IOException e) {
+                channel.close();
+                return null;
+            }
+        } catch (IOException | ReflectiveOperationException | UnsupportedOperationException e) {
+            return null;
+        }
+    }
+}

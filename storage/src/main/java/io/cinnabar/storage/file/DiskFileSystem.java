@@ -1,0 +1,176 @@
+package io.cinnabar.storage.file;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** A real directory. */
+public final class DiskFileSystem implements FileSystem {
+    // Closing any descriptor of a file drops the process's POSIX lock, so a locked file must not be opened again.
+    private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
+
+    private final Path directory;
+
+    /** Durably creates {@code directory} and its parents if they are absent. */
+    public DiskFileSystem(Path directory) {
+        this.directory = directory.toAbsolutePath().normalize();
+        try {
+            createDirectory(this.directory);
+        } catch (IOException e) {
+            throw createFailure("mkdir", this.directory, e);
+        }
+    }
+
+    @Override
+    public String getDirectoryPath() {
+        return directory.toString();
+    }
+
+    @Override
+    public FileHandle create(String name) {
+        delete(name);
+        return new DiskFileHandle(directory.resolve(name), true);
+    }
+
+    @Override
+    public FileHandle open(String name) {
+        return new DiskFileHandle(directory.resolve(name), false);
+    }
+
+    @Override
+    public boolean exists(String name) {
+        // A file whose existence cannot be determined must fail when opened, not pass as absent.
+        return !Files.notExists(directory.resolve(name));
+    }
+
+    @Override
+    public List<String> listFiles() {
+        List<String> names = new ArrayList<>();
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory)) {
+            for (Path path : paths) {
+                if (!Files.isDirectory(path)) {
+                    names.add(path.getFileName().toString());
+                }
+            }
+        } catch (IOException e) {
+            throw createFailure("list", directory, e);
+        }
+        names.sort(null);
+        return names;
+    }
+
+    @Override
+    public void rename(String sourceName, String targetName) {
+        try {
+            Files.move(directory.resolve(sourceName), directory.resolve(targetName), StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw createFailure("rename", directory.resolve(sourceName), e);
+        }
+    }
+
+    @Override
+    public void delete(String name) {
+        try {
+            Files.deleteIfExists(directory.resolve(name));
+        } catch (IOException e) {
+            throw createFailure("delete", directory.resolve(name), e);
+        }
+    }
+
+    @Override
+    public void syncDirectory() {
+        try {
+            forceDirectory(directory);
+        } catch (IOException e) {
+            throw createFailure("sync", directory, e);
+        }
+    }
+
+    @Override
+    public long getFreeBytes() {
+        return directory.toFile().getUsableSpace();
+    }
+
+    @Override
+    public FileIdentity getIdentity(String name) {
+        Path path = directory.resolve(name);
+        try {
+            Map<String, Object> attributes = Files.readAttributes(path, "unix:ino,creationTime");
+            if (attributes.get("ino") instanceof Long inode
+                    && attributes.get("creationTime") instanceof FileTime time) {
+                return new FileIdentity(inode, time.to(TimeUnit.NANOSECONDS));
+            }
+            throw new IOException("attributes=" + attributes + " lack the inode or birth time");
+        } catch (IOException e) {
+            throw createFailure("stat", path, e);
+        }
+    }
+
+    @Override
+    public DirectoryLock lock(String name) {
+        try {
+            Path path = directory.toRealPath().resolve(name);
+            if (LOCKED_PATHS.add(path)) {
+                boolean isLocked = false;
+                try {
+                    FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                    isLocked = channel.tryLock() != null;
+                    if (isLocked) {
+                        return () -> releaseLock(path, channel);
+                    }
+                    channel.close();
+                } finally {
+                    if (!isLocked) {
+                        LOCKED_PATHS.remove(path);
+                    }
+                }
+            }
+        } catch (IOException e) {
+            throw createFailure("lock", directory.resolve(name), e);
+        }
+        throw new StorageException("directory=%s is locked by another process".formatted(directory));
+    }
+
+    static StorageException createFailure(String operation, Path path, IOException cause) {
+        return new StorageException("%s of file=%s failed: %s".formatted(operation, path, cause), cause);
+    }
+
+    private static void releaseLock(Path path, FileChannel channel) {
+        if (!channel.isOpen()) {
+            return;
+        }
+        try {
+            channel.close();
+        } catch (IOException e) {
+            throw createFailure("unlock", path, e);
+        } finally {
+            LOCKED_PATHS.remove(path);
+        }
+    }
+
+    private static void createDirectory(Path path) throws IOException {
+        Path parent = path.getParent();
+        if (parent != null && !Files.isDirectory(path)) {
+            createDirectory(parent);
+            Files.createDirectories(path);
+            forceDirectory(parent);
+        }
+    }
+
+    private static void forceDirectory(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package io.cinnabar.storage.file;
+
+import java.nio.ByteBuffer;
+
+/**
+ * An open file with positional I/O. Thread-safe.
+ *
+ * <p>Any position, length and buffer work. A write is fast if its position and length are multiples of {@link
+ * FileSystem#BLOCK_BYTES}; I/O also avoids a copy if its buffer is native memory at such an address.
+ */
+public interface FileHandle extends AutoCloseable {
+    /** Returns the location at which the file was opened, for messages. */
+    String getPath();
+
+    long getSize();
+
+    /** Fills {@code target} up to its limit or the end of the file, and returns the number of bytes read. */
+    int read(long position, ByteBuffer target);
+
+    /** Writes the remaining bytes of {@code source}, extending the file if necessary. */
+    void write(long position, ByteBuffer source);
+
+    /** Shortens the file to at most {@code size} bytes. */
+    void truncate(long size);
+
+    /** Makes the content and size durable. After a failure the unsynced writes may be lost, so never retry it. */
+    void sync();
+
+    @Override
+    void close();
+
+    /** Fills {@code target}, and throws {@link DamagedFileException} if the file is too short. */
+    default void readFully(long position, ByteBuffer target) {
+        int expectedBytes = target.remaining();
+        int actualBytes = read(position, target);
+        if (actualBytes != expectedBytes) {
+            throw new DamagedFileException(
+                    getPath(),
+                    position + actualBytes,
+                    "the file ends %d bytes early".formatted(expectedBytes - actualBytes));
+        }
+    }
+
+    default void readFully(long position, byte[] target, int offset, int length) {
+        readFully(position, ByteBuffer.wrap(target, offset, length));
+    }
+
+    default void write(long position, byte[] source, int offset, int length) {
+        write(position, ByteBuffer.wrap(source, offset, length));
+    }
+}

@@ -1,0 +1,81 @@
+package io.cinnabar.storage.file;
+
+import java.util.List;
+
+/**
+ * The files of one data directory, which has no subdirectories. Thread-safe.
+ *
+ * <p>A power loss may undo any creation, rename or deletion until {@link #syncDirectory} returns, and any write until
+ * {@link FileHandle#sync} returns. Every failure is a {@link StorageException} that names the file.
+ */
+public interface FileSystem {
+    /** I/O whose position and length are multiples of this size bypasses the page cache where the platform can. */
+    int BLOCK_BYTES = 4096;
+
+    /** The largest unit that a power loss never tears. */
+    int SECTOR_BYTES = 512;
+
+    /** Returns the location of the directory, for messages. */
+    String getDirectoryPath();
+
+    /** Returns the location of the file, for messages. */
+    default String getPath(String name) {
+        return getDirectoryPath() + "/" + name;
+    }
+
+    /** Creates an empty file with a new identity, replacing any file of that name. */
+    FileHandle create(String name);
+
+    /** Opens an existing file for reading and writing. */
+    FileHandle open(String name);
+
+    boolean exists(String name);
+
+    /** Returns the sorted file names. */
+    List<String> listFiles();
+
+    /** Renames atomically, replacing any file named {@code targetName}. Open handles stay valid. */
+    void rename(String sourceName, String targetName);
+
+    /** Deletes the file if it exists. Open handles stay valid. */
+    void delete(String name);
+
+    void syncDirectory();
+
+    long getFreeBytes();
+
+    FileIdentity getIdentity(String name);
+
+    /**
+     * Locks the directory against other users, creating the empty file {@code name} if it is absent.
+     *
+     * @throws StorageException if the lock is held
+     */
+    DirectoryLock lock(String name);
+
+    /** Returns the content of a small file. */
+    default byte[] readFile(String name) {
+        try (FileHandle file = open(name)) {
+            byte[] content = new byte[Math.toIntExact(file.getSize())];
+            file.readFully(0, content, 0, content.length);
+            return content;
+        }
+    }
+
+    /** Durably replaces a small file: a crash leaves the old or the new content, and perhaps {@code name + ".tmp"}. */
+    default void replaceFile(String name, byte[] content) {
+        String temporaryName = name + ".tmp";
+        try (FileHandle file = create(temporaryName)) {
+            file.write(0, content, 0, content.length);
+            file.sync();
+        }
+        rename(temporaryName, name);
+        syncDirectory();
+    }
+
+    /** An exclusive lock on the directory. The end of the process releases it too. */
+    interface DirectoryLock extends AutoCloseable {
+        @Override
+        void close();
+    }
+}
