@@ -1,0 +1,147 @@
+package io.cinnabar.localcluster;
+
+import io.cinnabar.server.config.ReplicaAddress;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * A cluster of replica processes on the loopback address. Thread-safe.
+ *
+ * <p>Replicas run through {@code bin/cinnabar} in the directory that the system property {@code cinnabar.home} names.
+ * They end with {@link #close}, or with this JVM however it ends.
+ */
+public final class LocalCluster implements AutoCloseable {
+    private final Path directory;
+    private final boolean isDirectoryTemporary;
+    private final List<ReplicaAddress> addresses;
+    private final List<ReplicaProcess> replicas;
+    private final Thread shutdownHook = new Thread(this::releaseResources, "local-cluster-shutdown");
+
+    private LocalCluster(LocalClusterOptions options) {
+        Path requestedDirectory = options.directory();
+        isDirectoryTemporary = requestedDirectory == null;
+        directory = requestedDirectory == null ? createTemporaryDirectory() : requestedDirectory.toAbsolutePath();
+        int basePort = options.basePort() != 0
+                ? options.basePort()
+                : LoopbackPorts.findFreeRange(options.replicaCount() * ReplicaAddress.PORT_COUNT);
+        addresses = IntStream.range(0, options.replicaCount())
+                .mapToObj(index -> new ReplicaAddress("127.0.0.1", basePort + index * ReplicaAddress.PORT_COUNT))
+                .toList();
+        replicas = IntStream.rangeClosed(1, options.replicaCount())
+                .mapToObj(replicaId -> createReplica(replicaId, options.startArguments()))
+                .toList();
+    }
+
+    /** Formats a new cluster and starts no replica. */
+    public static LocalCluster format(LocalClusterOptions options) {
+        LocalCluster cluster = new LocalCluster(options);
+        Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
+        try {
+            cluster.runFormatCommand(options.isTlsEnabled());
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+        return cluster;
+    }
+
+    /** Formats a new cluster and starts every replica, without waiting until they serve. */
+    public static LocalCluster start(LocalClusterOptions options) {
+        LocalCluster cluster = format(options);
+        cluster.replicas.forEach(ReplicaProcess::start);
+        return cluster;
+    }
+
+    public Path getDirectory() {
+        return directory;
+    }
+
+    /** Returns the file with the addresses and credentials that a client needs. */
+    public Path getClientPropertiesFile() {
+        return directory.resolve("client.properties");
+    }
+
+    /** Returns the address of each replica; element 0 is replica 1. */
+    public List<ReplicaAddress> getAddresses() {
+        return addresses;
+    }
+
+    /** Returns every replica; element 0 is replica 1. */
+    public List<ReplicaProcess> getReplicas() {
+        return replicas;
+    }
+
+    public ReplicaProcess getReplica(int replicaId) {
+        return replicas.get(replicaId - 1);
+    }
+
+    /** Kills every replica, and deletes the directory if it is temporary. */
+    @Override
+    public void close() {
+        releaseResources();
+        try {
+            Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        } catch (IllegalStateException e) {
+            // The JVM is shutting down, and the hook has nothing left to do.
+        }
+    }
+
+    private synchronized void releaseResources() {
+        replicas.forEach(ReplicaProcess::close);
+        if (isDirectoryTemporary) {
+            Directories.delete(directory);
+        }
+    }
+
+    private ReplicaProcess createReplica(int replicaId, List<String> startArguments) {
+        Path replicaDirectory = directory.resolve("replica-" + replicaId);
+        List<String> command =
+                new ArrayList<>(List.of(getLauncher(), "start", replicaDirectory.toString(), "--exit-with-parent"));
+        command.addAll(startArguments);
+        return new ReplicaProcess(
+                command, replicaDirectory.resolve("data"), directory.resolve("replica-" + replicaId + ".log"));
+    }
+
+    // Using the launcher also makes it build a changed checkout once, before several replicas start at the same time.
+    private void runFormatCommand(boolean isTlsEnabled) {
+        String addressList = addresses.stream().map(ReplicaAddress::toString).collect(Collectors.joining(","));
+        List<String> command =
+                new ArrayList<>(List.of(getLauncher(), "format", directory.toString(), "--replicas", addressList));
+        if (isTlsEnabled) {
+            command.add("--tls");
+        }
+        try {
+            Process process =
+                    new ProcessBuilder(command).redirectErrorStream(true).start();
+            String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+            if (process.onExit().join().exitValue() != 0) {
+                throw new IllegalStateException("command=%s failed: %s".formatted(command, output.strip()));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static String getLauncher() {
+        String home = System.getProperty("cinnabar.home");
+        if (home == null) {
+            throw new IllegalStateException("the system property cinnabar.home is not set");
+        }
+        return Path.of(home, "bin", "cinnabar").toString();
+    }
+
+    private static Path createTemporaryDirectory() {
+        try {
+            return Files.createTempDirectory("cinnabar-");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package io.cinnabar.localcluster;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to create a {@link LocalCluster}.
+ *
+ * @param directory an absent or empty directory, which is kept; or null for a temporary one, which is deleted
+ * @param startArguments appended to every {@code cinnabar start}
+ * @param basePort the first replica's client port, or 0 to choose free ports
+ */
+public record LocalClusterOptions(
+        int replicaCount, @Nullable Path directory, boolean isTlsEnabled, List<String> startArguments, int basePort) {
+    public LocalClusterOptions {
+        startArguments = List.copyOf(startArguments);
+    }
+
+    public static LocalClusterOptions ofReplicaCount(int replicaCount) {
+        return new LocalClusterOptions(replicaCount, null, false, List.of(), 0);
+    }
+
+    public LocalClusterOptions withDirectory(@Nullable Path newDirectory) {
+        return new LocalClusterOptions(replicaCount, newDirectory, isTlsEnabled, startArguments, basePort);
+    }
+
+    public LocalClusterOptions withTls(boolean isEnabled) {
+        return new LocalClusterOptions(replicaCount, directory, isEnabled, startArguments, basePort);
+    }
+
+    public LocalClusterOptions withStartArguments(List<String> arguments) {
+        return new LocalClusterOptions(replicaCount, directory, isTlsEnabled, arguments, basePort);
+    }
+
+    public LocalClusterOptions withBasePort(int port) {
+        return new LocalClusterOptions(replicaCount, directory, isTlsEnabled, startArguments, port);
+    }
+}

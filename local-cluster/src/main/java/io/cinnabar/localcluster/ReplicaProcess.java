@@ -1,0 +1,202 @@
+package io.cinnabar.localcluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The process and data directory of one replica, through any number of restarts. Thread-safe.
+ *
+ * <p>The command must exit when its standard input closes, which is what ends it if this JVM is killed.
+ */
+public final class ReplicaProcess implements AutoCloseable {
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+
+    // A stopped process cannot notice that its parent has died, so a shell does, and resumes it.
+    private static final String PAUSE_SCRIPT = "kill -STOP \"$0\"; echo; read line; kill -CONT \"$0\"";
+
+    private final List<String> command;
+    private final Path dataDirectory;
+    private final Path logFile;
+    private @Nullable Process process;
+    private @Nullable Process pauseGuard;
+    private boolean isClosed;
+
+    /** Creates a replica that is not running. Its output will be appended to {@code logFile}. */
+    public ReplicaProcess(List<String> command, Path dataDirectory, Path logFile) {
+        this.command = List.copyOf(command);
+        this.dataDirectory = dataDirectory;
+        this.logFile = logFile;
+    }
+
+    public Path getDataDirectory() {
+        return dataDirectory;
+    }
+
+    public Path getLogFile() {
+        return logFile;
+    }
+
+    /** Starts the process, with {@code extraArguments} for this run only, and does not wait until it serves. */
+    public synchronized void start(String... extraArguments) {
+        requireNotRunning();
+        if (isClosed) {
+            throw new IllegalStateException("replica with dataDirectory=%s is closed".formatted(dataDirectory));
+        }
+        List<String> arguments = new ArrayList<>(command);
+        arguments.addAll(List.of(extraArguments));
+        try {
+            process = new ProcessBuilder(arguments)
+                    .redirectErrorStream(true)
+                    .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
+                    .start();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns whether the process exists, paused or not. */
+    public synchronized boolean isRunning() {
+        return process != null && process.isAlive();
+    }
+
+    /** Returns the exit status if the process has ended by itself, that is without {@link #kill} or {@link #stop}. */
+    public synchronized OptionalInt getUnexpectedExitStatus() {
+        return process == null || process.isAlive() ? OptionalInt.empty() : OptionalInt.of(process.exitValue());
+    }
+
+    public synchronized long getPid() {
+        return getRunningProcess().pid();
+    }
+
+    /** Sends SIGKILL, if the process is running, and waits until it has ended. */
+    public synchronized void kill() {
+        if (process != null) {
+            process.destroyForcibly().onExit().join();
+            process = null;
+        }
+        resume();
+    }
+
+    /** Sends SIGTERM, if the process is running, and waits until it has ended; kills it after 30 s. */
+    public synchronized void stop() {
+        resume();
+        if (process != null) {
+            // Process.destroy would also close standard input, which ends the replica without draining.
+            process.toHandle().destroy();
+            process.onExit()
+                    .completeOnTimeout(process, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+        }
+        kill();
+    }
+
+    /** Sends SIGSTOP: the process keeps its connections open but answers nothing. */
+    public synchronized void pause() {
+        if (pauseGuard != null) {
+            return;
+        }
+        try {
+            pauseGuard = new ProcessBuilder("sh", "-c", PAUSE_SCRIPT, Long.toString(getPid()))
+                    .redirectError(ProcessBuilder.Redirect.DISCARD)
+                    .start();
+            if (pauseGuard.getInputStream().read() < 0) {
+                throw new IOException("cannot pause pid=" + getPid());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Sends SIGCONT, if the process is paused. */
+    public synchronized void resume() {
+        if (pauseGuard == null) {
+            return;
+        }
+        try {
+            pauseGuard.getOutputStream().close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        pauseGuard.onExit().join();
+        pauseGuard = null;
+    }
+
+    /** Returns the resident set size, or 0 if the process is not running. */
+    public synchronized long getResidentBytes() {
+        if (process == null) {
+            return 0;
+        }
+        try {
+            return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status")).stream()
+                    .filter(line -> line.startsWith("VmRSS:"))
+                    .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+                    .sum();
+        } catch (IOException e) {
+            return 0; // The process has ended.
+        }
+    }
+
+    /** Returns the processor time of the current process, or zero if it is not running. */
+    public synchronized Duration getCpuTime() {
+        return process == null
+                ? Duration.ZERO
+                : process.info().totalCpuDuration().orElse(Duration.ZERO);
+    }
+
+    public long getDiskBytes() {
+        return Directories.getFileBytes(dataDirectory);
+    }
+
+    /** Empties the data directory, as if the disk had been replaced. */
+    public synchronized void eraseData() {
+        requireNotRunning();
+        Directories.clear(dataDirectory);
+    }
+
+    /** Copies the data directory to {@code target}. The process must be paused or not running. */
+    public synchronized void copyData(Path target) {
+        if (pauseGuard == null) {
+            requireNotRunning();
+        }
+        Directories.copy(dataDirectory, target);
+    }
+
+    /** Replaces the contents of the data directory by a copy of {@code source}. */
+    public synchronized void restoreData(Path source) {
+        eraseData();
+        Directories.copy(source, dataDirectory);
+    }
+
+    public synchronized void evictDataFromPageCache() {
+        requireNotRunning();
+        PageCache.evictDirectory(dataDirectory);
+    }
+
+    /** Kills the process and refuses further starts. */
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        kill();
+    }
+
+    private Process getRunningProcess() {
+        if (process == null || !process.isAlive()) {
+            throw new IllegalStateException("replica is not running; see logFile=" + logFile);
+        }
+        return process;
+    }
+
+    private void requireNotRunning() {
+        if (isRunning()) {
+            throw new IllegalStateException("replica with dataDirectory=%s is running".formatted(dataDirectory));
+        }
+    }
+}
