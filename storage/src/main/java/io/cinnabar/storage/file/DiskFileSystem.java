@@ -7,10 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -106,12 +106,10 @@ public final class DiskFileSystem implements FileSystem {
     public FileIdentity getIdentity(String name) {
         Path path = directory.resolve(name);
         try {
-            Map<String, Object> attributes = Files.readAttributes(path, "unix:ino,creationTime");
-            if (attributes.get("ino") instanceof Long inode
-                    && attributes.get("creationTime") instanceof FileTime time) {
-                return new FileIdentity(inode, time.to(TimeUnit.NANOSECONDS));
-            }
-            throw new IOException("attributes=" + attributes + " lack the inode or birth time");
+            long inode = (Long) Files.getAttribute(path, "unix:ino");
+            FileTime birthTime =
+                    Files.readAttributes(path, BasicFileAttributes.class).creationTime();
+            return new FileIdentity(inode, hasBirthTimes() ? birthTime.to(TimeUnit.NANOSECONDS) : 0);
         } catch (IOException e) {
             throw createFailure("stat", path, e);
         }
@@ -140,6 +138,19 @@ public final class DiskFileSystem implements FileSystem {
             throw createFailure("lock", directory.resolve(name), e);
         }
         throw new StorageException("directory=%s is locked by another process".formatted(directory));
+    }
+
+    /** Where the file system has no birth times, the JDK reports the modification time, which is no identity. */
+    private synchronized boolean hasBirthTimes() throws IOException {
+        BasicFileAttributes before = Files.readAttributes(directory, BasicFileAttributes.class);
+        if (!before.creationTime().equals(before.lastModifiedTime())) {
+            return true;
+        }
+        Files.setLastModifiedTime(
+                directory, FileTime.from(before.creationTime().toInstant().plusSeconds(2)));
+        return Files.readAttributes(directory, BasicFileAttributes.class)
+                .creationTime()
+                .equals(before.creationTime());
     }
 
     static StorageException createFailure(String operation, Path path, IOException cause) {

@@ -1,0 +1,398 @@
+package io.cinnabar.storage.file;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A directory in memory whose faults are a function of a seed. Thread-safe.
+ *
+ * <p>Faults are scheduled by counting <em>operations</em>: create, write, truncate, sync, rename, delete and directory
+ * sync. Reads do not count.
+ */
+public final class MemoryFileSystem implements FileSystem {
+    /** A copy of the directory, unsynced changes included. */
+    public record Image(SortedMap<String, FileImage> files) {}
+
+    public record FileImage(FileIdentity identity, byte[] content) {}
+
+    public enum RestoreMode {
+        /** Every file gets a new identity. */
+        REPLACE_DIRECTORY,
+        /** Existing files are overwritten and keep their identities; files that the image lacks remain. */
+        OVERWRITE_IN_PLACE,
+        /** A block-level rollback: the files have the identities that they had in the image. */
+        ROLL_BACK_BLOCKS
+    }
+
+    /** Gives {@code file} the name, or unlinks it if {@code name} is null. */
+    private record Link(MemoryFile file, @Nullable String name) {}
+
+    private static final long NEVER = -1;
+
+    private final String directoryPath;
+    private final SplittableRandom random;
+    private final SortedMap<String, MemoryFile> files = new TreeMap<>();
+    private final SortedMap<String, MemoryFile> durableFiles = new TreeMap<>();
+    private final List<Link> unsyncedLinks = new ArrayList<>();
+
+    private long createdFileCount;
+    private long operationCount;
+    private long crashOperation = NEVER;
+    private long failureOperation = NEVER;
+    private @Nullable String failingSyncPrefix;
+    private long capacityBytes = Long.MAX_VALUE;
+    private int processNumber;
+    private int openHandleCount;
+    private boolean isCrashed;
+    private boolean isLocked;
+
+    public MemoryFileSystem(long seed) {
+        this("memory", seed);
+    }
+
+    public MemoryFileSystem(String directoryPath, long seed) {
+        this.directoryPath = directoryPath;
+        random = new SplittableRandom(seed);
+    }
+
+    /**
+     * Lets {@code successCount} operations succeed. The next one, which may be partly applied, and every call until
+     * {@link #restart} or {@link #losePower} throws {@link SimulatedCrashException}.
+     */
+    public synchronized void crashAfter(long successCount) {
+        crashOperation = operationCount + successCount;
+    }
+
+    /** Lets {@code successCount} operations succeed and fails the next with EIO. A failed sync loses changes. */
+    public synchronized void failAfter(long successCount) {
+        failureOperation = operationCount + successCount;
+    }
+
+    /** Fails with EIO the next sync of a file whose name starts with {@code namePrefix}. */
+    public synchronized void failNextSync(String namePrefix) {
+        failingSyncPrefix = namePrefix;
+    }
+
+    /** Fails with ENOSPC every write that would raise {@link #getUsedBytes} above {@code capacityBytes}. */
+    public synchronized void setCapacityBytes(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+    }
+
+    /** Ends the process: invalidates handles, releases the lock, cancels scheduled faults, keeps unsynced changes. */
+    public synchronized void restart() {
+        processNumber++;
+        openHandleCount = 0;
+        isCrashed = false;
+        isLocked = false;
+        crashOperation = NEVER;
+        failureOperation = NEVER;
+        failingSyncPrefix = null;
+    }
+
+    /** Restarts, and keeps a random subset of the unsynced sectors and directory operations. */
+    public synchronized void losePower() {
+        restart();
+        for (Link link : unsyncedLinks) {
+            if (random.nextBoolean()) {
+                applyLink(durableFiles, link);
+            }
+        }
+        unsyncedLinks.clear();
+        files.clear();
+        files.putAll(durableFiles);
+        files.values().forEach(file -> file.loseUnsyncedChanges(random));
+    }
+
+    public synchronized void flipBit(String name, long bitOffset) {
+        getFile(name).flipBit(bitOffset);
+    }
+
+    /** Flips one bit of a random nonempty file and returns its name, or null if there is none. */
+    public synchronized @Nullable String flipRandomBit() {
+        List<String> names = new ArrayList<>(files.keySet());
+        names.removeIf(name -> getFile(name).getSize() == 0);
+        if (names.isEmpty()) {
+            return null;
+        }
+        String name = names.get(random.nextInt(names.size()));
+        flipBit(name, random.nextLong((long) getFile(name).getSize() * Byte.SIZE));
+        return name;
+    }
+
+    public synchronized Image copy() {
+        SortedMap<String, FileImage> images = new TreeMap<>();
+        files.forEach((name, file) -> images.put(name, new FileImage(file.getIdentity(), file.copyContent())));
+        return new Image(Collections.unmodifiableSortedMap(images));
+    }
+
+    /** Restarts with the durable content of {@code image}. */
+    public synchronized void restore(Image image, RestoreMode mode) {
+        restart();
+        if (mode != RestoreMode.OVERWRITE_IN_PLACE) {
+            files.clear();
+        }
+        for (Map.Entry<String, FileImage> entry : image.files().entrySet()) {
+            MemoryFile existing = files.get(entry.getKey());
+            FileIdentity identity = mode == RestoreMode.ROLL_BACK_BLOCKS
+                    ? entry.getValue().identity()
+                    : existing == null ? createIdentity() : existing.getIdentity();
+            files.put(entry.getKey(), new MemoryFile(identity, entry.getValue().content()));
+        }
+        makeLinksDurable();
+    }
+
+    /** Restarts with an empty directory. */
+    public synchronized void erase() {
+        restore(new Image(Collections.emptySortedMap()), RestoreMode.REPLACE_DIRECTORY);
+    }
+
+    public synchronized long getOperationCount() {
+        return operationCount;
+    }
+
+    public synchronized int getOpenHandleCount() {
+        return openHandleCount;
+    }
+
+    public synchronized long getUsedBytes() {
+        long usedBytes = 0;
+        for (MemoryFile file : files.values()) {
+            usedBytes += file.getSize();
+        }
+        return usedBytes;
+    }
+
+    @Override
+    public String getDirectoryPath() {
+        return directoryPath;
+    }
+
+    @Override
+    public synchronized FileHandle create(String name) {
+        beginOperation("create", name);
+        MemoryFile file = new MemoryFile(createIdentity(), new byte[0]);
+        addLink(new Link(file, name));
+        return new Handle(name, file);
+    }
+
+    @Override
+    public synchronized FileHandle open(String name) {
+        checkRunning("open", name);
+        return new Handle(name, getFile(name));
+    }
+
+    @Override
+    public synchronized boolean exists(String name) {
+        checkRunning("stat", name);
+        return files.containsKey(name);
+    }
+
+    @Override
+    public synchronized List<String> listFiles() {
+        checkRunning("list", ".");
+        return List.copyOf(files.keySet());
+    }
+
+    @Override
+    public synchronized void rename(String sourceName, String targetName) {
+        beginOperation("rename", sourceName);
+        addLink(new Link(getFile(sourceName), targetName));
+    }
+
+    @Override
+    public synchronized void delete(String name) {
+        beginOperation("delete", name);
+        MemoryFile file = files.get(name);
+        if (file != null) {
+            addLink(new Link(file, null));
+        }
+    }
+
+    @Override
+    public synchronized void syncDirectory() {
+        beginOperation("sync", ".");
+        makeLinksDurable();
+    }
+
+    @Override
+    public synchronized long getFreeBytes() {
+        return Math.max(0, capacityBytes - getUsedBytes());
+    }
+
+    @Override
+    public synchronized FileIdentity getIdentity(String name) {
+        checkRunning("stat", name);
+        return getFile(name).getIdentity();
+    }
+
+    @Override
+    public synchronized DirectoryLock lock(String name) {
+        if (isLocked) {
+            throw new StorageException("directory=%s is locked by another process".formatted(directoryPath));
+        }
+        if (!exists(name)) {
+            create(name).close();
+        }
+        isLocked = true;
+        int owner = processNumber;
+        return () -> releaseLock(owner);
+    }
+
+    private synchronized void releaseLock(int owner) {
+        if (owner == processNumber) {
+            isLocked = false;
+        }
+    }
+
+    private FileIdentity createIdentity() {
+        // The random birth time keeps identities distinct from those of an image of another file system.
+        return new FileIdentity(++createdFileCount, random.nextLong());
+    }
+
+    private MemoryFile getFile(String name) {
+        MemoryFile file = files.get(name);
+        if (file == null) {
+            throw createFailure("open", name, "No such file or directory");
+        }
+        return file;
+    }
+
+    private void addLink(Link link) {
+        applyLink(files, link);
+        unsyncedLinks.add(link);
+    }
+
+    private static void applyLink(Map<String, MemoryFile> directory, Link link) {
+        directory.values().remove(link.file());
+        if (link.name() != null) {
+            directory.put(link.name(), link.file());
+        }
+    }
+
+    private void makeLinksDurable() {
+        unsyncedLinks.clear();
+        durableFiles.clear();
+        durableFiles.putAll(files);
+    }
+
+    private void checkRunning(String operation, String name) {
+        if (isCrashed) {
+            throw new SimulatedCrashException(operation, getPath(name));
+        }
+    }
+
+    private void beginOperation(String operation, String name) {
+        checkRunning(operation, name);
+        long operationNumber = operationCount++;
+        isCrashed = operationNumber == crashOperation;
+        checkRunning(operation, name);
+        if (operationNumber == failureOperation) {
+            throw createFailure(operation, name, "Input/output error");
+        }
+    }
+
+    private StorageException createFailure(String operation, String name, String reason) {
+        return new StorageException("%s of file=%s failed: %s".formatted(operation, getPath(name), reason));
+    }
+
+    private final class Handle implements FileHandle {
+        private final String name;
+        private final MemoryFile file;
+        private final int owner = processNumber;
+        private boolean isClosed;
+
+        Handle(String name, MemoryFile file) {
+            this.name = name;
+            this.file = file;
+            openHandleCount++;
+        }
+
+        @Override
+        public String getPath() {
+            return MemoryFileSystem.this.getPath(name);
+        }
+
+        @Override
+        public long getSize() {
+            synchronized (MemoryFileSystem.this) {
+                checkOpen("stat");
+                return file.getSize();
+            }
+        }
+
+        @Override
+        public int read(long position, ByteBuffer target) {
+            synchronized (MemoryFileSystem.this) {
+                checkOpen("read");
+                return file.read(position, target);
+            }
+        }
+
+        @Override
+        public void write(long position, ByteBuffer source) {
+            synchronized (MemoryFileSystem.this) {
+                checkOpen("write");
+                long growthBytes = position + source.remaining() - file.getSize();
+                boolean isFull = growthBytes > 0 && growthBytes > getFreeBytes();
+                if (!isFull && (operationCount == crashOperation || operationCount == failureOperation)) {
+                    long end = (position + random.nextInt(source.remaining() + 1)) / SECTOR_BYTES * SECTOR_BYTES;
+                    file.write(position, source, (int) Math.max(0, end - position));
+                }
+                beginOperation("write", name);
+                if (isFull) {
+                    throw createFailure("write", name, "No space left on device");
+                }
+                file.write(position, source, source.remaining());
+            }
+        }
+
+        @Override
+        public void truncate(long size) {
+            synchronized (MemoryFileSystem.this) {
+                checkOpen("truncate");
+                beginOperation("truncate", name);
+                file.truncate(size);
+            }
+        }
+
+        @Override
+        public void sync() {
+            synchronized (MemoryFileSystem.this) {
+                checkOpen("sync");
+                if (failingSyncPrefix != null && name.startsWith(failingSyncPrefix)) {
+                    failingSyncPrefix = null;
+                    failureOperation = operationCount;
+                }
+                if (operationCount == failureOperation) {
+                    file.loseUnsyncedChanges(random);
+                }
+                beginOperation("sync", name);
+                file.sync();
+            }
+        }
+
+        @Override
+        public void close() {
+            synchronized (MemoryFileSystem.this) {
+                if (!isClosed && owner == processNumber) {
+                    openHandleCount--;
+                }
+                isClosed = true;
+            }
+        }
+
+        private void checkOpen(String operation) {
+            checkRunning(operation, name);
+            if (isClosed || owner != processNumber) {
+                throw createFailure(operation, name, "Bad file descriptor");
+            }
+        }
+    }
+}
