@@ -1,0 +1,17 @@
+package io.cinnabar.protocol;
+
+/**
+ * An immutable command or read of some state machine, as a client sees it.
+ *
+ * @param <R> the decoded result
+ */
+public interface Operation<R> {
+    /** Returns whether this goes through the log; otherwise it is a read. */
+    boolean isCommand();
+
+    /** Appends one {@link Envelope}. A read ignores the request id and {@code deadline}, which is in log time. */
+    void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline);
+
+    /** Decodes the bytes that follow {@link ResultCode#EXECUTED}, and consumes exactly those. */
+    R decodeResult(ByteReader reader);
+}

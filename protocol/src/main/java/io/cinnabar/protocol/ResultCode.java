@@ -1,0 +1,27 @@
+package io.cinnabar.protocol;
+
+/** The first byte of every result. Any code but {@link #EXECUTED} means that this attempt changed nothing. */
+public enum ResultCode {
+    /** The state machine's result follows. A recognised retry gets the result of the first attempt. */
+    EXECUTED,
+
+    /** The log time is past the deadline, and no result of an earlier attempt is stored any longer. */
+    DEADLINE_EXCEEDED,
+
+    /** The deadline is more than {@link #MAX_DEADLINE_MILLIS} after the log time. */
+    DEADLINE_TOO_FAR,
+
+    /** The home segment stores a result for the same request id and a different payload. */
+    REQUEST_ID_REUSED,
+
+    /** The home segment cannot store another result until earlier deadlines pass. */
+    RESULT_STORE_FULL;
+
+    public static final long MAX_DEADLINE_MILLIS = 15 * 60 * 1000;
+
+    private static final ResultCode[] VALUES = values();
+
+    public static ResultCode read(ByteReader reader) {
+        return reader.readEnum(VALUES);
+    }
+}

@@ -1,0 +1,17 @@
+package io.cinnabar.protocol.inventory;
+
+import io.cinnabar.protocol.ByteReader;
+import java.util.List;
+
+/** The seats that are free on every leg of a range; {@code freeSeatCounts} is by class index. */
+public record Availability(int definitionHash, boolean salesOpen, List<Integer> freeSeatCounts) {
+    static Availability read(ByteReader reader) {
+        int definitionHash = reader.readInt();
+        boolean salesOpen = reader.readBoolean();
+        Integer[] freeSeatCounts = new Integer[reader.readUnsignedByte()];
+        for (int classIndex = 0; classIndex < freeSeatCounts.length; classIndex++) {
+            freeSeatCounts[classIndex] = reader.readUnsignedShort();
+        }
+        return new Availability(definitionHash, salesOpen, List.of(freeSeatCounts));
+    }
+}

@@ -1,0 +1,286 @@
+package io.cinnabar.protocol.inventory;
+
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Operation;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request that changes the inventory.
+ *
+ * @param <T> the value of an accepted command
+ */
+public sealed interface Command<T> extends Operation<Result<T>> {
+    /** In place of an expected version: the command applies to any version of the booking. */
+    int ANY_VERSION = 0;
+
+    @Override
+    default boolean isCommand() {
+        return true;
+    }
+
+    @Override
+    default void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
+        RequestCodec.writeCommand(writer, this, requestIdHigh, requestIdLow, deadline);
+    }
+
+    Opcode getOpcode();
+
+    /** A command on one booking. */
+    sealed interface BookingCommand extends Command<Receipt> {
+        BookingId getBookingId();
+
+        /** Returns the lines to add. */
+        default List<LineRequest> lines() {
+            return List.of();
+        }
+
+        @Override
+        default Result<Receipt> decodeResult(ByteReader reader) {
+            return reader.readBoolean()
+                    ? new Result.Accepted<>(ResultCodec.readReceipt(reader, this))
+                    : new Result.Rejected<>(Rejection.read(reader));
+        }
+    }
+
+    /** A command on a booking that exists. */
+    sealed interface BookingUpdate extends BookingCommand {
+        BookingReference reference();
+
+        /** Returns the version that the booking must have, or {@link #ANY_VERSION}. */
+        int expectedVersion();
+
+        @Override
+        default BookingId getBookingId() {
+            return reference().id();
+        }
+    }
+
+    /** A command on one departure. It needs the admin role. */
+    sealed interface DepartureCommand extends Command<Change> {
+        DepartureId departure();
+
+        @Override
+        default Result<Change> decodeResult(ByteReader reader) {
+            return ResultCodec.readResult(reader, Change::read);
+        }
+    }
+
+    /** Holds the seats of all {@code lines}, or of none, for {@code holdMillis} of log time. */
+    record Hold(BookingId id, List<LineRequest> lines, int holdMillis) implements BookingCommand {
+        public Hold {
+            lines = copyLines(lines);
+            Limits.checkRange("holdMillis", holdMillis, 1, Limits.MAX_HOLD_MILLIS);
+        }
+
+        public Hold(BookingId id, List<LineRequest> lines) {
+            this(id, lines, Limits.DEFAULT_HOLD_MILLIS);
+        }
+
+        @Override
+        public BookingId getBookingId() {
+            return id;
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.HOLD;
+        }
+    }
+
+    /** Sells the seats of all {@code lines}, or of none, in one step. */
+    record Buy(BookingId id, List<LineRequest> lines, byte[] details) implements BookingCommand {
+        public Buy {
+            lines = copyLines(lines);
+            Limits.checkDetails(details);
+        }
+
+        @Override
+        public BookingId getBookingId() {
+            return id;
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.BUY;
+        }
+    }
+
+    /** Purchases a hold that has not expired. */
+    record Purchase(BookingReference reference, int expectedVersion, byte[] details) implements BookingUpdate {
+        public Purchase {
+            checkVersion(expectedVersion);
+            Limits.checkDetails(details);
+        }
+
+        public Purchase(BookingReference reference, byte[] details) {
+            this(reference, ANY_VERSION, details);
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.PURCHASE;
+        }
+    }
+
+    /** Makes a hold expire {@code holdMillis} after the current log time, unless it already expires later. */
+    record Extend(BookingReference reference, int expectedVersion, int holdMillis) implements BookingUpdate {
+        public Extend {
+            checkVersion(expectedVersion);
+            Limits.checkRange("holdMillis", holdMillis, 1, Limits.MAX_HOLD_MILLIS);
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.EXTEND;
+        }
+    }
+
+    /** Frees the seats of a hold, and removes it. */
+    record Release(BookingReference reference, int expectedVersion) implements BookingUpdate {
+        public Release {
+            checkVersion(expectedVersion);
+        }
+
+        public Release(BookingReference reference) {
+            this(reference, ANY_VERSION);
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.RELEASE;
+        }
+    }
+
+    /** Cancels the lines of a purchased booking that have {@code lineNumbers}, or all lines if that is empty. */
+    record Cancel(BookingReference reference, int expectedVersion, Set<Integer> lineNumbers) implements BookingUpdate {
+        public Cancel {
+            checkVersion(expectedVersion);
+            lineNumbers = copyLineNumbers(lineNumbers);
+        }
+
+        public Cancel(BookingReference reference) {
+            this(reference, ANY_VERSION, Set.of());
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.CANCEL;
+        }
+    }
+
+    /**
+     * Atomically replaces lines of a purchased booking by {@code lines}, which may reuse their seats.
+     *
+     * @param lineNumbers the lines to replace; all lines if empty
+     * @param details the new details, or null to keep the current ones
+     */
+    record Exchange(
+            BookingReference reference,
+            int expectedVersion,
+            Set<Integer> lineNumbers,
+            List<LineRequest> lines,
+            byte @Nullable [] details)
+            implements BookingUpdate {
+        public Exchange {
+            checkVersion(expectedVersion);
+            lineNumbers = copyLineNumbers(lineNumbers);
+            lines = copyLines(lines);
+            if (details != null) {
+                Limits.checkDetails(details);
+            }
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.EXCHANGE;
+        }
+    }
+
+    /** Removes a purchased booking's details from the state, and keeps its seats. It needs the admin role. */
+    record EraseDetails(BookingReference reference, int expectedVersion) implements BookingUpdate {
+        public EraseDetails {
+            checkVersion(expectedVersion);
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.ERASE_DETAILS;
+        }
+    }
+
+    /** Creates a departure with sales open, or replaces its definition. Safe to repeat. */
+    record LoadDeparture(DepartureDefinition definition) implements DepartureCommand {
+        @Override
+        public DepartureId departure() {
+            return definition.id();
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.LOAD_DEPARTURE;
+        }
+    }
+
+    /** Opens or closes sales. */
+    record SetSalesOpen(DepartureId departure, boolean open) implements DepartureCommand {
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.SET_SALES_OPEN;
+        }
+    }
+
+    /** Blocks seats from future sales on all legs, or unblocks them. Their bookings stay valid. */
+    record SetSeatsBlocked(DepartureId departure, List<Seat> seats, boolean blocked, int definitionHash)
+            implements DepartureCommand {
+        public SetSeatsBlocked {
+            Limits.checkRange("seat count", seats.size(), 1, Limits.MAX_SEATS_PER_DEPARTURE);
+            seats = List.copyOf(seats);
+        }
+
+        public SetSeatsBlocked(DepartureId departure, List<Seat> seats, boolean blocked) {
+            this(departure, seats, blocked, DepartureDefinition.ANY_HASH);
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.SET_SEATS_BLOCKED;
+        }
+    }
+
+    /** Removes a departure whose sales are closed, and every booking's lines on it. */
+    record RetireDeparture(DepartureId departure) implements DepartureCommand {
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.RETIRE_DEPARTURE;
+        }
+    }
+
+    private static void checkVersion(int expectedVersion) {
+        Limits.checkRange("expectedVersion", expectedVersion, ANY_VERSION, Integer.MAX_VALUE);
+    }
+
+    private static Set<Integer> copyLineNumbers(Set<Integer> lineNumbers) {
+        for (int lineNumber : lineNumbers) {
+            Limits.checkRange("lineNumber", lineNumber, 0, Limits.MAX_LINES_PER_BOOKING - 1);
+        }
+        return Set.copyOf(lineNumbers);
+    }
+
+    private static List<LineRequest> copyLines(List<LineRequest> lines) {
+        Limits.checkRange("line count", lines.size(), 1, Limits.MAX_LINES_PER_BOOKING);
+        if (lines.size() > 1) {
+            Map<DepartureId, Integer> seatCounts = new HashMap<>();
+            for (LineRequest line : lines) {
+                int seatCount = seatCounts.merge(line.departure(), line.seatCount(), Integer::sum);
+                Limits.checkRange("seat count on one departure", seatCount, 1, Limits.MAX_BOOKED_SEATS_PER_DEPARTURE);
+            }
+            Limits.checkRange("departure count", seatCounts.size(), 1, Limits.MAX_DEPARTURES_PER_BOOKING);
+        }
+        return List.copyOf(lines);
+    }
+}

@@ -1,0 +1,140 @@
+package io.cinnabar.protocol.inventory;
+
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.protocol.Varints;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** The canonical encoding of a {@link DepartureDefinition}, on the wire and in the state. It starts with the id. */
+public final class DefinitionCodec {
+    private static final int PICKUP_FLAG = 1;
+    private static final int DROP_OFF_FLAG = 2;
+    private static final Instant MAX_TIME = Instant.parse("9999-12-31T23:59:59Z");
+    private static final Coach.Kind[] KINDS = Coach.Kind.values();
+
+    /** Each time is encoded relative to the previous one. */
+    private long previousTimeMillis;
+
+    private DefinitionCodec() {}
+
+    public static byte[] encode(DepartureDefinition definition) {
+        ByteWriter writer = new ByteWriter(1024);
+        new DefinitionCodec().writeDefinition(writer, definition);
+        return writer.finish();
+    }
+
+    public static DepartureDefinition decode(ByteReader reader) {
+        try {
+            return new DefinitionCodec().readDefinition(reader);
+        } catch (IllegalArgumentException e) {
+            throw new MalformedMessageException("invalid departure definition: " + e.getMessage());
+        }
+    }
+
+    public static int computeHash(byte[] encoded, int offset, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(encoded, offset, length);
+        int hash = (int) checksum.getValue();
+        return hash == DepartureDefinition.ANY_HASH ? 1 : hash;
+    }
+
+    static @Nullable Instant normalizeTime(String name, @Nullable Instant time) {
+        if (time != null && (time.isBefore(Instant.EPOCH) || time.isAfter(MAX_TIME))) {
+            throw new IllegalArgumentException("%s=%s is outside the years 1970..9999".formatted(name, time));
+        }
+        return time == null ? null : time.truncatedTo(ChronoUnit.MILLIS);
+    }
+
+    static void writeText(ByteWriter writer, String text) {
+        byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
+        writer.writeByte(encoded.length).writeBytes(encoded);
+    }
+
+    static String readText(ByteReader reader) {
+        int length = reader.readUnsignedByte();
+        return new String(reader.getArray(), reader.skip(length), length, StandardCharsets.UTF_8);
+    }
+
+    private void writeDefinition(ByteWriter writer, DepartureDefinition definition) {
+        definition.id().write(writer);
+        writer.writeByte(definition.stops().size());
+        for (Stop stop : definition.stops()) {
+            writeText(writer, stop.code());
+            writeText(writer, stop.name());
+            writeTime(writer, stop.arrivalTime());
+            writeTime(writer, stop.departureTime());
+            writer.writeByte((stop.pickupAllowed() ? PICKUP_FLAG : 0) | (stop.dropOffAllowed() ? DROP_OFF_FLAG : 0));
+        }
+        writeTime(writer, definition.salesCloseTime());
+        writeTime(writer, definition.retireTime());
+        writer.writeByte(definition.coaches().size());
+        Coach previous = null;
+        for (Coach coach : definition.coaches()) {
+            writeText(writer, coach.label());
+            boolean repeatsLayout = previous != null
+                    && previous.travelClass().equals(coach.travelClass())
+                    && previous.kind() == coach.kind()
+                    && previous.seatLabels().equals(coach.seatLabels());
+            writer.writeBoolean(repeatsLayout);
+            if (!repeatsLayout) {
+                writeText(writer, coach.travelClass());
+                writer.writeEnum(coach.kind());
+                SeatLabelCodec.write(writer, coach.seatLabels());
+            }
+            previous = coach;
+        }
+    }
+
+    private DepartureDefinition readDefinition(ByteReader reader) {
+        DepartureId id = DepartureId.read(reader);
+        List<Stop> stops = new ArrayList<>();
+        for (int remaining = reader.readUnsignedByte(); remaining > 0; remaining--) {
+            String code = readText(reader);
+            String name = readText(reader);
+            Instant arrivalTime = readTime(reader);
+            Instant departureTime = readTime(reader);
+            int flags = reader.readUnsignedByte();
+            stops.add(new Stop(
+                    code, name, arrivalTime, departureTime, (flags & PICKUP_FLAG) != 0, (flags & DROP_OFF_FLAG) != 0));
+        }
+        Instant salesCloseTime = readTime(reader);
+        Instant retireTime = readTime(reader);
+        List<Coach> coaches = new ArrayList<>();
+        for (int remaining = reader.readUnsignedByte(); remaining > 0; remaining--) {
+            String label = readText(reader);
+            if (reader.readBoolean() && !coaches.isEmpty()) {
+                Coach previous = coaches.get(coaches.size() - 1);
+                coaches.add(new Coach(label, previous.travelClass(), previous.kind(), previous.seatLabels()));
+            } else {
+                coaches.add(new Coach(label, readText(reader), reader.readEnum(KINDS), SeatLabelCodec.read(reader)));
+            }
+        }
+        return new DepartureDefinition(id, stops, coaches, salesCloseTime, retireTime);
+    }
+
+    /** Writes 0 for null, and otherwise an odd number that holds the difference. */
+    private void writeTime(ByteWriter writer, @Nullable Instant time) {
+        if (time == null) {
+            Varints.writeSigned(writer, 0);
+            return;
+        }
+        Varints.writeSigned(writer, ((time.toEpochMilli() - previousTimeMillis) << 1) | 1);
+        previousTimeMillis = time.toEpochMilli();
+    }
+
+    private @Nullable Instant readTime(ByteReader reader) {
+        long encoded = Varints.readSigned(reader);
+        if (encoded == 0) {
+            return null;
+        }
+        previousTimeMillis += encoded >> 1;
+        return Instant.ofEpochMilli(previousTimeMillis);
+    }
+}

@@ -1,0 +1,69 @@
+package io.cinnabar.protocol.inventory;
+
+import java.nio.charset.StandardCharsets;
+
+/** The inventory's limits, all inclusive. */
+public final class Limits {
+    public static final int MAX_STOPS = 128;
+    public static final int MAX_COACHES = 32;
+    public static final int MAX_SEATS_PER_COACH = 256;
+    public static final int MAX_SEATS_PER_DEPARTURE = MAX_COACHES * MAX_SEATS_PER_COACH;
+
+    /** UTF-8 bytes of a train number, stop code, coach label, class or seat label. */
+    public static final int MAX_LABEL_BYTES = 48;
+
+    /** UTF-8 bytes of a stop name. */
+    public static final int MAX_NAME_BYTES = 255;
+
+    public static final int MAX_DEPARTURES_PER_BOOKING = 8;
+    public static final int MAX_LINES_PER_BOOKING = 32;
+
+    /** Seats of one booking on one departure, summed over its lines. */
+    public static final int MAX_BOOKED_SEATS_PER_DEPARTURE = 64;
+
+    public static final int MAX_DETAILS_BYTES = 128 * 1024;
+
+    /** Details of the bookings in one of a departure's {@link Parts#BOOKING_PART_COUNT} booking parts. */
+    public static final int MAX_DETAILS_BYTES_PER_PART = 32 * 1024 * 1024;
+
+    public static final int DEFAULT_HOLD_MILLIS = 15 * 60 * 1000;
+    public static final int MAX_HOLD_MILLIS = 24 * 60 * 60 * 1000;
+
+    /** An expired hold is remembered for its last duration, rounded up to whole seconds, and at least this long. */
+    public static final int MIN_EXPIRED_HOLD_RETENTION_MILLIS = 10_000;
+
+    public static final int MAX_AVAILABILITY_RANGES = 64;
+    public static final int MAX_MANIFEST_PAGE_BOOKINGS = 1000;
+
+    /** A manifest page ends with the booking that takes it to this size. */
+    public static final int MANIFEST_PAGE_BYTES = 128 * 1024;
+
+    private Limits() {}
+
+    static void checkRange(String name, long value, long min, long max) {
+        if (value < min || value > max) {
+            throw new IllegalArgumentException("%s=%d is outside %d..%d".formatted(name, value, min, max));
+        }
+    }
+
+    static void checkLabel(String name, String value) {
+        checkText(name, value, 1, MAX_LABEL_BYTES);
+    }
+
+    static void checkText(String name, String value, int minBytes, int maxBytes) {
+        // A UTF-16 unit takes one to three bytes, so short text needs no encoding.
+        if (value.length() >= minBytes && value.length() <= maxBytes / 3) {
+            return;
+        }
+        checkRange("UTF-8 length of " + name, value.getBytes(StandardCharsets.UTF_8).length, minBytes, maxBytes);
+    }
+
+    static void checkDetails(byte[] details) {
+        checkRange("details length", details.length, 0, MAX_DETAILS_BYTES);
+    }
+
+    static void checkStops(int fromStop, int toStop) {
+        checkRange("fromStop", fromStop, 0, MAX_STOPS - 2);
+        checkRange("toStop", toStop, fromStop + 1L, MAX_STOPS - 1);
+    }
+}

@@ -1,0 +1,142 @@
+package io.cinnabar.protocol.inventory;
+
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.Operation;
+import io.cinnabar.protocol.Varints;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A linearizable read.
+ *
+ * @param <T> the value of an accepted read
+ */
+public sealed interface Query<T> extends Operation<Result<T>> {
+    @Override
+    default boolean isCommand() {
+        return false;
+    }
+
+    /** Reads a booking with its details. */
+    record GetBooking(BookingReference reference) implements Query<Booking> {
+        /** Reads by id and departure; see {@link BookingReference#BookingReference(BookingId, DepartureId)}. */
+        public GetBooking(BookingId id, DepartureId departure) {
+            this(new BookingReference(id, departure));
+        }
+
+        @Override
+        public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
+            int offset = Envelope.begin(writer, reference.keys().size());
+            for (BookingReference.Key key : reference.keys()) {
+                Envelope.writeKey(writer, key.segmentKey(), reference.id().getPartMask());
+            }
+            reference.id().write(writer.writeEnum(Opcode.GET_BOOKING));
+            Envelope.end(writer, offset);
+        }
+
+        @Override
+        public Result<Booking> decodeResult(ByteReader reader) {
+            return ResultCodec.readResult(reader, Booking::read);
+        }
+    }
+
+    /** Counts free seats per class in each of {@code ranges}, at one log position. Each range has its own result. */
+    record GetAvailability(List<LegRange> ranges) implements Query<List<Result<Availability>>> {
+        public GetAvailability {
+            Limits.checkRange("range count", ranges.size(), 1, Limits.MAX_AVAILABILITY_RANGES);
+            ranges = List.copyOf(ranges);
+        }
+
+        @Override
+        public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
+            DeclaredKeys keys = new DeclaredKeys(ranges.size());
+            for (LegRange range : ranges) {
+                keys.add(range.departure().getSegmentKey(), Parts.toPartMask(Parts.ALL_COACHES));
+            }
+            int offset = keys.beginEnvelope(writer);
+            writer.writeEnum(Opcode.GET_AVAILABILITY).writeByte(ranges.size());
+            for (LegRange range : ranges) {
+                writer.writeByte(keys.indexOf(range.departure().getSegmentKey()))
+                        .writeByte(range.fromStop())
+                        .writeByte(range.toStop());
+            }
+            Envelope.end(writer, offset);
+        }
+
+        @Override
+        public Result<List<Result<Availability>>> decodeResult(ByteReader reader) {
+            List<Result<Availability>> results = new ArrayList<>(ranges.size());
+            for (int index = 0; index < ranges.size(); index++) {
+                results.add(ResultCodec.readResult(reader, Availability::read));
+            }
+            return new Result.Accepted<>(Collections.unmodifiableList(results));
+        }
+    }
+
+    /** Reads the state of every seat over a range of legs. */
+    record GetSeatMap(LegRange range) implements Query<SeatMap> {
+        @Override
+        public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
+            int offset =
+                    beginEnvelope(writer, range.departure(), Parts.toPartMask(Parts.ALL_COACHES), Opcode.GET_SEAT_MAP);
+            Envelope.end(writer.writeByte(range.fromStop()).writeByte(range.toStop()), offset);
+        }
+
+        @Override
+        public Result<SeatMap> decodeResult(ByteReader reader) {
+            return ResultCodec.readResult(reader, SeatMap::read);
+        }
+    }
+
+    /**
+     * Reads up to {@code maxBookingCount} live holds and purchased bookings of a departure.
+     *
+     * @param cursor the page has only greater ids; null for the first page
+     */
+    record GetManifest(DepartureId departure, @Nullable BookingId cursor, int maxBookingCount, boolean includeDetails)
+            implements Query<ManifestPage> {
+        public GetManifest {
+            Limits.checkRange("maxBookingCount", maxBookingCount, 1, Limits.MAX_MANIFEST_PAGE_BOOKINGS);
+        }
+
+        @Override
+        public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
+            int offset = beginEnvelope(writer, departure, Parts.BOOKING_PARTS_MASK, Opcode.GET_MANIFEST);
+            Varints.write(writer, maxBookingCount);
+            writer.writeBoolean(includeDetails).writeBoolean(cursor != null);
+            if (cursor != null) {
+                cursor.write(writer);
+            }
+            Envelope.end(writer, offset);
+        }
+
+        @Override
+        public Result<ManifestPage> decodeResult(ByteReader reader) {
+            return ResultCodec.readResult(reader, ManifestPage::read);
+        }
+    }
+
+    /** Reads a departure's definition, with which a caller resolves names to indexes. */
+    record GetDeparture(DepartureId departure) implements Query<Departure> {
+        @Override
+        public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
+            Envelope.end(writer, beginEnvelope(writer, departure, Parts.HEADER_MASK, Opcode.GET_DEPARTURE));
+        }
+
+        @Override
+        public Result<Departure> decodeResult(ByteReader reader) {
+            return ResultCodec.readResult(reader, Departure::read);
+        }
+    }
+
+    private static int beginEnvelope(ByteWriter writer, DepartureId departure, long partMask, Opcode opcode) {
+        int offset = Envelope.begin(writer, 1);
+        Envelope.writeKey(writer, departure.getSegmentKey(), partMask);
+        writer.writeEnum(opcode);
+        return offset;
+    }
+}

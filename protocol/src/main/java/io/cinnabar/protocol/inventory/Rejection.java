@@ -1,0 +1,73 @@
+package io.cinnabar.protocol.inventory;
+
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.Varints;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Why a request was not accepted. A rejected command changes nothing.
+ *
+ * @param lineIndex the index, in the request's lines, of the line that caused it; otherwise {@link #NO_LINE}
+ * @param currentReference present if {@link Cause#hasCurrentBooking}
+ * @param currentVersion the booking's version if {@link Cause#hasCurrentBooking}, otherwise 0
+ */
+public record Rejection(
+        Cause cause, int lineIndex, @Nullable BookingReference currentReference, int currentVersion) {
+    public static final int NO_LINE = -1;
+
+    /** Serialized by ordinal, so constants may only be appended. */
+    public enum Cause {
+        DEPARTURE_NOT_FOUND("the departure is not loaded, or is retired"),
+        DEFINITION_CHANGED("the departure's definition has been replaced"),
+        SALES_CLOSED("sales of the departure are closed"),
+        STOP_NOT_FOUND("the departure has no such stop"),
+        PICKUP_NOT_ALLOWED("passengers cannot board at the first stop of the range"),
+        DROP_OFF_NOT_ALLOWED("passengers cannot alight at the last stop of the range"),
+        CLASS_NOT_FOUND("the departure has no such class"),
+        SEAT_NOT_FOUND("the departure has no such seat"),
+        SEAT_UNAVAILABLE("a named seat is sold, held or blocked"),
+        SOLD_OUT("the class has too few free seats"),
+        DUPLICATE_BOOKING("a departure already has a booking with this id"),
+        BOOKING_NOT_FOUND("the booking does not exist"),
+        HOLD_EXPIRED("the hold has expired"),
+        STALE_REFERENCE("the reference does not cover the booking"),
+        VERSION_MISMATCH("the booking's version is not the expected version"),
+        ALREADY_PURCHASED("the booking is purchased, not held"),
+        NOT_PURCHASED("the booking is held, not purchased"),
+        LINE_NOT_FOUND("the booking has no such line"),
+        BOOKING_TOO_LARGE("the booking would have too many lines, departures or seats"),
+        STORAGE_FULL("the departure cannot store more bookings or details"),
+        KEY_COLLISION("another departure has the same segment key"),
+        RETIRE_TIME_PASSED("the definition's retire time has passed"),
+        BOOKED_SEAT_AFFECTED("the new definition would drop or move a sold or held seat"),
+        SALES_OPEN("sales must be closed before the departure is retired");
+
+        private final String description;
+
+        Cause(String description) {
+            this.description = description;
+        }
+
+        public String getDescription() {
+            return description;
+        }
+
+        /** Returns whether the rejection carries the reference and version of the booking that caused it. */
+        public boolean hasCurrentBooking() {
+            return this == DUPLICATE_BOOKING
+                    || this == STALE_REFERENCE
+                    || this == VERSION_MISMATCH
+                    || this == BOOKED_SEAT_AFFECTED;
+        }
+    }
+
+    private static final Cause[] CAUSES = Cause.values();
+
+    static Rejection read(ByteReader reader) {
+        Cause cause = reader.readEnum(CAUSES);
+        int lineIndex = (byte) reader.readUnsignedByte();
+        return cause.hasCurrentBooking()
+                ? new Rejection(cause, lineIndex, BookingReference.read(reader), (int) Varints.read(reader))
+                : new Rejection(cause, lineIndex, null, 0);
+    }
+}
