@@ -1,0 +1,140 @@
+package io.cinnabar.storage.checkpoint;
+
+import io.cinnabar.protocol.Bytes;
+import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.storage.file.FileHandle;
+import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.file.StorageException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file of extents, which never changes below {@link #getLength}. It starts with {@code i32 magic, i32 version, i64
+ * id}; only a manifest says what the other bytes are. Thread-safe, with one appending thread at a time.
+ */
+final class DataFile {
+    static final int HEADER_BYTES = 16;
+
+    private static final int MAGIC = 0x44424e43; // "CNBD"
+    private static final String NAME_PREFIX = "checkpoint-";
+    private static final String NAME_SUFFIX = ".data";
+
+    private final FileSystem fileSystem;
+    private final long id;
+    private volatile long length;
+    private volatile boolean isDamaged;
+    private volatile @Nullable FileHandle handle;
+
+    /** The number of checkpoints and writers that use this file. Guarded by {@link DataFiles}. */
+    int referenceCount;
+
+    /** Does no I/O: the first {@link #append} creates a file of length 0, and the first read opens any other. */
+    DataFile(FileSystem fileSystem, long id, long length) {
+        this.fileSystem = fileSystem;
+        this.id = id;
+        this.length = length;
+    }
+
+    static String formatName(long id) {
+        return NAME_PREFIX + id + NAME_SUFFIX;
+    }
+
+    /** Returns the id of the data file named {@code name}, or -1 for any other file. */
+    static long parseId(String name) {
+        if (!name.startsWith(NAME_PREFIX) || !name.endsWith(NAME_SUFFIX)) {
+            return -1;
+        }
+        try {
+            return Long.parseLong(name, NAME_PREFIX.length(), name.length() - NAME_SUFFIX.length(), 10);
+        } catch (NumberFormatException e) {
+            return -1;
+        }
+    }
+
+    long getId() {
+        return id;
+    }
+
+    long getLength() {
+        return length;
+    }
+
+    /** Returns whether a read has failed, in which case the next checkpoint replaces the file. */
+    boolean isDamaged() {
+        return isDamaged;
+    }
+
+    void encodeHeader(byte[] target) {
+        Bytes.putInt(target, 0, MAGIC);
+        Bytes.putInt(target, Integer.BYTES, ManifestFile.VERSION);
+        Bytes.putLong(target, Long.BYTES, id);
+    }
+
+    void append(byte[] source, int byteCount) {
+        long position = length;
+        if (position == 0) {
+            handle = fileSystem.create(formatName(id));
+        }
+        getHandle().write(position, source, 0, byteCount);
+        length = position + byteCount;
+    }
+
+    void sync() {
+        getHandle().sync();
+    }
+
+    /** Reads without verifying. An I/O error counts as damage, since the remedy is the same. */
+    void read(long position, byte[] target, int byteCount) {
+        try {
+            getHandle().readFully(position, target, 0, byteCount);
+        } catch (DamagedFileException e) {
+            isDamaged = true;
+            throw e;
+        } catch (StorageException e) {
+            DamagedFileException damage = reportDamage(position, String.valueOf(e.getMessage()));
+            damage.initCause(e);
+            throw damage;
+        }
+    }
+
+    /** Marks the file as damaged and returns the exception to throw. */
+    DamagedFileException reportDamage(long position, String reason) {
+        isDamaged = true;
+        return new DamagedFileException(fileSystem.getPath(formatName(id)), position, reason);
+    }
+
+    synchronized void close() {
+        FileHandle openHandle = handle;
+        if (openHandle != null) {
+            handle = null;
+            openHandle.close();
+        }
+    }
+
+    private FileHandle getHandle() {
+        FileHandle openHandle = handle;
+        return openHandle == null ? open() : openHandle;
+    }
+
+    private synchronized FileHandle open() {
+        FileHandle openHandle = handle;
+        if (openHandle != null) {
+            return openHandle;
+        }
+        openHandle = fileSystem.open(formatName(id));
+        try {
+            byte[] expectedHeader = new byte[HEADER_BYTES];
+            byte[] header = new byte[HEADER_BYTES];
+            encodeHeader(expectedHeader);
+            openHandle.readFully(0, header, 0, HEADER_BYTES);
+            if (!Arrays.equals(header, expectedHeader)) {
+                throw reportDamage(0, "invalid header");
+            }
+        } catch (StorageException e) {
+            openHandle.close();
+            throw e;
+        }
+        handle = openHandle;
+        return openHandle;
+    }
+}

@@ -1,0 +1,59 @@
+package io.cinnabar.storage.checkpoint;
+
+import io.cinnabar.storage.file.FileSystem;
+import java.util.Arrays;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Packs extents into a sequence of data files with aligned writes of one size. Used by one thread at a time. */
+final class FileAppender {
+    private final Supplier<DataFile> fileFactory;
+    private final int fileBytes;
+    private final byte[] buffer;
+    private int bufferedBytes;
+    private @Nullable DataFile file;
+
+    FileAppender(StoreSettings settings, Supplier<DataFile> fileFactory) {
+        this.fileFactory = fileFactory;
+        this.fileBytes = settings.fileBytes();
+        this.buffer = new byte[settings.ioBytes()];
+    }
+
+    /** Returns the location of the new extent, which is contiguous in one file. */
+    long append(byte[] source, int sourceOffset, int length) {
+        if (file != null && file.getLength() + bufferedBytes + length > fileBytes) {
+            finishFile();
+        }
+        if (file == null) {
+            file = fileFactory.get();
+            file.encodeHeader(buffer);
+            bufferedBytes = DataFile.HEADER_BYTES;
+        }
+        long location = Location.pack(file.getId(), (int) file.getLength() + bufferedBytes);
+        for (int copiedBytes = 0; copiedBytes < length; ) {
+            int byteCount = Math.min(length - copiedBytes, buffer.length - bufferedBytes);
+            System.arraycopy(source, sourceOffset + copiedBytes, buffer, bufferedBytes, byteCount);
+            copiedBytes += byteCount;
+            bufferedBytes += byteCount;
+            if (bufferedBytes == buffer.length) {
+                file.append(buffer, bufferedBytes);
+                bufferedBytes = 0;
+            }
+        }
+        return location;
+    }
+
+    /** Pads, writes and syncs the current file. */
+    void finishFile() {
+        if (file == null) {
+            return;
+        }
+        if (bufferedBytes > 0) {
+            int paddedBytes = Math.ceilDiv(bufferedBytes, FileSystem.BLOCK_BYTES) * FileSystem.BLOCK_BYTES;
+            Arrays.fill(buffer, bufferedBytes, paddedBytes, (byte) 0);
+            file.append(buffer, paddedBytes);
+        }
+        file.sync();
+        file = null;
+    }
+}
