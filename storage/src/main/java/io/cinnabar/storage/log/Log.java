@@ -1,0 +1,155 @@
+package io.cinnabar.storage.log;
+
+import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.storage.file.FileSystem;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
+
+/**
+ * The durable log of one replica. Thread-safe.
+ *
+ * <p>The static methods, {@link #read} and {@link #scrub} block on I/O; the others do not. Appends and resets become
+ * durable in the order of their calls, and a crash keeps a prefix of them. A failed write or sync throws from the
+ * executor's task, and nothing is written or reported afterwards.
+ */
+public final class Log implements AutoCloseable {
+    private final LogFileSet files;
+    private final LogReader reader;
+    private final WriteQueue queue;
+    private final LogWriter writer;
+    private final SpareFileProvider spareFileProvider;
+
+    Log(LogFileSet files, LogReader reader, WriteQueue queue, LogWriter writer, SpareFileProvider spareFileProvider) {
+        this.files = files;
+        this.reader = reader;
+        this.queue = queue;
+        this.writer = writer;
+        this.spareFileProvider = spareFileProvider;
+    }
+
+    /** Creates an empty log. Without it, {@link #open} reports the log as missing. */
+    public static void format(FileSystem fileSystem) {
+        try (LogFile file = NewLogFile.createSmallest(fileSystem, 1)) {
+            file.begin(1, 0, LogFileHeader.ORIGIN_TERM, 0);
+        }
+        NewLogFile.createSmallest(fileSystem, 2).close();
+    }
+
+    /**
+     * Finds the end of the log without modifying any file. A log that does not contain the checkpoint's index and term
+     * is reset to the checkpoint.
+     */
+    public static OpenedLog open(FileSystem fileSystem, LogSettings settings, LogPoint checkpoint) {
+        return new LogLoader(fileSystem, settings, checkpoint).load();
+    }
+
+    /** Deletes a closed log, such as one whose replay found damage. The next {@link #open} reports it as missing. */
+    public static void delete(FileSystem fileSystem) {
+        for (int fileNumber : LogFile.listNumbers(fileSystem).reversed()) {
+            fileSystem.delete(LogFile.getName(fileNumber));
+        }
+        fileSystem.syncDirectory();
+    }
+
+    /**
+     * Asynchronously removes a torn or damaged tail, and then writes what is appended.
+     *
+     * @param writerExecutor runs the writes, one task at a time
+     * @param backgroundExecutor prepares, recycles and deletes files
+     * @param onSynced receives, on {@code writerExecutor}, the highest sequence that is durable; may skip sequences
+     */
+    public void start(Executor writerExecutor, Executor backgroundExecutor, LongConsumer onSynced) {
+        writer.start(writerExecutor, onSynced);
+        spareFileProvider.start(backgroundExecutor, writer::schedule);
+    }
+
+    /**
+     * Queues consecutive entries. If the first is at or below the last index, the conflicting suffix is removed first,
+     * and a crash may keep only the removal. The caller bounds the queue with {@link #getQueuedBytes}.
+     *
+     * @param sequence increases with every append and reset
+     * @param commitIndex the commit index that is valid for the log including {@code entries}
+     */
+    public void append(long sequence, List<LogEntry> entries, long commitIndex) {
+        queue.append(sequence, entries, commitIndex);
+        writer.schedule();
+    }
+
+    /** Queues the removal of all entries. The log continues after {@code index}, which a durable checkpoint holds. */
+    public void reset(long sequence, long index, long term) {
+        queue.reset(sequence, index, term);
+        writer.schedule();
+    }
+
+    /** Makes appended entries up to {@code commitIndex} readable once they are synced. Writes nothing. */
+    public void advanceCommitIndex(long commitIndex) {
+        queue.advanceCommitIndex(commitIndex);
+    }
+
+    /** Returns the encoded length of the appended entries that are not synced yet. */
+    public long getQueuedBytes() {
+        return queue.getQueuedBytes();
+    }
+
+    /** Returns the lowest readable index. */
+    public long getFirstIndex() {
+        return files.getFirstIndex();
+    }
+
+    /** Returns the highest index that is both synced and committed. */
+    public long getLastReadableIndex() {
+        return files.getLastReadableIndex();
+    }
+
+    /**
+     * Reads verified entries from {@code fromIndex} to at most {@code toIndex}, inclusive. The result is empty if
+     * {@code fromIndex} is not readable. It exceeds {@code maxBytes} only if it is a single entry.
+     *
+     * @throws DamagedFileException if the entry at {@code fromIndex} is damaged; later damage shortens the result
+     */
+    public EncodedEntries read(long fromIndex, long toIndex, int maxBytes) {
+        return reader.read(fromIndex, Math.min(toIndex, getLastReadableIndex()), maxBytes);
+    }
+
+    /** Estimates the size of the stored entries from {@code fromIndex} to {@code toIndex}, inclusive. */
+    public long estimateBytes(long fromIndex, long toIndex) {
+        return files.estimateBytes(fromIndex, toIndex);
+    }
+
+    /** Returns the size of all log files. */
+    public long getDiskBytes() {
+        return files.getDiskBytes();
+    }
+
+    /**
+     * Allows files below the durable checkpoint to be recycled, once the log exceeds its retention or holds damage.
+     *
+     * @param retainIndex entries from this index on are kept up to twice the retention; {@code Long.MAX_VALUE} if no
+     *     peer needs any
+     */
+    public void discardBefore(long checkpointIndex, long retainIndex) {
+        files.setDiscardLimits(checkpointIndex, retainIndex);
+        spareFileProvider.schedule();
+    }
+
+    /**
+     * Verifies about {@code maxBytes} of readable entries, continuing after the previous call.
+     *
+     * @return whether this call completed a pass; the next starts at the first index
+     * @throws DamagedFileException once for each damaged file, which a later checkpoint lets {@link #discardBefore}
+     *     remove
+     */
+    public boolean scrub(int maxBytes) {
+        return reader.scrub(maxBytes);
+    }
+
+    /** Closes the files. Call it after the executors have stopped. */
+    @Override
+    public void close() {
+        spareFileProvider.close();
+        files.close();
+    }
+}

@@ -1,0 +1,258 @@
+package io.cinnabar.storage.log;
+
+import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.storage.file.FileHandle;
+import io.cinnabar.storage.file.FileSystem;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file of the log: a header block, then batches of consecutive entries. A file without a header is a spare.
+ * Thread-safe, with one writer.
+ */
+final class LogFile implements AutoCloseable {
+    static final int FIRST_DATA_SECTOR = Sectors.PER_BLOCK;
+
+    /** The distance between the sectors that a binary search samples. */
+    static final int SEARCH_STRIDE = 256;
+
+    private static final String NAME_PREFIX = "log-";
+    private static final int NAME_DIGIT_COUNT = 10;
+
+    /** The start of a batch. */
+    record BatchLocation(int sector, long firstIndex) {}
+
+    private final int number;
+    private final FileHandle handle;
+    private final Map<Integer, BatchLocation> sampledLocations = new ConcurrentHashMap<>();
+
+    private volatile @Nullable LogFileHeader header;
+    private volatile int sectorCount;
+    private volatile int endSector = FIRST_DATA_SECTOR;
+    private volatile long lastIndex;
+    private volatile boolean isDamaged;
+    private volatile boolean isClosed;
+
+    private LogFile(int number, FileHandle handle) {
+        this.number = number;
+        this.handle = handle;
+    }
+
+    /** Opens a file without reading its header. */
+    static LogFile open(FileSystem fileSystem, int number) {
+        LogFile file = new LogFile(number, fileSystem.open(getName(number)));
+        long sectorCount = file.handle.getSize() / FileSystem.SECTOR_BYTES;
+        file.sectorCount = Sectors.alignDown((int) Math.min(sectorCount, Integer.MAX_VALUE));
+        return file;
+    }
+
+    static String getName(int number) {
+        String digits = Integer.toString(number);
+        return NAME_PREFIX
+                .concat("0".repeat(NAME_DIGIT_COUNT - digits.length()))
+                .concat(digits);
+    }
+
+    /** Returns the numbers of the directory's log files in ascending order. */
+    static List<Integer> listNumbers(FileSystem fileSystem) {
+        List<Integer> numbers = new ArrayList<>();
+        for (String name : fileSystem.listFiles()) {
+            if (name.startsWith(NAME_PREFIX) && name.length() == NAME_PREFIX.length() + NAME_DIGIT_COUNT) {
+                try {
+                    numbers.add(Integer.parseUnsignedInt(name.substring(NAME_PREFIX.length())));
+                } catch (NumberFormatException e) {
+                    // Not a log file.
+                }
+            }
+        }
+        return numbers;
+    }
+
+    int getNumber() {
+        return number;
+    }
+
+    boolean isSpare() {
+        return header == null;
+    }
+
+    LogFileHeader getHeader() {
+        return Objects.requireNonNull(header, "a spare file has no header");
+    }
+
+    long getFirstIndex() {
+        return getHeader().firstIndex();
+    }
+
+    /** Returns the last index that is synced and not replaced by a newer file; may be below the first index. */
+    long getLastIndex() {
+        return lastIndex;
+    }
+
+    /** Returns the end of the synced batches. */
+    int getEndSector() {
+        return endSector;
+    }
+
+    void setEnd(int newEndSector, long newLastIndex) {
+        endSector = newEndSector;
+        lastIndex = newLastIndex;
+    }
+
+    void removeEntriesFrom(long index) {
+        lastIndex = Math.min(lastIndex, index - 1);
+    }
+
+    int getSectorCount() {
+        return sectorCount;
+    }
+
+    boolean isDamaged() {
+        return isDamaged;
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    /** Marks this file as damaged and returns the exception to throw. */
+    DamagedFileException reportDamage(int sector, String reason) {
+        isDamaged = true;
+        return new DamagedFileException(handle.getPath(), Sectors.toBytes(sector), reason);
+    }
+
+    /** Reads the header, if this is not a spare file. Any one of its copies suffices. */
+    void loadHeader() {
+        Sectors sectors = read(0, FIRST_DATA_SECTOR + 1);
+        boolean hasValidSector = false;
+        for (int sector = 0; sector < FIRST_DATA_SECTOR; sector++) {
+            hasValidSector |= sectors.isValid(sector);
+            if (header == null && sectors.isLive(sector, number)) {
+                byte[] payload = new byte[Sectors.PAYLOAD_BYTES];
+                sectors.copyPayload(sector, 0, payload, 0, payload.length);
+                header = LogFileHeader.decode(payload, handle.getPath());
+            }
+        }
+        if (isSpare() && (!hasValidSector || sectors.isLive(FIRST_DATA_SECTOR, number))) {
+            throw reportDamage(0, "no copy of the header is intact");
+        }
+        int expectedSectorCount = isSpare() ? sectorCount : getHeader().sectorCount();
+        if (sectorCount < expectedSectorCount || expectedSectorCount <= FIRST_DATA_SECTOR) {
+            throw reportDamage(sectorCount, "the file is truncated");
+        }
+        sectorCount = expectedSectorCount;
+    }
+
+    /** Durably turns a spare file into the last file of the log. */
+    void begin(long firstIndex, long commitIndex, long resetTerm, int previousEndSector) {
+        writeHeader(new LogFileHeader(firstIndex, commitIndex, resetTerm, previousEndSector, sectorCount));
+        lastIndex = firstIndex - 1;
+    }
+
+    /** Reads the blocks that hold the range into the calling thread's window. */
+    Sectors read(int fromSector, int toSector) {
+        Sectors sectors = Sectors.acquire(fromSector, toSector);
+        sectors.invalidateFrom(
+                handle.read(Sectors.toBytes(sectors.getFirstSector()), sectors.getBytes(sectors.getEndSector())));
+        return sectors;
+    }
+
+    /** Durably writes the window up to the block boundary {@code toSector}, which may extend the file. */
+    void write(Sectors sectors, int toSector) {
+        handle.write(Sectors.toBytes(sectors.getFirstSector()), sectors.getBytes(toSector));
+        handle.sync();
+        if (toSector > sectorCount) {
+            // A torn extension leaves holes that look like damage, so the header admits it only after its sync.
+            writeHeader(getHeader().withSectorCount(toSector));
+        }
+    }
+
+    void sync() {
+        handle.sync();
+    }
+
+    /** Erases the remains of a torn write, which could otherwise be taken for part of a later write. */
+    void eraseTornWrite(int tornEndSector) {
+        if (tornEndSector > endSector) {
+            Sectors sectors = read(endSector, tornEndSector);
+            sectors.putEmpty(endSector, sectors.getEndSector());
+            write(sectors, sectors.getEndSector());
+        }
+        handle.truncate(Sectors.toBytes(sectorCount));
+        // The copies of the header differ if its write was torn.
+        writeHeader(getHeader());
+    }
+
+    /** Returns a batch that starts at or shortly before the stored entry {@code index}. */
+    BatchLocation findBatch(long index) {
+        BatchLocation best = new BatchLocation(FIRST_DATA_SECTOR, getFirstIndex());
+        int low = 1;
+        int high = (endSector - 1) / SEARCH_STRIDE;
+        while (low <= high && best.firstIndex() < index) {
+            int middle = (low + high) >>> 1;
+            BatchLocation location = sampleLocation(middle * SEARCH_STRIDE);
+            if (location != null && location.firstIndex() <= index) {
+                best = location;
+                low = middle + 1;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return best;
+    }
+
+    /** Returns the batch that contains {@code sector}, or null if the sector is not live. */
+    @Nullable
+    BatchLocation readLocation(int sector) {
+        Sectors sectors = read(sector, sector + 1);
+        if (!sectors.isLive(sector, number) || sectors.getBatchStart(sector) < FIRST_DATA_SECTOR) {
+            return null;
+        }
+        return new BatchLocation(sectors.getBatchStart(sector), getFirstIndex() + sectors.getEntryOffset(sector));
+    }
+
+    /** Estimates the size of this file's entries in the inclusive range, from their average size. */
+    long estimateBytes(long fromIndex, long toIndex) {
+        long last = lastIndex;
+        long entryCount = Math.min(toIndex, last) - Math.max(fromIndex, getFirstIndex()) + 1;
+        if (entryCount <= 0) {
+            return 0;
+        }
+        return (long) (endSector - FIRST_DATA_SECTOR)
+                * Sectors.PAYLOAD_BYTES
+                * entryCount
+                / (last - getFirstIndex() + 1);
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        handle.close();
+    }
+
+    private @Nullable BatchLocation sampleLocation(int sector) {
+        BatchLocation location = sampledLocations.get(sector);
+        if (location == null) {
+            location = readLocation(sector);
+            if (location != null) {
+                sampledLocations.put(sector, location);
+            }
+        }
+        return location;
+    }
+
+    private void writeHeader(LogFileHeader newHeader) {
+        byte[] payload = newHeader.encode();
+        Sectors sectors = Sectors.acquire(0, FIRST_DATA_SECTOR);
+        for (int sector = 0; sector < FIRST_DATA_SECTOR; sector++) {
+            sectors.putBatch(sector, payload, payload.length, number, sector, 0);
+        }
+        write(sectors, FIRST_DATA_SECTOR);
+        header = newHeader;
+        sectorCount = newHeader.sectorCount();
+    }
+}

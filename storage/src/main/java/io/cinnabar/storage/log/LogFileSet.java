@@ -1,0 +1,174 @@
+package io.cinnabar.storage.log;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of a log by role, and the retention policy. Thread-safe; does no I/O except in {@link #close}.
+ *
+ * <p>Used and spare files have consecutive numbers, and the highest is always a spare. So the loss of the last used
+ * file shows without a manifest.
+ */
+final class LogFileSet implements AutoCloseable {
+    /** One to take, and one that remains as the highest file. */
+    private static final int SPARE_COUNT = 2;
+
+    private final LogSettings settings;
+    private final List<LogFile> usedFiles = new ArrayList<>();
+    private final Deque<LogFile> spareFiles = new ArrayDeque<>();
+
+    /** Files that a reset has replaced, kept for recycling. */
+    private final Deque<LogFile> replacedFiles = new ArrayDeque<>();
+
+    private long firstIndex;
+    private long checkpointIndex;
+    private long retainIndex = Long.MAX_VALUE;
+    private volatile long lastReadableIndex;
+
+    LogFileSet(LogSettings settings, long checkpointIndex) {
+        this.settings = settings;
+        this.checkpointIndex = checkpointIndex;
+        firstIndex = checkpointIndex + 1;
+    }
+
+    /** Adds a file whose header is durable. It replaces the entries of older files from its first index on. */
+    synchronized void addUsedFile(LogFile file) {
+        spareFiles.remove(file);
+        if (file.getHeader().isReset()) {
+            replacedFiles.addAll(usedFiles);
+            usedFiles.clear();
+            lastReadableIndex = file.getFirstIndex() - 1;
+        }
+        for (LogFile olderFile : usedFiles) {
+            olderFile.removeEntriesFrom(file.getFirstIndex());
+        }
+        usedFiles.add(file);
+        updateFirstIndex();
+    }
+
+    synchronized void addSpareFile(LogFile file) {
+        spareFiles.add(file);
+    }
+
+    /** Removes and returns all used files, before a reset to the checkpoint. */
+    synchronized List<LogFile> removeUsedFiles() {
+        List<LogFile> removedFiles = List.copyOf(usedFiles);
+        usedFiles.clear();
+        firstIndex = checkpointIndex + 1;
+        return removedFiles;
+    }
+
+    /** Returns the file that the writer may begin next, or null if it has to wait for one. */
+    synchronized @Nullable LogFile getNextSpareFile() {
+        return spareFiles.size() < SPARE_COUNT ? null : spareFiles.getFirst();
+    }
+
+    synchronized @Nullable LogFile getLastUsedFile() {
+        return usedFiles.isEmpty() ? null : usedFiles.getLast();
+    }
+
+    synchronized @Nullable LogFile findFile(long index) {
+        for (LogFile file : usedFiles.reversed()) {
+            if (file.getFirstIndex() <= index) {
+                return index <= file.getLastIndex() ? file : null;
+            }
+        }
+        return null;
+    }
+
+    synchronized long getFirstIndex() {
+        return firstIndex;
+    }
+
+    long getLastReadableIndex() {
+        return lastReadableIndex;
+    }
+
+    void setLastReadableIndex(long index) {
+        lastReadableIndex = index;
+    }
+
+    synchronized long estimateBytes(long fromIndex, long toIndex) {
+        long byteCount = 0;
+        for (LogFile file : usedFiles) {
+            byteCount += file.estimateBytes(fromIndex, toIndex);
+        }
+        return byteCount;
+    }
+
+    synchronized long getDiskBytes() {
+        return sumFileBytes(usedFiles) + sumFileBytes(spareFiles) + sumFileBytes(replacedFiles);
+    }
+
+    synchronized void setDiscardLimits(long newCheckpointIndex, long newRetainIndex) {
+        checkpointIndex = newCheckpointIndex;
+        retainIndex = newRetainIndex;
+    }
+
+    /** Returns the size for a new file. It grows with the log, so that a small log takes little time and space. */
+    synchronized int getNewFileBytes() {
+        long dataBytes = 0;
+        for (LogFile file : usedFiles) {
+            dataBytes += Sectors.toBytes(file.getEndSector());
+        }
+        return Math.clamp(dataBytes, settings.minFileBytes(), settings.maxFileBytes());
+    }
+
+    /** Removes and returns the oldest file if it is not needed, given that the log grows by {@code growthBytes}. */
+    synchronized @Nullable LogFile removeExcessFile(long growthBytes) {
+        if (usedFiles.isEmpty()) {
+            return null;
+        }
+        LogFile lastFile = usedFiles.getLast();
+        long logBytes = growthBytes
+                + sumFileBytes(usedFiles)
+                + sumFileBytes(replacedFiles)
+                - Sectors.toBytes(lastFile.getSectorCount() - lastFile.getEndSector());
+        if (!replacedFiles.isEmpty() && (growthBytes > 0 || logBytes > settings.retentionBytes())) {
+            return replacedFiles.removeFirst();
+        }
+        LogFile oldestFile = usedFiles.getFirst();
+        boolean isRetained = oldestFile.getLastIndex() >= retainIndex;
+        boolean isOverLimit = (isRetained ? logBytes / 2 : logBytes) > settings.retentionBytes();
+        if (!isDiscardable(oldestFile) || !(isOverLimit || hasDiscardableDamage())) {
+            return null;
+        }
+        usedFiles.removeFirst();
+        updateFirstIndex();
+        return oldestFile;
+    }
+
+    @Override
+    public synchronized void close() {
+        usedFiles.forEach(LogFile::close);
+        spareFiles.forEach(LogFile::close);
+        replacedFiles.forEach(LogFile::close);
+    }
+
+    /** The entry at the checkpoint stays, so that the next open can match its term. */
+    private boolean isDiscardable(LogFile file) {
+        return file != usedFiles.getLast() && file.getLastIndex() < Math.min(checkpointIndex, lastReadableIndex);
+    }
+
+    private boolean hasDiscardableDamage() {
+        return usedFiles.stream().anyMatch(file -> file.isDamaged() && isDiscardable(file));
+    }
+
+    private void updateFirstIndex() {
+        firstIndex = Long.MAX_VALUE;
+        for (LogFile file : usedFiles) {
+            firstIndex = Math.min(firstIndex, file.getFirstIndex());
+        }
+    }
+
+    private static long sumFileBytes(Iterable<LogFile> files) {
+        long byteCount = 0;
+        for (LogFile file : files) {
+            byteCount += Sectors.toBytes(file.getSectorCount());
+        }
+        return byteCount;
+    }
+}

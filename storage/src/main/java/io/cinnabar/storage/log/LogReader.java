@@ -1,0 +1,130 @@
+package io.cinnabar.storage.log;
+
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.storage.file.StorageException;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Reads ranges of synced entries while files are appended to and recycled. Thread-safe. */
+final class LogReader {
+    private static final ThreadLocal<ByteWriter> BUFFERS = ThreadLocal.withInitial(ByteWriter::new);
+
+    private final LogFileSet files;
+    private final AtomicLong nextScrubIndex = new AtomicLong();
+
+    LogReader(LogFileSet files) {
+        this.files = files;
+    }
+
+    /** See {@link Log#read}. The caller ensures that no entry up to {@code toIndex} is being replaced. */
+    EncodedEntries read(long fromIndex, long toIndex, int maxBytes) {
+        RangeRead range = new RangeRead(fromIndex, toIndex, maxBytes);
+        range.run();
+        return new EncodedEntries(
+                fromIndex,
+                (int) (range.nextIndex - fromIndex),
+                Arrays.copyOfRange(range.buffer.getArray(), range.startOffset, range.endOffset));
+    }
+
+    boolean scrub(int maxBytes) {
+        long lastIndex = files.getLastReadableIndex();
+        long index = Math.max(nextScrubIndex.get(), files.getFirstIndex());
+        LogFile file = files.findFile(index);
+        if (file != null && file.isDamaged()) {
+            index = file.getLastIndex() + 1;
+        } else if (file != null) {
+            RangeRead range = new RangeRead(index, Math.min(lastIndex, file.getLastIndex()), maxBytes);
+            range.readFile(file);
+            index = range.nextIndex;
+        }
+        boolean isPassComplete = index > lastIndex;
+        nextScrubIndex.set(isPassComplete ? 0 : index);
+        return isPassComplete;
+    }
+
+    /** One read. The result is the part of {@code buffer} from {@code startOffset} to {@code endOffset}. */
+    private final class RangeRead {
+        private final ByteWriter buffer = BUFFERS.get();
+        private final long fromIndex;
+        private final long toIndex;
+        private final int maxBytes;
+        private long nextIndex;
+        private int startOffset;
+        private int endOffset;
+        private boolean isFull;
+
+        RangeRead(long fromIndex, long toIndex, int maxBytes) {
+            this.fromIndex = fromIndex;
+            this.toIndex = toIndex;
+            this.maxBytes = maxBytes;
+            nextIndex = fromIndex;
+        }
+
+        void run() {
+            try {
+                while (nextIndex <= toIndex && !isFull) {
+                    LogFile file = files.findFile(nextIndex);
+                    if (file == null) {
+                        return;
+                    }
+                    readFile(file);
+                }
+            } catch (DamagedFileException e) {
+                if (nextIndex == fromIndex) {
+                    throw e;
+                }
+            }
+        }
+
+        void readFile(LogFile file) {
+            try {
+                readBatches(file, Math.min(toIndex, file.getLastIndex()));
+            } catch (StorageException e) {
+                // A file is closed before it is recycled, so what was verified is right and a failure is no damage.
+                if (!file.isClosed()) {
+                    throw e;
+                }
+                isFull = true;
+            }
+        }
+
+        private void readBatches(LogFile file, long lastIndex) {
+            LogFile.BatchLocation start = file.findBatch(nextIndex);
+            long skippedBytes = file.estimateBytes(start.firstIndex(), nextIndex - 1);
+            long expectedBytes = Math.min(
+                    skippedBytes + maxBytes - (endOffset - startOffset),
+                    file.estimateBytes(start.firstIndex(), lastIndex));
+            int expectedEndSector = start.sector() + Sectors.countForPayload((int) expectedBytes);
+            BatchReader reader =
+                    new BatchReader(file, start, expectedEndSector + LogFile.SEARCH_STRIDE / 2, file.getEndSector());
+            while (nextIndex <= lastIndex && !isFull) {
+                long batchIndex = reader.getNextIndex();
+                buffer.truncate(endOffset);
+                if (!reader.readBatch(buffer)) {
+                    throw file.reportDamage(reader.getNextSector(), "the batch at index=" + batchIndex + " is missing");
+                }
+                if (reader.getNextIndex() > nextIndex) {
+                    acceptEntries(batchIndex, Math.min(lastIndex, reader.getNextIndex() - 1));
+                }
+            }
+        }
+
+        /** Extends the result over the batch at {@code endOffset}. Only the first batch has entries to skip. */
+        private void acceptEntries(long batchIndex, long lastIndex) {
+            byte[] array = buffer.getArray();
+            for (long index = batchIndex; index < nextIndex; index++) {
+                endOffset += BatchReader.getEntryLength(array, endOffset);
+                startOffset = endOffset;
+            }
+            while (nextIndex <= lastIndex && !isFull) {
+                int entryEnd = endOffset + BatchReader.getEntryLength(array, endOffset);
+                if (entryEnd - startOffset <= maxBytes || nextIndex == fromIndex) {
+                    endOffset = entryEnd;
+                    nextIndex++;
+                }
+                isFull = entryEnd - startOffset >= maxBytes;
+            }
+        }
+    }
+}

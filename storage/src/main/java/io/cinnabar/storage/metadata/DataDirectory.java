@@ -1,0 +1,184 @@
+package io.cinnabar.storage.metadata;
+
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.file.FileSystem.DirectoryLock;
+import io.cinnabar.storage.file.StorageException;
+import io.cinnabar.storage.log.Log;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The exclusively locked data directory of one replica, and its metadata. Calls block and must not overlap. */
+public final class DataDirectory implements AutoCloseable {
+    /** In any condition but {@code INTACT}, the first metadata that the replica writes must mark it as stale. */
+    public enum Condition {
+        INTACT,
+        /** The files were copied or restored, so they may be out of date. */
+        COPY,
+        /** The identity or metadata file is damaged or missing. */
+        DAMAGED,
+        /** The directory held no data. The replica must recover from its peers. */
+        EMPTY
+    }
+
+    private static final String LOCK_NAME = "lock";
+    private static final String IDENTITY_NAME = "identity";
+
+    /** Its version is that of the whole directory. */
+    private static final ChecksummedContent FORMAT = new ChecksummedContent(0x4e4e_4943, 1);
+
+    private static final int IDENTITY_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
+
+    private final FileSystem fileSystem;
+    private final DirectoryIdentity identity;
+    private final DirectoryLock lock;
+    private final MetadataFile metadataFile;
+    private final byte[] metadata;
+    private final Condition condition;
+    private final @Nullable String damage;
+    private boolean hasIdentityFile;
+
+    private DataDirectory(FileSystem fileSystem, DirectoryIdentity identity, DirectoryLock lock) {
+        this.fileSystem = fileSystem;
+        this.identity = identity;
+        this.lock = lock;
+        hasIdentityFile = verifyIdentity(fileSystem, identity);
+        metadataFile = new MetadataFile(fileSystem);
+        StoredMetadata stored = metadataFile.read();
+        metadata = stored.content();
+        if (!hasIdentityFile && listDataFiles(fileSystem).isEmpty()) {
+            condition = Condition.EMPTY;
+        } else if (!hasIdentityFile) {
+            condition = Condition.DAMAGED;
+        } else {
+            condition = switch (stored.condition()) {
+                case INTACT -> Condition.INTACT;
+                case COPY -> Condition.COPY;
+                case DAMAGED, ABSENT -> Condition.DAMAGED;
+            };
+        }
+        damage = condition == Condition.DAMAGED
+                ? "file=%s is damaged or missing"
+                        .formatted(fileSystem.getPath(hasIdentityFile ? MetadataFile.NAME : IDENTITY_NAME))
+                : null;
+        // After a process crash, the last rename of the metadata file may be visible but not durable.
+        fileSystem.syncDirectory();
+    }
+
+    /**
+     * Creates the directory of a replica of a new cluster: intact, with an empty log and empty metadata.
+     *
+     * @throws StorageException if the directory is not empty
+     */
+    public static void format(FileSystem fileSystem, DirectoryIdentity identity) {
+        requireEmpty(fileSystem);
+        try (DirectoryLock _ = fileSystem.lock(LOCK_NAME)) {
+            requireEmpty(fileSystem);
+            writeIdentity(fileSystem, identity);
+            Log.format(fileSystem);
+            new MetadataFile(fileSystem).write(new byte[0]);
+        }
+    }
+
+    /**
+     * Locks and examines the directory. It creates at most the lock file.
+     *
+     * @throws StorageException if the directory is locked, belongs to another replica or has an unknown version
+     */
+    public static DataDirectory open(FileSystem fileSystem, DirectoryIdentity identity) {
+        if (!fileSystem.exists(LOCK_NAME)) {
+            verifyIdentity(fileSystem, identity);
+        }
+        DirectoryLock lock = fileSystem.lock(LOCK_NAME);
+        try {
+            return new DataDirectory(fileSystem, identity, lock);
+        } catch (RuntimeException e) {
+            lock.close();
+            throw e;
+        }
+    }
+
+    /** Returns the condition at the time of {@link #open}. The log and the checkpoint report their own. */
+    public Condition getCondition() {
+        return condition;
+    }
+
+    /** Names the file if the condition is {@code DAMAGED}. */
+    public @Nullable String getDamage() {
+        return damage;
+    }
+
+    /** Returns the metadata at the time of {@link #open}: empty if it is lost or has not been written yet. */
+    public byte[] getMetadata() {
+        return metadata;
+    }
+
+    /** Durably replaces the metadata. A lost identity file is restored only afterwards, as it is evidence of damage. */
+    public void writeMetadata(byte[] content) {
+        metadataFile.write(content);
+        if (!hasIdentityFile) {
+            writeIdentity(fileSystem, identity);
+            hasIdentityFile = true;
+        }
+    }
+
+    /** Releases the lock. */
+    @Override
+    public void close() {
+        lock.close();
+    }
+
+    private static void requireEmpty(FileSystem fileSystem) {
+        List<String> names = listDataFiles(fileSystem);
+        if (!names.isEmpty()) {
+            throw new StorageException("directory=%s cannot be formatted: it contains file=%s"
+                    .formatted(fileSystem.getDirectoryPath(), names.getFirst()));
+        }
+    }
+
+    private static List<String> listDataFiles(FileSystem fileSystem) {
+        return fileSystem.listFiles().stream()
+                .filter(name -> !name.equals(LOCK_NAME))
+                .toList();
+    }
+
+    private static void writeIdentity(FileSystem fileSystem, DirectoryIdentity identity) {
+        fileSystem.replaceFile(IDENTITY_NAME, FORMAT.finish(FORMAT.begin().writeBytes(encodeIdentity(identity))));
+    }
+
+    private static byte[] encodeIdentity(DirectoryIdentity identity) {
+        return new ByteWriter(IDENTITY_BYTES)
+                .writeLong(identity.clusterId().getMostSignificantBits())
+                .writeLong(identity.clusterId().getLeastSignificantBits())
+                .writeInt(identity.replicaId())
+                .writeInt(identity.replicaCount())
+                .finish();
+    }
+
+    /** Returns false if the identity file is damaged or missing, and throws if it names another replica. */
+    private static boolean verifyIdentity(FileSystem fileSystem, DirectoryIdentity expected) {
+        ByteReader reader = fileSystem.exists(IDENTITY_NAME) ? FORMAT.read(fileSystem, IDENTITY_NAME) : null;
+        if (reader == null || reader.getRemaining() != IDENTITY_BYTES) {
+            return false;
+        }
+        byte[] expectedBytes = encodeIdentity(expected);
+        byte[] actualBytes = reader.readBytes(IDENTITY_BYTES);
+        if (!Arrays.equals(expectedBytes, actualBytes)) {
+            throw new StorageException("directory=%s belongs to another replica: expected %s; actual %s"
+                    .formatted(
+                            fileSystem.getDirectoryPath(),
+                            describeIdentity(expectedBytes),
+                            describeIdentity(actualBytes)));
+        }
+        return true;
+    }
+
+    private static String describeIdentity(byte[] encodedIdentity) {
+        ByteReader reader = new ByteReader(encodedIdentity);
+        return "clusterId=%s, replicaId=%d, replicaCount=%d"
+                .formatted(new UUID(reader.readLong(), reader.readLong()), reader.readInt(), reader.readInt());
+    }
+}
