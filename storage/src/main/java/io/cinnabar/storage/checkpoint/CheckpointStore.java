@@ -128,6 +128,8 @@ public final class CheckpointStore implements AutoCloseable {
             Checkpoint checkpoint = replaceManifest(writer, MANIFEST_NAME, manifest);
             if (checkpoint != null) {
                 setCurrent(checkpoint);
+                // Ending the writer under the lock keeps a concurrent saveProgress from publishing older segments.
+                writer.abort();
             }
             return checkpoint != null;
         }

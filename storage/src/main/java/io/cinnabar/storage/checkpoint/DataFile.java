@@ -24,6 +24,7 @@ final class DataFile {
     private volatile long length;
     private volatile boolean isDamaged;
     private volatile @Nullable FileHandle handle;
+    private boolean hasSyncFailed;
 
     /** The number of checkpoints and writers that use this file. Guarded by {@link DataFiles}. */
     int referenceCount;
@@ -79,8 +80,17 @@ final class DataFile {
         length = position + byteCount;
     }
 
-    void sync() {
-        getHandle().sync();
+    /** Fails again after one failure, because the writes that it covered may be lost. */
+    synchronized void sync() {
+        if (hasSyncFailed) {
+            throw new StorageException("an earlier sync of file=" + fileSystem.getPath(formatName(id)) + " failed");
+        }
+        try {
+            getHandle().sync();
+        } catch (StorageException e) {
+            hasSyncFailed = true;
+            throw e;
+        }
     }
 
     /** Reads without verifying. An I/O error counts as damage, since the remedy is the same. */
