@@ -1,0 +1,103 @@
+package io.cinnabar.engine;
+
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.storage.LogEntry;
+
+/**
+ * The payload of a COMMANDS entry.
+ *
+ * <pre>
+ *  0  i64  origin: identifies the process that waits for the results
+ *  8  i64  sequence: identifies the payload within its origin
+ * 16  i32  command count
+ * 20  envelopes
+ * </pre>
+ */
+public final class CommandBatch {
+    public static final int HEADER_BYTES = 20;
+    public static final int MAX_COUNT = 65_535;
+
+    private static final int SEQUENCE_OFFSET = 8;
+    private static final int COUNT_OFFSET = 16;
+
+    private CommandBatch() {}
+
+    public static long getOrigin(byte[] payload) {
+        return Bytes.getLong(payload, 0);
+    }
+
+    public static long getSequence(byte[] payload) {
+        return Bytes.getLong(payload, SEQUENCE_OFFSET);
+    }
+
+    public static int getCount(byte[] payload) {
+        return Bytes.getInt(payload, COUNT_OFFSET);
+    }
+
+    /** Checks the layout and each envelope's header, but not the bodies; throws {@link MalformedMessageException}. */
+    public static void validate(byte[] payload) {
+        if (payload.length < HEADER_BYTES || payload.length > LogEntry.MAX_PAYLOAD_BYTES) {
+            throw new MalformedMessageException("payload length=%d is outside %d..%d"
+                    .formatted(payload.length, HEADER_BYTES, LogEntry.MAX_PAYLOAD_BYTES));
+        }
+        int count = getCount(payload);
+        if (count < 0 || count > MAX_COUNT) {
+            throw new MalformedMessageException("count=%d is outside 0..%d".formatted(count, MAX_COUNT));
+        }
+        int offset = HEADER_BYTES;
+        for (int index = 0; index < count; index++) {
+            offset += Envelope.validate(payload, offset, payload.length, true);
+        }
+        if (offset != payload.length) {
+            throw new MalformedMessageException("%d unexpected trailing bytes".formatted(payload.length - offset));
+        }
+    }
+
+    /** Merges runs of envelopes into payloads. Reusable; not thread-safe. */
+    public static final class Builder {
+        private final ByteWriter writer = new ByteWriter();
+        private int count;
+
+        public Builder() {
+            writer.reserve(HEADER_BYTES);
+        }
+
+        public int getCount() {
+            return count;
+        }
+
+        /** Returns the length that the payload would have now. */
+        public int getLength() {
+            return writer.getLength();
+        }
+
+        public boolean canAdd(int length, int envelopeCount) {
+            return envelopeCount <= MAX_COUNT - count && length <= LogEntry.MAX_PAYLOAD_BYTES - writer.getLength();
+        }
+
+        /** Appends {@code envelopeCount} adjacent envelopes, and returns the index of the first in the batch. */
+        public int add(byte[] array, int offset, int length, int envelopeCount) {
+            if (!canAdd(length, envelopeCount)) {
+                throw new IllegalStateException("length=%d and envelopeCount=%d do not fit after length=%d and count=%d"
+                        .formatted(length, envelopeCount, writer.getLength(), count));
+            }
+            writer.writeBytes(array, offset, length);
+            count += envelopeCount;
+            return count - envelopeCount;
+        }
+
+        /** Returns the payload, and empties this builder. */
+        public byte[] build(long origin, long sequence) {
+            byte[] payload = writer.toByteArray();
+            Bytes.putLong(payload, 0, origin);
+            Bytes.putLong(payload, SEQUENCE_OFFSET, sequence);
+            Bytes.putInt(payload, COUNT_OFFSET, count);
+            writer.truncate(HEADER_BYTES);
+            count = 0;
+            return payload;
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package io.cinnabar.engine.segment;
+
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import org.agrona.BufferUtil;
+import org.agrona.UnsafeApi;
+
+/**
+ * The native memory of one engine: allocation, byte counts, and the lifetime that makes closing safe while tasks still
+ * run. Thread-safe.
+ */
+public final class SegmentMemory {
+    private static final int CLOSED_FLAG = Integer.MIN_VALUE;
+
+    private final int partCount;
+    private final long detailsPartMask;
+    private final Runnable deallocator;
+    private final AtomicInteger userCount = new AtomicInteger();
+    private final LongAdder allocatedBytes = new LongAdder();
+    private final LongAdder mutableBytes = new LongAdder();
+    private final LongAdder detailsBytes = new LongAdder();
+    private final LongAdder nonResidentBytes = new LongAdder();
+
+    /** Takes the state machine's layout, and the action that frees everything once the last user has left. */
+    public SegmentMemory(int partCount, long detailsPartMask, Runnable deallocator) {
+        if (partCount < 1 || partCount > Long.SIZE || (detailsPartMask & ~getLowMask(partCount)) != 0) {
+            throw new IllegalArgumentException(
+                    "partCount=%d or detailsPartMask=%x is invalid".formatted(partCount, detailsPartMask));
+        }
+        this.partCount = partCount;
+        this.detailsPartMask = detailsPartMask;
+        this.deallocator = deallocator;
+    }
+
+    /** Keeps the memory valid until {@link #exit}. Returns false, and needs no exit, once closed. */
+    public boolean enter() {
+        return userCount.getAndUpdate(count -> count < 0 ? count : count + 1) >= 0;
+    }
+
+    public void exit() {
+        if (userCount.decrementAndGet() == CLOSED_FLAG) {
+            deallocator.run();
+        }
+    }
+
+    public void close() {
+        if (userCount.getAndUpdate(count -> count | CLOSED_FLAG) == 0) {
+            deallocator.run();
+        }
+    }
+
+    public boolean isClosed() {
+        return userCount.get() < 0;
+    }
+
+    public MemoryUsage getUsage() {
+        return new MemoryUsage(mutableBytes.sum(), detailsBytes.sum(), nonResidentBytes.sum(), allocatedBytes.sum());
+    }
+
+    int getPartCount() {
+        return partCount;
+    }
+
+    long getPartMask() {
+        return getLowMask(partCount);
+    }
+
+    long getDetailsPartMask() {
+        return detailsPartMask;
+    }
+
+    void addStateBytes(long mutableDelta, long detailsDelta) {
+        mutableBytes.add(mutableDelta);
+        detailsBytes.add(detailsDelta);
+    }
+
+    void addNonResidentBytes(long delta) {
+        nonResidentBytes.add(delta);
+    }
+
+    /** Resizes a block. Address 0 and capacity 0 stand for no block, so this also allocates and frees. */
+    long reallocate(long address, long oldCapacity, long newCapacity) {
+        long newAddress = UnsafeApi.reallocateMemory(address, newCapacity);
+        allocatedBytes.add(newCapacity - oldCapacity);
+        return newAddress;
+    }
+
+    long allocate(long capacity) {
+        return reallocate(0, 0, capacity);
+    }
+
+    void free(long address, long capacity) {
+        reallocate(address, capacity, 0);
+    }
+
+    /** Returns the capacity for a block that has outgrown its own: geometric, with little slack. */
+    static int getGrownCapacity(int length) {
+        return (int) Math.min(Integer.MAX_VALUE, 32L + length + (length >> 3));
+    }
+
+    static void copyIn(byte[] source, int sourceOffset, long address, int length) {
+        Objects.checkFromIndexSize(sourceOffset, length, source.length);
+        UnsafeApi.copyMemory(source, BufferUtil.ARRAY_BASE_OFFSET + sourceOffset, null, address, length);
+    }
+
+    static void copyOut(long address, byte[] target, int targetOffset, int length) {
+        Objects.checkFromIndexSize(targetOffset, length, target.length);
+        UnsafeApi.copyMemory(null, address, target, BufferUtil.ARRAY_BASE_OFFSET + targetOffset, length);
+    }
+
+    private static long getLowMask(int bitCount) {
+        return -1L >>> (Long.SIZE - bitCount);
+    }
+}

@@ -1,0 +1,136 @@
+package io.cinnabar.engine.segment;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps keys to segments and to dense ids, which are reused. The dispatcher keeps its per-segment state in arrays by id,
+ * so it never touches an object that workers write. Confined to the dispatching thread.
+ */
+public final class SegmentTable {
+    /** The id of a segment that is always empty. Reads of absent keys use it, and so add nothing to the table. */
+    public static final int ABSENT_ID = 0;
+
+    /** Part of the replicated behaviour: a SWEEP entry names one of this many buckets. */
+    public static final int SWEEP_BUCKET_COUNT = 256;
+
+    private static final int INITIAL_CAPACITY = 16;
+    private static final float LOAD_FACTOR = 0.6f;
+
+    private final SegmentMemory memory;
+    private final IntArrayList freeIds = new IntArrayList();
+    private final @Nullable IntArrayList[] idsByBucket = new IntArrayList[SWEEP_BUCKET_COUNT];
+    private Long2LongHashMap idsByKey = new Long2LongHashMap(INITIAL_CAPACITY, LOAD_FACTOR, ABSENT_ID);
+    private @Nullable Segment[] segmentsById = new Segment[INITIAL_CAPACITY];
+    private long[] keysById = new long[INITIAL_CAPACITY];
+    private int idLimit = ABSENT_ID + 1;
+
+    public SegmentTable(SegmentMemory memory) {
+        this.memory = memory;
+        segmentsById[ABSENT_ID] = new Segment(0, memory);
+    }
+
+    public static int getSweepBucket(long key) {
+        return (int) key & (SWEEP_BUCKET_COUNT - 1);
+    }
+
+    /** Returns the key's id, or {@link #ABSENT_ID}. */
+    public int findId(long key) {
+        return (int) idsByKey.get(key);
+    }
+
+    /** Adds an empty segment for an absent key, and returns its id. */
+    public int addEmpty(long key) {
+        return add(Segment.createEmpty(key, memory));
+    }
+
+    /** Removes an empty segment that no request is using. */
+    public void remove(int id) {
+        long key = keysById[id];
+        idsByKey.remove(key);
+        getBucket(getSweepBucket(key)).fastUnorderedRemoveInt(id);
+        segmentsById[id] = null;
+        freeIds.addInt(id);
+    }
+
+    public Segment getSegment(int id) {
+        return Objects.requireNonNull(segmentsById[id]);
+    }
+
+    public long getKey(int id) {
+        return keysById[id];
+    }
+
+    /** Returns the live array. It remains valid for a segment until that is removed, also after the table grows. */
+    public @Nullable Segment[] getSegmentsById() {
+        return segmentsById;
+    }
+
+    /** Returns an upper bound of all ids, which changes rarely: the length for arrays that are indexed by id. */
+    public int getCapacity() {
+        return keysById.length;
+    }
+
+    public int getSegmentCount() {
+        return idsByKey.size();
+    }
+
+    public int[] getBucketIds(int bucket) {
+        return getBucket(bucket).toIntArray();
+    }
+
+    /** Frees the native memory of all segments. */
+    public void free() {
+        for (Segment segment : segmentsById) {
+            if (segment != null) {
+                segment.free();
+            }
+        }
+    }
+
+    /** Adds a segment without contents for each key, with ids from 1 in that order. The table must be new. */
+    Segment[] addPlaceholders(long[] keys) {
+        if (idLimit != ABSENT_ID + 1) {
+            throw new IllegalStateException("the table already has idLimit=%d".formatted(idLimit));
+        }
+        idsByKey = new Long2LongHashMap((int) (keys.length / LOAD_FACTOR) + INITIAL_CAPACITY, LOAD_FACTOR, ABSENT_ID);
+        resize(keys.length + INITIAL_CAPACITY);
+        Segment[] placeholders = new Segment[keys.length];
+        for (int index = 0; index < keys.length; index++) {
+            placeholders[index] = new Segment(keys[index], memory);
+            add(placeholders[index]);
+        }
+        return placeholders;
+    }
+
+    private int add(Segment segment) {
+        int id = freeIds.isEmpty() ? idLimit++ : freeIds.popInt();
+        if (id == keysById.length) {
+            resize(id + (id >> 1));
+        }
+        if (idsByKey.put(segment.getKey(), id) != ABSENT_ID) {
+            throw new IllegalArgumentException("key=%x is added twice".formatted(segment.getKey()));
+        }
+        segmentsById[id] = segment;
+        keysById[id] = segment.getKey();
+        getBucket(getSweepBucket(segment.getKey())).addInt(id);
+        return id;
+    }
+
+    private void resize(int capacity) {
+        segmentsById = Arrays.copyOf(segmentsById, capacity);
+        keysById = Arrays.copyOf(keysById, capacity);
+    }
+
+    private IntArrayList getBucket(int bucket) {
+        IntArrayList ids = idsByBucket[bucket];
+        if (ids == null) {
+            ids = new IntArrayList();
+            idsByBucket[bucket] = ids;
+        }
+        return ids;
+    }
+}

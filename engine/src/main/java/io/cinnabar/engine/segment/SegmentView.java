@@ -1,0 +1,142 @@
+package io.cinnabar.engine.segment;
+
+import io.cinnabar.engine.SegmentAccess;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Envelope;
+import java.util.Objects;
+import org.agrona.UnsafeApi;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A reusable {@link SegmentAccess} that enforces the declared mask. Confined to the thread of its context. */
+final class SegmentView implements SegmentAccess {
+    private static final long HEADER_MASK = 1L << Envelope.HEADER_PART;
+
+    private final RequestContext context;
+    private final SegmentMemory memory;
+    private final long existingMask;
+    private long key;
+    // An id rather than a reference: storing a reference costs a garbage collector barrier per request.
+    private int segmentId;
+    private long readableMask;
+    private long writableMask;
+
+    SegmentView(RequestContext context, SegmentMemory memory) {
+        this.context = context;
+        this.memory = memory;
+        this.existingMask = memory.getPartMask();
+    }
+
+    void bind(long newKey, int newSegmentId, long declaredMask, boolean isWritable) {
+        key = newKey;
+        segmentId = newSegmentId;
+        readableMask = (declaredMask | HEADER_MASK) & existingMask;
+        long mask = declaredMask == Envelope.ALL_PARTS ? readableMask : readableMask & ~HEADER_MASK;
+        writableMask = isWritable ? mask : 0;
+    }
+
+    @Override
+    public long getKey() {
+        return key;
+    }
+
+    @Override
+    public int getPartLength(int part) {
+        return getForRead(part).getPartLength(part);
+    }
+
+    @Override
+    public void wrapForRead(int part, UnsafeBuffer view) {
+        wrapPart(getForRead(part), part, view);
+    }
+
+    @Override
+    public void wrapForWrite(int part, UnsafeBuffer view) {
+        wrapPart(getForWrite(part), part, view);
+    }
+
+    @Override
+    public void resizePart(int part, int length, UnsafeBuffer view) {
+        if (length < 0) {
+            throw new IllegalArgumentException("length=%d of part=%d is negative".formatted(length, part));
+        }
+        Segment segment = getForWrite(part);
+        int oldLength = segment.getPartLength(part);
+        if (length != oldLength) {
+            segment.setPartLength(part, length);
+            context.addStateBytes(length - oldLength, 0);
+        }
+        if (length > oldLength) {
+            UnsafeApi.setMemory(segment.getPartAddress(part) + oldLength, length - oldLength, (byte) 0);
+        }
+        wrapPart(segment, part, view);
+    }
+
+    @Override
+    public int getDetailsLength(int part) {
+        return getForRead(part).getDetailsLength(part);
+    }
+
+    @Override
+    public int appendDetails(int part, byte[] source, int sourceOffset, int length) {
+        Objects.checkFromIndexSize(sourceOffset, length, source.length);
+        checkPart(part, memory.getDetailsPartMask(), "details");
+        Segment segment = getForWrite(part);
+        Details details = segment.getDetails(part);
+        if (details == null) {
+            details = Details.createEmpty(memory, key, part, context.getGeneration());
+            segment.setDetails(part, details);
+        }
+        context.addStateBytes(0, DetailsRecords.RECORD_HEADER_BYTES + length);
+        return details.appendRecord(source, sourceOffset, length);
+    }
+
+    @Override
+    public void readDetails(int part, int detailsOffset, ByteWriter target) {
+        requireDetails(getForRead(part), part).readRecord(detailsOffset, target);
+    }
+
+    @Override
+    public void compactDetails(int part, int[] detailsOffsets, int count) {
+        checkPart(part, memory.getDetailsPartMask(), "details");
+        Segment segment = getForWrite(part);
+        int oldLength = segment.getDetailsLength(part);
+        segment.setDetails(
+                part,
+                count == 0
+                        ? null
+                        : requireDetails(segment, part).compact(context.getGeneration(), detailsOffsets, count));
+        context.addStateBytes(0, segment.getDetailsLength(part) - oldLength);
+    }
+
+    private Segment getForRead(int part) {
+        checkPart(part, readableMask, "readable");
+        return context.resolve(segmentId);
+    }
+
+    private Segment getForWrite(int part) {
+        checkPart(part, writableMask, "writable");
+        context.announceWrite();
+        Segment segment = context.resolve(segmentId);
+        segment.invalidateHash();
+        return segment;
+    }
+
+    private void checkPart(int part, long mask, String maskName) {
+        if (part >>> 6 != 0 || (mask >>> part & 1) == 0) {
+            throw new IllegalStateException(
+                    "part=%d of key=%x is outside the %s mask %x".formatted(part, key, maskName, mask));
+        }
+    }
+
+    private Details requireDetails(Segment segment, int part) {
+        Details details = segment.getDetails(part);
+        if (details == null) {
+            throw new IllegalStateException("part=%d of key=%x has no details".formatted(part, key));
+        }
+        return details;
+    }
+
+    private static void wrapPart(Segment segment, int part, UnsafeBuffer view) {
+        view.wrap(segment.getPartAddress(part), segment.getPartLength(part));
+    }
+}
