@@ -111,7 +111,7 @@ public final class Log implements AutoCloseable {
      * @throws DamagedFileException if the entry at {@code fromIndex} is damaged; later damage shortens the result
      */
     public EncodedEntries read(long fromIndex, long toIndex, int maxBytes) {
-        return reader.read(fromIndex, Math.min(toIndex, getLastReadableIndex()), maxBytes);
+        return reader.read(fromIndex, toIndex, maxBytes);
     }
 
     /** Estimates the size of the stored entries from {@code fromIndex} to {@code toIndex}, inclusive. */

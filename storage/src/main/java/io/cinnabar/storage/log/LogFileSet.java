@@ -108,6 +108,10 @@ final class LogFileSet implements AutoCloseable {
         retainIndex = newRetainIndex;
     }
 
+    synchronized void limitCheckpointIndex(long index) {
+        checkpointIndex = Math.min(checkpointIndex, index);
+    }
+
     /** Returns the size for a new file. It grows with the log, so that a small log takes little time and space. */
     synchronized int getNewFileBytes() {
         long dataBytes = 0;

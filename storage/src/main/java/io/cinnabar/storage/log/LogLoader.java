@@ -154,6 +154,7 @@ final class LogLoader {
     /** Returns the intact prefix of the inclusive range. */
     private List<LogEntry> readEntries(long fromIndex, long toIndex) {
         List<LogEntry> entries = new ArrayList<>();
+        files.setLastReadableIndex(toIndex);
         try {
             while (fromIndex + entries.size() <= toIndex) {
                 long index = fromIndex + entries.size();

@@ -17,9 +17,9 @@ final class LogReader {
         this.files = files;
     }
 
-    /** See {@link Log#read}. The caller ensures that no entry up to {@code toIndex} is being replaced. */
+    /** See {@link Log#read}. */
     EncodedEntries read(long fromIndex, long toIndex, int maxBytes) {
-        RangeRead range = new RangeRead(fromIndex, toIndex, maxBytes);
+        RangeRead range = new RangeRead(fromIndex, Math.min(toIndex, files.getLastReadableIndex()), maxBytes);
         range.run();
         return new EncodedEntries(
                 fromIndex,
@@ -52,7 +52,7 @@ final class LogReader {
         private long nextIndex;
         private int startOffset;
         private int endOffset;
-        private boolean isFull;
+        private boolean isFinished;
 
         RangeRead(long fromIndex, long toIndex, int maxBytes) {
             this.fromIndex = fromIndex;
@@ -63,7 +63,7 @@ final class LogReader {
 
         void run() {
             try {
-                while (nextIndex <= toIndex && !isFull) {
+                while (nextIndex <= toIndex && !isFinished) {
                     LogFile file = files.findFile(nextIndex);
                     if (file == null) {
                         return;
@@ -78,14 +78,20 @@ final class LogReader {
         }
 
         void readFile(LogFile file) {
+            // A reset since the start of this read may have lowered the last readable index.
+            long lastIndex = Math.min(Math.min(toIndex, file.getLastIndex()), files.getLastReadableIndex());
+            if (lastIndex < nextIndex) {
+                isFinished = true;
+                return;
+            }
             try {
-                readBatches(file, Math.min(toIndex, file.getLastIndex()));
+                readBatches(file, lastIndex);
             } catch (StorageException e) {
                 // A file is closed before it is recycled, so what was verified is right and a failure is no damage.
                 if (!file.isClosed()) {
                     throw e;
                 }
-                isFull = true;
+                isFinished = true;
             }
         }
 
@@ -98,7 +104,7 @@ final class LogReader {
             int expectedEndSector = start.sector() + Sectors.countForPayload((int) expectedBytes);
             BatchReader reader =
                     new BatchReader(file, start, expectedEndSector + LogFile.SEARCH_STRIDE / 2, file.getEndSector());
-            while (nextIndex <= lastIndex && !isFull) {
+            while (nextIndex <= lastIndex && !isFinished) {
                 long batchIndex = reader.getNextIndex();
                 buffer.truncate(endOffset);
                 if (!reader.readBatch(buffer)) {
@@ -117,13 +123,13 @@ final class LogReader {
                 endOffset += BatchReader.getEntryLength(array, endOffset);
                 startOffset = endOffset;
             }
-            while (nextIndex <= lastIndex && !isFull) {
+            while (nextIndex <= lastIndex && !isFinished) {
                 int entryEnd = endOffset + BatchReader.getEntryLength(array, endOffset);
                 if (entryEnd - startOffset <= maxBytes || nextIndex == fromIndex) {
                     endOffset = entryEnd;
                     nextIndex++;
                 }
-                isFull = entryEnd - startOffset >= maxBytes;
+                isFinished = entryEnd - startOffset >= maxBytes;
             }
         }
     }

@@ -68,6 +68,7 @@ final class WriteQueue {
         }
         advanceSequence(sequence);
         operations.add(new BeginFile(sequence, index + 1, term));
+        files.limitCheckpointIndex(index);
         lastIndex = index;
         commitIndex = index;
     }

@@ -1,0 +1,257 @@
+package io.cinnabar.storage.log;
+
+import static io.cinnabar.storage.log.LogFixture.createEntries;
+import static io.cinnabar.storage.log.LogFixture.createEntry;
+import static io.cinnabar.storage.log.LogFixture.createPoint;
+import static io.cinnabar.storage.log.LogFixture.describe;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import static org.awaitility.Awaitility.await;
+
+import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.file.DiskFileSystem;
+import io.cinnabar.storage.file.FileIdentity;
+import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.file.MemoryFileSystem;
+import io.cinnabar.storage.file.StorageException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LogTests {
+    private static final int FILE_BYTES = 32768;
+    private static final int RETENTION_BYTES = 8 * FILE_BYTES;
+
+    private final LogFixture fixture = new LogFixture(1, new LogSettings(FILE_BYTES, FILE_BYTES, RETENTION_BYTES));
+    private final MemoryFileSystem fileSystem = fixture.fileSystem;
+
+    @Test
+    void reopenReturnsTheRecordedCommitIndexAndTheTail() {
+        fixture.openAndStart(LogPoint.ORIGIN);
+        List<LogEntry> entries = createEntries(1, 100, 3, 900);
+        fixture.append(entries, 40);
+        fixture.runTasks();
+        assertThat(fixture.syncedSequence).isEqualTo(1);
+        fileSystem.losePower();
+
+        OpenedLog opened = fixture.open(createPoint(10, 3));
+
+        assertThat(opened.firstIndex()).isEqualTo(1);
+        assertThat(opened.committedIndex()).isEqualTo(40);
+        assertThat(opened.committedTerm()).isEqualTo(3);
+        assertThat(opened.committedLogTime()).isEqualTo(400);
+        assertThat(describe(opened.tail())).isEqualTo(describe(entries.subList(40, 100)));
+    }
+
+    @Test
+    void logWithoutTheCheckpointTermIsReset() {
+        fixture.openAndStart(LogPoint.ORIGIN);
+        fixture.append(createEntries(1, 10, 1, 10), 2);
+        fixture.runTasks();
+
+        assertThat(fixture.open(createPoint(5, 1)).getLastIndex()).isEqualTo(10);
+        OpenedLog opened = fixture.open(createPoint(5, 2));
+
+        assertThat(opened.damage()).isNull();
+        assertThat(opened.firstIndex()).isEqualTo(6);
+        assertThat(opened.getLastIndex()).isEqualTo(5);
+    }
+
+    @Test
+    void entriesThatAQueuedTruncationReplacesAreNotReadable() {
+        fixture.openAndStart(LogPoint.ORIGIN);
+        fixture.append(createEntries(1, 10, 1, 10), 2);
+        fixture.runTasks();
+
+        fixture.append(createEntries(3, 10, 2, 10), 2);
+        fixture.log.advanceCommitIndex(10);
+        assertThat(fixture.readFrom(3)).isEmpty();
+
+        fixture.runTasks();
+        assertThat(describe(fixture.readFrom(3))).isEqualTo(describe(createEntries(3, 10, 2, 10)));
+    }
+
+    @Test
+    void queuedAppendsShareOneWriteAndOneSync() {
+        fixture.openAndStart(LogPoint.ORIGIN);
+        long operationCount = fileSystem.getOperationCount();
+        for (LogEntry entry : createEntries(1, 10, 1, 71)) {
+            fixture.append(List.of(entry), 0);
+        }
+        assertThat(fixture.log.getQueuedBytes()).isEqualTo(1000);
+
+        fixture.runTasks();
+        assertThat(fileSystem.getOperationCount()).isEqualTo(operationCount + 2);
+        assertThat(fixture.syncedSequence).isEqualTo(10);
+
+        fixture.append(List.of(), 10);
+        fixture.runTasks();
+        assertThat(fixture.syncedSequence).isEqualTo(11);
+    }
+
+    @Test
+    void largestEntriesExtendASmallFile() {
+        fixture.openAndStart(LogPoint.ORIGIN);
+        List<LogEntry> entries = createEntries(1, 3, 1, LogEntry.MAX_PAYLOAD_BYTES);
+        fixture.append(entries, 2);
+        fixture.runTasks();
+        fileSystem.losePower();
+
+        assertThat(describe(fixture.readAbove(0, fixture.open(LogPoint.ORIGIN))))
+                .isEqualTo(describe(entries));
+    }
+
+    @Test
+    void invalidAppendsAreRejected() {
+        fixture.openAndStart(LogPoint.ORIGIN);
+        fixture.append(createEntries(1, 5, 1, 10), 3);
+
+        assertThatIllegalArgumentException().isThrownBy(() -> fixture.append(createEntries(7, 7, 1, 10), 3));
+        assertThatIllegalArgumentException().isThrownBy(() -> fixture.append(createEntries(3, 7, 2, 10), 3));
+        assertThatIllegalArgumentException().isThrownBy(() -> fixture.log.append(1, createEntries(6, 6, 1, 10), 3));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> fixture.append(List.of(createEntry(6, 1, 10), createEntry(8, 1, 10)), 3));
+    }
+
+    @Test
+    void retentionHonorsTheCheckpointThenTheLeaseThenTheBudget() {
+        fixture.openAndStart(LogPoint.ORIGIN);
+        fixture.appendEach(createEntries(1, 1000, 1, 900));
+        assertThat(fixture.log.estimateBytes(101, 600)).isCloseTo(500 * 929L, withinPercentage(10));
+
+        discardBefore(100, Long.MAX_VALUE);
+        assertThat(fixture.log.getFirstIndex()).isBetween(70L, 100L);
+
+        discardBefore(1000, 1);
+        assertThat(getUsedFileBytes()).isBetween(2L * RETENTION_BYTES - FILE_BYTES, 2L * RETENTION_BYTES + FILE_BYTES);
+
+        discardBefore(1000, 700);
+        assertThat(fixture.log.getFirstIndex()).isBetween(670L, 700L);
+
+        discardBefore(1000, Long.MAX_VALUE);
+        assertThat(getUsedFileBytes())
+                .isBetween((long) RETENTION_BYTES - FILE_BYTES, RETENTION_BYTES + (long) FILE_BYTES);
+        assertThat(fixture.log.read(1, 1000, 1000).isEmpty()).isTrue();
+        assertThat(fixture.log.getDiskBytes()).isEqualTo(fileSystem.getUsedBytes());
+    }
+
+    @Test
+    void fullLogRecyclesItsFiles() {
+        fixture.openAndStart(LogPoint.ORIGIN);
+        appendWithCheckpoints(1, 500);
+        List<FileIdentity> identities = listIdentities();
+
+        appendWithCheckpoints(501, 1500);
+
+        assertThat(listIdentities()).isSubsetOf(identities);
+        fixture.log.close();
+        assertThat(fileSystem.getOpenHandleCount()).isZero();
+    }
+
+    @Test
+    void nothingIsWrittenOrReportedAfterAFailedSync() {
+        fixture.openAndStart(LogPoint.ORIGIN);
+        fileSystem.failNextSync("log-");
+        fixture.append(createEntries(1, 1, 1, 10), 1);
+        assertThatThrownBy(fixture::runTasks)
+                .isInstanceOf(StorageException.class)
+                .hasMessageContaining("sync of file=memory/log-0000000001");
+        long operationCount = fileSystem.getOperationCount();
+
+        fixture.appendEach(createEntries(2, 2, 1, 10));
+
+        assertThat(fixture.syncedSequence).isZero();
+        assertThat(fixture.log.getLastReadableIndex()).isZero();
+        assertThat(fileSystem.getOperationCount()).isEqualTo(operationCount);
+    }
+
+    @Test
+    void fullDiskKeepsSyncedEntriesAndLeavesNoPartialFile() {
+        fixture.openAndStart(LogPoint.ORIGIN);
+        fileSystem.setCapacityBytes(5 * FILE_BYTES);
+        assertThatThrownBy(() -> fixture.appendEach(createEntries(1, 1000, 1, 900)))
+                .hasMessageContaining("No space left on device");
+        assertThat(fileSystem.exists(NewLogFile.TEMPORARY_NAME)).isFalse();
+        fileSystem.losePower();
+        fileSystem.setCapacityBytes(Long.MAX_VALUE);
+
+        OpenedLog opened = fixture.openAndStart(LogPoint.ORIGIN);
+        assertThat(opened.damage()).isNull();
+        assertThat(opened.getLastIndex()).isGreaterThanOrEqualTo(fixture.syncedSequence);
+        fixture.appendEach(createEntries(opened.getLastIndex() + 1, 1000, 1, 900));
+        assertThat(fixture.readFrom(1)).hasSize(1000);
+    }
+
+    @Test
+    void readsOnDiskAreCorrectDuringAppendsTruncationsAndRecycling(@TempDir Path directory) throws Exception {
+        FileSystem disk = new DiskFileSystem(directory);
+        Log.format(disk);
+        LogSettings settings = new LogSettings(FILE_BYTES, FILE_BYTES, 0);
+        int lastIndex = 1000;
+        AtomicBoolean isRunning = new AtomicBoolean(true);
+        AtomicInteger readCount = new AtomicInteger();
+        Semaphore syncs = new Semaphore(0);
+        try (Log log = Log.open(disk, settings, LogPoint.ORIGIN).log();
+                ExecutorService pool = Executors.newFixedThreadPool(4)) {
+            log.start(pool, pool, _ -> syncs.release());
+            Future<?> reader = pool.submit(() -> {
+                while (isRunning.get()) {
+                    EncodedEntries read = log.read(log.getFirstIndex(), Long.MAX_VALUE, 50_000);
+                    assertThat(describe(read.decode()))
+                            .isEqualTo(describe(createEntries(read.firstIndex(), read.getLastIndex(), 2, 3000)));
+                    readCount.addAndGet(read.entryCount());
+                    log.scrub(10_000);
+                }
+            });
+            try {
+                for (int index = 1; index <= lastIndex; index += 10) {
+                    log.append(index, createEntries(index, index + 11, 1, 100), index - 1);
+                    assertThat(syncs.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+                    log.append(index + 1, createEntries(index, index + 9, 2, 3000), index + 9);
+                    assertThat(syncs.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+                    log.discardBefore(index, Long.MAX_VALUE);
+                }
+                await().atMost(Duration.ofSeconds(30)).until(() -> readCount.get() > 0 && log.getFirstIndex() > 900);
+            } finally {
+                isRunning.set(false);
+            }
+            reader.get();
+        }
+        OpenedLog opened = Log.open(disk, settings, createPoint(lastIndex - 9, 2));
+        opened.log().close();
+        assertThat(opened.damage()).isNull();
+        assertThat(opened.committedIndex()).isEqualTo(lastIndex);
+    }
+
+    private void appendWithCheckpoints(long firstIndex, long lastIndex) {
+        for (LogEntry entry : createEntries(firstIndex, lastIndex, 1, 900)) {
+            fixture.appendEach(List.of(entry));
+            discardBefore(entry.index(), Long.MAX_VALUE);
+        }
+    }
+
+    private void discardBefore(long checkpointIndex, long retainIndex) {
+        fixture.log.discardBefore(checkpointIndex, retainIndex);
+        fixture.runTasks();
+    }
+
+    private long getUsedFileBytes() {
+        return fileSystem.getUsedBytes() - 2 * FILE_BYTES;
+    }
+
+    private List<FileIdentity> listIdentities() {
+        return fileSystem.listFiles().stream().map(fileSystem::getIdentity).toList();
+    }
+}

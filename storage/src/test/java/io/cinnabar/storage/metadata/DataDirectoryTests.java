@@ -1,0 +1,175 @@
+package io.cinnabar.storage.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.file.DiskFileSystem;
+import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.file.MemoryFileSystem;
+import io.cinnabar.storage.file.MemoryFileSystem.Image;
+import io.cinnabar.storage.file.MemoryFileSystem.RestoreMode;
+import io.cinnabar.storage.file.SimulatedCrashException;
+import io.cinnabar.storage.log.Log;
+import io.cinnabar.storage.log.LogSettings;
+import io.cinnabar.storage.metadata.DataDirectory.Condition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTests {
+    private static final DirectoryIdentity IDENTITY = new DirectoryIdentity(new UUID(1, 2), 2, 5);
+
+    private final MemoryFileSystem fileSystem = new MemoryFileSystem("/data", 1);
+
+    @Test
+    void formattedDirectoryIsIntactAndCannotBeFormattedAgain() {
+        DataDirectory.format(fileSystem, IDENTITY);
+        fileSystem.losePower();
+
+        assertThat(readCondition(fileSystem)).isEqualTo(Condition.INTACT);
+        assertThat(Log.open(fileSystem, LogSettings.DEFAULT, LogPoint.ORIGIN).damage())
+                .isNull();
+        assertThatThrownBy(() -> DataDirectory.format(fileSystem, IDENTITY))
+                .hasMessageContaining("cannot be formatted");
+    }
+
+    @Test
+    void emptyDirectoryIsNeverIntactBeforeItsFirstMetadataIsDurable() {
+        for (int seed = 0; seed < 200; seed++) {
+            MemoryFileSystem emptyFileSystem = new MemoryFileSystem(seed);
+            DataDirectory directory = DataDirectory.open(emptyFileSystem, IDENTITY);
+            assertThat(directory.getCondition()).isEqualTo(Condition.EMPTY);
+            emptyFileSystem.crashAfter(seed % 10);
+            assertThatThrownBy(() -> directory.writeMetadata(new byte[] {1}))
+                    .isInstanceOf(SimulatedCrashException.class);
+            emptyFileSystem.losePower();
+
+            DataDirectory reopened = DataDirectory.open(emptyFileSystem, IDENTITY);
+            if (reopened.getCondition() == Condition.INTACT) {
+                assertThat(reopened.getMetadata()).containsExactly(1);
+            }
+            reopened.writeMetadata(new byte[] {2});
+            reopened.close();
+            assertThat(readCondition(emptyFileSystem)).isEqualTo(Condition.INTACT);
+        }
+    }
+
+    @Test
+    void powerLossDuringAWriteLeavesTheOldOrNewMetadataIntact() {
+        DataDirectory.format(fileSystem, IDENTITY);
+        for (int i = 0; i < 200; i++) {
+            DataDirectory directory = DataDirectory.open(fileSystem, IDENTITY);
+            directory.writeMetadata(new byte[700]);
+            fileSystem.crashAfter(i % 5);
+            assertThatThrownBy(() -> directory.writeMetadata(new byte[900]))
+                    .isInstanceOf(SimulatedCrashException.class);
+            fileSystem.losePower();
+
+            try (DataDirectory reopened = DataDirectory.open(fileSystem, IDENTITY)) {
+                assertThat(reopened.getCondition()).isEqualTo(Condition.INTACT);
+                assertThat(reopened.getMetadata().length).isIn(700, 900);
+            }
+        }
+    }
+
+    @Test
+    void restoreShowsAsACopyUnlessItIsABlockLevelRollback() {
+        DataDirectory.format(fileSystem, IDENTITY);
+        Image image = fileSystem.copy();
+        for (RestoreMode mode : RestoreMode.values()) {
+            writeMetadata(fileSystem);
+            fileSystem.restore(image, mode);
+            assertThat(readCondition(fileSystem))
+                    .isEqualTo(mode == RestoreMode.ROLL_BACK_BLOCKS ? Condition.INTACT : Condition.COPY);
+        }
+    }
+
+    @Test
+    void overwriteInPlaceOnDiskShowsAsACopy(@TempDir Path path) throws IOException {
+        FileSystem disk = new DiskFileSystem(path);
+        DataDirectory.format(disk, IDENTITY);
+        byte[] backup = Files.readAllBytes(path.resolve("metadata"));
+        writeMetadata(disk);
+        assertThat(readCondition(disk)).isEqualTo(Condition.INTACT);
+
+        Files.write(path.resolve("metadata"), backup);
+
+        assertThat(readCondition(disk)).isEqualTo(Condition.COPY);
+    }
+
+    @Test
+    void everyBitFlipTruncationAndMissingFileIsDamage() {
+        DataDirectory.format(fileSystem, IDENTITY);
+        Image image = fileSystem.copy();
+        SplittableRandom random = new SplittableRandom(1);
+        for (String name : List.of("identity", "metadata")) {
+            byte[] content = image.files().get(name).content();
+            for (int bitOffset = 0; bitOffset < 8 * content.length; bitOffset++) {
+                fileSystem.flipBit(name, bitOffset);
+                assertThat(readCondition(fileSystem)).isEqualTo(Condition.DAMAGED);
+
+                byte[] malformed = Arrays.copyOf(content, bitOffset / 8);
+                if (random.nextBoolean()) {
+                    random.nextBytes(malformed);
+                }
+                fileSystem.replaceFile(name, malformed);
+                assertThat(readCondition(fileSystem)).isEqualTo(Condition.DAMAGED);
+                fileSystem.restore(image, RestoreMode.ROLL_BACK_BLOCKS);
+            }
+            fileSystem.delete(name);
+            assertThat(DataDirectory.open(fileSystem, IDENTITY).getDamage()).contains("/data/" + name);
+            fileSystem.restore(image, RestoreMode.ROLL_BACK_BLOCKS);
+        }
+    }
+
+    @Test
+    void directoryOfAnotherReplicaOrClusterIsRefusedUnmodified() {
+        DataDirectory.format(fileSystem, IDENTITY);
+        long operationCount = fileSystem.getOperationCount();
+
+        assertThatThrownBy(() -> DataDirectory.open(fileSystem, new DirectoryIdentity(new UUID(1, 2), 3, 5)))
+                .hasMessageMatching("directory=/data .*expected .*replicaId=3.*actual .*replicaId=2.*");
+        assertThatThrownBy(() -> DataDirectory.open(fileSystem, new DirectoryIdentity(new UUID(1, 9), 2, 5)))
+                .hasMessageContainingAll(new UUID(1, 9).toString(), new UUID(1, 2).toString());
+
+        assertThat(fileSystem.getOperationCount()).isEqualTo(operationCount);
+        assertThat(readCondition(fileSystem)).isEqualTo(Condition.INTACT);
+    }
+
+    @Test
+    void unknownVersionIsRefusedUnmodified() {
+        ChecksummedContent futureFormat = new ChecksummedContent(0x4e4e_4943, 2);
+        fileSystem.replaceFile("identity", futureFormat.finish(futureFormat.begin()));
+
+        assertThatThrownBy(() -> DataDirectory.open(fileSystem, IDENTITY))
+                .hasMessageContainingAll("/data/identity", "expected version=1", "actual version=2");
+        assertThat(fileSystem.listFiles()).containsExactly("identity");
+    }
+
+    @Test
+    void openDirectoryCannotBeOpenedAgain() {
+        try (DataDirectory _ = DataDirectory.open(fileSystem, IDENTITY)) {
+            assertThatThrownBy(() -> DataDirectory.open(fileSystem, IDENTITY))
+                    .hasMessageContainingAll("/data", "locked");
+        }
+    }
+
+    private static Condition readCondition(FileSystem fileSystem) {
+        try (DataDirectory directory = DataDirectory.open(fileSystem, IDENTITY)) {
+            return directory.getCondition();
+        }
+    }
+
+    private static void writeMetadata(FileSystem fileSystem) {
+        try (DataDirectory directory = DataDirectory.open(fileSystem, IDENTITY)) {
+            directory.writeMetadata(new byte[] {1});
+        }
+    }
+}
