@@ -2,9 +2,9 @@ package io.cinnabar.storage;
 
 /** What a log entry means. Ordinals are stored, so constants may only be appended. */
 public enum EntryType {
-    /** Only advances log time: the first entry of a term, or an idle leader's clock. */
+    /** Only advances log time. An idle leader appends it. */
     TIME,
-    /** Records the replica ids. Consensus defines the payload. */
+    /** Records the replica ids, as the first entry of each term. Consensus defines the payload. */
     MEMBERSHIP,
     /** Records the new incarnation of a stale replica. Consensus defines the payload. */
     INCARNATION,

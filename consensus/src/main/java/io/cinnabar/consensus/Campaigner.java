@@ -1,0 +1,86 @@
+package io.cinnabar.consensus;
+
+import io.cinnabar.consensus.RaftMessage.VotePhase;
+import io.cinnabar.consensus.RaftMessage.VoteRequest;
+import io.cinnabar.consensus.RaftMessage.VoteResponse;
+import org.jspecify.annotations.Nullable;
+
+/** One phase of an election: asks every peer until it grants, and starts over with a pre-vote after a timeout. */
+abstract sealed class Campaigner implements RoleState permits PreCandidate, Candidate {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    final RaftContext context;
+    private final VoteRequest request;
+    private final long timeoutMillis;
+    private final @Nullable VoteResponse[] responses;
+    private long deadlineMillis = NEVER;
+    private long resendMillis;
+    private long quorumMillis = NEVER;
+
+    Campaigner(RaftContext context, VotePhase phase, long timeoutMillis) {
+        this.context = context;
+        this.timeoutMillis = timeoutMillis;
+        responses = new VoteResponse[context.replicaCount + 1];
+        request = new VoteRequest(
+                context.metadata.getTerm(),
+                phase,
+                context.createUniqueId(),
+                context.log.getLastIndex(),
+                context.log.getLastTerm());
+    }
+
+    /** Moves to the next role if the responses suffice. */
+    abstract void countVotes();
+
+    final void handleVoteResponse(int from, VoteResponse response) {
+        if (response.ballotId() == request.ballotId() && getGrant(from) == null) {
+            responses[from] = response;
+        }
+    }
+
+    final @Nullable VoteResponse getResponse(int peerId) {
+        return responses[peerId];
+    }
+
+    final @Nullable VoteResponse getGrant(int peerId) {
+        VoteResponse response = responses[peerId];
+        return response != null && response.isGranted() ? response : null;
+    }
+
+    /** Returns the time since the first call, which the caller makes once it has a majority. */
+    final long getMillisSinceQuorum() {
+        quorumMillis = Math.min(quorumMillis, context.getNowMillis());
+        return context.getNowMillis() - quorumMillis;
+    }
+
+    final void shortenTimeout(long remainingMillis) {
+        deadlineMillis = Math.min(deadlineMillis, context.getNowMillis() + remainingMillis);
+    }
+
+    @Override
+    public final void tick() {
+        if (context.getNowMillis() >= deadlineMillis) {
+            context.becomeFollower();
+            context.startPreVote(false);
+        }
+    }
+
+    @Override
+    public final void flush() {
+        if (!context.metadata.isDurable()) {
+            return;
+        }
+        if (deadlineMillis == NEVER) {
+            shortenTimeout(context.addJitter(timeoutMillis));
+        }
+        if (context.getNowMillis() >= resendMillis) {
+            resendMillis = context.getNowMillis() + context.settings.getRetryMillis();
+            for (int peerId : context.peerIds) {
+                if (getGrant(peerId) == null) {
+                    context.send(peerId, request);
+                }
+            }
+        }
+        countVotes();
+    }
+}

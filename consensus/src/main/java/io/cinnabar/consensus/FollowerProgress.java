@@ -1,0 +1,177 @@
+package io.cinnabar.consensus;
+
+import io.cinnabar.consensus.RaftMessage.AppendRequest;
+import io.cinnabar.consensus.RaftMessage.AppendResponse;
+import io.cinnabar.storage.LogEntry;
+import java.util.List;
+
+/** The leader's replication pipeline to one follower. Everything that it has learned belongs to one incarnation. */
+final class FollowerProgress {
+    private final RaftContext context;
+    private final LogTail log;
+    private final int replicaId;
+
+    private boolean hasIncarnation;
+    private long incarnation;
+    /** The first round sent after {@link #incarnation} became known. No earlier incarnation can have received it. */
+    private long incarnationRound;
+
+    private long joinIndex;
+    private boolean isVoting;
+    private boolean isCatchingUp;
+    private long matchIndex;
+    private long votingRound;
+    private long responseMillis;
+    private long votingResponseMillis;
+
+    private long sentIndex;
+    private long sentCommitIndex;
+    /** Rejections of earlier rounds refer to messages that the last rewind has already replaced. */
+    private long rewindRound;
+    /** Permits one message outside the window, whose response shows where the window starts. */
+    private boolean isProbeAllowed = true;
+
+    private boolean isHeartbeatDue;
+
+    FollowerProgress(RaftContext context, int replicaId) {
+        this.context = context;
+        this.replicaId = replicaId;
+        log = context.log;
+        sentIndex = log.getLastIndex();
+        responseMillis = context.getNowMillis();
+        votingResponseMillis = responseMillis;
+    }
+
+    int getReplicaId() {
+        return replicaId;
+    }
+
+    boolean isKnownIncarnation(AppendResponse response) {
+        return hasIncarnation && response.incarnation() == incarnation;
+    }
+
+    /** Returns whether a response of an unknown incarnation is from a later one. */
+    boolean isLaterIncarnation(AppendResponse response) {
+        return response.round() >= incarnationRound;
+    }
+
+    /** Forgets all acknowledgements: the follower has restarted, possibly with a shorter log. */
+    void startIncarnation(long newIncarnation, long newJoinIndex, long nextRound) {
+        hasIncarnation = true;
+        incarnation = newIncarnation;
+        incarnationRound = nextRound;
+        joinIndex = newJoinIndex;
+        isVoting = false;
+        matchIndex = 0;
+        votingRound = 0;
+        rewindRound = 0;
+        isHeartbeatDue = true;
+    }
+
+    /** Applies a response of the known incarnation, and returns whether a rewind needs {@code nextRound} to start. */
+    boolean update(AppendResponse response, long nextRound) {
+        if (response.matchIndex() > log.getLastIndex()) {
+            throw new IllegalStateException("replica %d acknowledged matchIndex=%d above lastIndex=%d"
+                    .formatted(replicaId, response.matchIndex(), log.getLastIndex()));
+        }
+        responseMillis = context.getNowMillis();
+        isCatchingUp = response.isCatchingUp();
+        matchIndex = Math.max(matchIndex, response.matchIndex());
+        sentIndex = Math.max(sentIndex, matchIndex);
+        if (response.votingState().isVoting()) {
+            isVoting = true;
+            votingRound = Math.max(votingRound, response.round());
+            votingResponseMillis = responseMillis;
+        }
+        if (response.resumeIndex() == AppendResponse.NOT_REJECTED || response.round() < rewindRound) {
+            return false;
+        }
+        sentIndex = Math.clamp(response.resumeIndex(), matchIndex, log.getLastIndex());
+        if (!isReplicating()) {
+            return false;
+        }
+        sentCommitIndex = 0;
+        isProbeAllowed = true;
+        rewindRound = nextRound;
+        return true;
+    }
+
+    void requestHeartbeat() {
+        isHeartbeatDue = true;
+    }
+
+    /** Sends the entries that the window allows, or else an empty request if there is something to tell. */
+    void flush(long round) {
+        while (isReplicating() && sentIndex < log.getLastIndex() && (isProbeAllowed || isWindowOpen())) {
+            List<LogEntry> entries = log.getEntries(sentIndex + 1, context.settings.maxMessageBytes());
+            send(round, sentIndex, entries);
+            sentIndex += entries.size();
+            isProbeAllowed = false;
+        }
+        // The follower replies to clients from its own execution, so a new commit index does not wait for a heartbeat.
+        boolean isCommitDue =
+                isReplicating() && isActive() && sentCommitIndex < Math.min(log.getCommitIndex(), sentIndex);
+        if (isHeartbeatDue || isCommitDue) {
+            // A follower that pulls is asked about the last entry, so that its rejection reports its position.
+            send(round, isReplicating() ? sentIndex : log.getLastIndex(), List.of());
+        }
+    }
+
+    private void send(long round, long previousIndex, List<LogEntry> entries) {
+        isHeartbeatDue = false;
+        sentCommitIndex = log.getCommitIndex();
+        context.send(
+                replicaId,
+                new AppendRequest(
+                        context.metadata.getTerm(),
+                        round,
+                        previousIndex,
+                        log.getTerm(previousIndex),
+                        sentCommitIndex,
+                        log.getBaseIndex(),
+                        incarnation,
+                        joinIndex <= sentCommitIndex ? joinIndex : 0,
+                        entries));
+    }
+
+    private boolean isWindowOpen() {
+        return matchIndex >= log.getBaseIndex()
+                && log.getByteCount(matchIndex, sentIndex) < context.settings.maxInFlightBytes();
+    }
+
+    private boolean isReplicating() {
+        return !isCatchingUp && sentIndex >= log.getBaseIndex();
+    }
+
+    private boolean isActive() {
+        return context.getNowMillis() - responseMillis < context.settings.electionTimeoutMillis();
+    }
+
+    boolean canLead() {
+        return isVoting && isActive() && isReplicating();
+    }
+
+    /** Returns the index through which this follower does not need the leader's tail. */
+    long getUnneededIndex() {
+        if (!isActive() || sentIndex < log.getBaseIndex()) {
+            return Long.MAX_VALUE;
+        }
+        return isCatchingUp ? sentIndex : matchIndex;
+    }
+
+    long getVotingMatchIndex() {
+        return isVoting ? matchIndex : 0;
+    }
+
+    long getVotingRound() {
+        return votingRound;
+    }
+
+    long getVotingResponseMillis() {
+        return votingResponseMillis;
+    }
+
+    FollowerStatus getStatus() {
+        return new FollowerStatus(replicaId, matchIndex, isActive(), isVoting, isReplicating());
+    }
+}

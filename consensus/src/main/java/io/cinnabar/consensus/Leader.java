@@ -1,0 +1,215 @@
+package io.cinnabar.consensus;
+
+import io.cinnabar.consensus.RaftMessage.AppendResponse;
+import io.cinnabar.consensus.RaftMessage.ReadIndexRequest;
+import io.cinnabar.consensus.RaftMessage.ReadIndexResponse;
+import io.cinnabar.consensus.RaftMessage.TimeoutNow;
+import io.cinnabar.storage.EntryType;
+import io.cinnabar.storage.LogEntry;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Appends and commits entries, confirms reads, and steps down without a quorum. Only voting followers count. */
+final class Leader implements RoleState {
+    private static final int MAX_UNCONFIRMED_READS = 16_384;
+    private static final byte[] EMPTY_PAYLOAD = {};
+
+    /** A request that the first round started after its arrival, or any later round, confirms. */
+    private record UnconfirmedRead(int from, ReadIndexRequest request, long round) {}
+
+    private final RaftContext context;
+    private final LogTail log;
+    private final LogClock clock;
+    private final FollowerProgress[] followers;
+    private final long[] quorumValues;
+    private final ArrayDeque<UnconfirmedRead> unconfirmedReads = new ArrayDeque<>();
+    private final long firstIndexOfTerm;
+
+    private long round;
+    private boolean isBroadcastDue = true;
+    private long broadcastMillis;
+    private long appendMillis;
+    private @Nullable FollowerProgress transferTarget;
+    private long transferDeadlineMillis;
+
+    Leader(RaftContext context, LogClock clock) {
+        this.context = context;
+        this.clock = clock;
+        log = context.log;
+        quorumValues = new long[context.replicaCount];
+        followers = new FollowerProgress[context.peerIds.length];
+        for (int offset = 0; offset < followers.length; offset++) {
+            followers[offset] = new FollowerProgress(context, context.peerIds[offset]);
+        }
+        firstIndexOfTerm = append(EntryType.MEMBERSHIP, ControlPayloads.encodeMembership(context.replicaCount));
+    }
+
+    @Override
+    public Role getRole() {
+        return Role.LEADER;
+    }
+
+    @Override
+    public int getLeaderId() {
+        return context.replicaId;
+    }
+
+    long propose(EntryType type, byte[] payload) {
+        return canPropose() ? append(type, payload) : Raft.REFUSED;
+    }
+
+    private boolean canPropose() {
+        return transferTarget == null && context.hasRoomAfter(log.getDurableCommitIndex());
+    }
+
+    private long append(EntryType type, byte[] payload) {
+        long index = log.getLastIndex() + 1;
+        log.append(new LogEntry(index, context.metadata.getTerm(), clock.getLogTime(), type, payload));
+        appendMillis = context.getNowMillis();
+        return index;
+    }
+
+    void handleAppendResponse(int from, AppendResponse response) {
+        FollowerProgress follower = getFollower(from);
+        if (!follower.isKnownIncarnation(response)) {
+            if (!follower.isLaterIncarnation(response)) {
+                return;
+            }
+            // A stale follower needs an entry that was created after its restart and is committed without it.
+            long joinIndex = response.votingState() == VotingState.STALE
+                    ? append(EntryType.INCARNATION, ControlPayloads.encodeIncarnation(from, response.incarnation()))
+                    : log.getLastIndex();
+            follower.startIncarnation(response.incarnation(), joinIndex, ++round);
+        }
+        if (follower.update(response, round + 1)) {
+            round++;
+        }
+        clock.observeWallClock(from, response.wallMillis());
+    }
+
+    /** Queues a read (Raft dissertation section 6.4). A dropped request is retried by its sender. */
+    void handleReadIndexRequest(int from, ReadIndexRequest request) {
+        if (unconfirmedReads.size() < MAX_UNCONFIRMED_READS) {
+            unconfirmedReads.add(new UnconfirmedRead(from, request, round + 1));
+            isBroadcastDue = true;
+        }
+    }
+
+    /** Stops accepting proposals until the target holds the whole log (Raft dissertation section 3.10). */
+    boolean startTransfer(int targetId) {
+        if (targetId == context.replicaId || !getFollower(targetId).canLead()) {
+            return false;
+        }
+        transferTarget = getFollower(targetId);
+        transferDeadlineMillis = context.getNowMillis() + context.settings.electionTimeoutMillis();
+        return true;
+    }
+
+    @Override
+    public void onPeerConnected(int peerId) {
+        round++;
+        getFollower(peerId).requestHeartbeat();
+    }
+
+    @Override
+    public void tick() {
+        clock.tick();
+        RaftSettings settings = context.settings;
+        long nowMillis = context.getNowMillis();
+        long quorumResponseMillis = getQuorumValue(nowMillis, FollowerProgress::getVotingResponseMillis);
+        if (nowMillis - quorumResponseMillis >= 2L * settings.electionTimeoutMillis()) {
+            context.becomeFollower();
+            return;
+        }
+        if (nowMillis >= transferDeadlineMillis) {
+            transferTarget = null;
+        }
+        isBroadcastDue |= nowMillis - broadcastMillis >= settings.heartbeatMillis();
+        boolean isIdle =
+                nowMillis - appendMillis >= settings.timeEntryMillis() && log.getCommitIndex() == log.getLastIndex();
+        if (isIdle && canPropose()) {
+            append(EntryType.TIME, EMPTY_PAYLOAD);
+        }
+    }
+
+    @Override
+    public void flush() {
+        // Only an entry of the current term commits by counting (Raft section 5.4.2).
+        long quorumIndex = getQuorumValue(log.getSyncedIndex(), FollowerProgress::getVotingMatchIndex);
+        if (quorumIndex >= firstIndexOfTerm) {
+            log.commitThrough(quorumIndex);
+        }
+        if (isBroadcastDue) {
+            isBroadcastDue = false;
+            broadcastMillis = context.getNowMillis();
+            round++;
+            for (FollowerProgress follower : followers) {
+                follower.requestHeartbeat();
+            }
+        }
+        for (FollowerProgress follower : followers) {
+            follower.flush(round);
+        }
+        confirmReads();
+        completeTransfer();
+    }
+
+    private void confirmReads() {
+        if (unconfirmedReads.isEmpty() || log.getCommitIndex() < firstIndexOfTerm) {
+            return;
+        }
+        long confirmedRound = getQuorumValue(round, FollowerProgress::getVotingRound);
+        while (!unconfirmedReads.isEmpty() && unconfirmedReads.getFirst().round() <= confirmedRound) {
+            UnconfirmedRead read = unconfirmedReads.removeFirst();
+            ReadIndexResponse response = new ReadIndexResponse(
+                    context.metadata.getTerm(),
+                    read.request().incarnation(),
+                    read.request().sequence(),
+                    log.getCommitIndex());
+            if (read.from() == context.replicaId) {
+                context.reads.handleResponse(response);
+            } else {
+                context.send(read.from(), response);
+            }
+        }
+    }
+
+    /** Steps down together with the request, since a further heartbeat would end the target's pre-vote. */
+    private void completeTransfer() {
+        if (transferTarget != null
+                && transferTarget.getVotingMatchIndex() == log.getLastIndex()
+                && log.getCommitIndex() == log.getLastIndex()) {
+            context.send(transferTarget.getReplicaId(), new TimeoutNow(context.metadata.getTerm()));
+            context.becomeFollower();
+        }
+    }
+
+    private long getQuorumValue(long ownValue, ToLongFunction<FollowerProgress> followerValue) {
+        for (int offset = 0; offset < followers.length; offset++) {
+            quorumValues[offset] = followerValue.applyAsLong(followers[offset]);
+        }
+        quorumValues[followers.length] = ownValue;
+        return context.getQuorumValue(quorumValues);
+    }
+
+    /** Returns the index through which no follower needs the tail. */
+    long getUnneededIndex() {
+        long index = Long.MAX_VALUE;
+        for (FollowerProgress follower : followers) {
+            index = Math.min(index, follower.getUnneededIndex());
+        }
+        return index;
+    }
+
+    List<FollowerStatus> getFollowerStatuses() {
+        return Arrays.stream(followers).map(FollowerProgress::getStatus).toList();
+    }
+
+    private FollowerProgress getFollower(int peerId) {
+        context.requirePeer(peerId);
+        return followers[peerId < context.replicaId ? peerId - 1 : peerId - 2];
+    }
+}

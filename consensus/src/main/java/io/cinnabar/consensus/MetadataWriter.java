@@ -1,0 +1,106 @@
+package io.cinnabar.consensus;
+
+import io.cinnabar.consensus.RaftMetadata.DiskState;
+
+/**
+ * Changes {@link RaftMetadata} and tracks what of it is durable. The term, the vote and the disk state must be durable
+ * before any later message or log write; counters delay nothing.
+ */
+final class MetadataWriter {
+    private final RaftMetadata metadata;
+    private final RaftOutput output;
+    private boolean isSaveRequested;
+    private boolean hasUnsavedWitness;
+    private long writtenSequence;
+    private long syncedSequence;
+    private long requiredSequence;
+    private long writtenCounter;
+    private long durableCounter;
+
+    MetadataWriter(RaftMetadata metadata, RaftOutput output) {
+        this.metadata = metadata;
+        this.output = output;
+        durableCounter = metadata.counter;
+    }
+
+    long getTerm() {
+        return metadata.term;
+    }
+
+    int getVotedFor() {
+        return metadata.votedFor;
+    }
+
+    void setTermAndVote(long term, int votedFor) {
+        if (term != metadata.term || votedFor != metadata.votedFor) {
+            metadata.term = term;
+            metadata.votedFor = votedFor;
+            requireSave();
+        }
+    }
+
+    DiskState getDiskState() {
+        return metadata.diskState;
+    }
+
+    void setDiskState(DiskState diskState) {
+        metadata.diskState = diskState;
+        requireSave();
+    }
+
+    private void requireSave() {
+        isSaveRequested = true;
+        requiredSequence = writtenSequence + 1;
+    }
+
+    long getCounter() {
+        return metadata.counter;
+    }
+
+    long getDurableCounter() {
+        return durableCounter;
+    }
+
+    void raiseCounter(long counter) {
+        metadata.counter = Math.max(metadata.counter, counter);
+        isSaveRequested = true;
+    }
+
+    long getWitnessedCounter(int peerId) {
+        return metadata.witnessedCounters[peerId];
+    }
+
+    /** Records a peer's counter. It reaches the disk with the next write, or after {@link #saveWitnesses}. */
+    void witnessCounter(int peerId, long counter) {
+        if (counter > metadata.witnessedCounters[peerId]) {
+            metadata.witnessedCounters[peerId] = counter;
+            hasUnsavedWitness = true;
+        }
+    }
+
+    void saveWitnesses() {
+        isSaveRequested |= hasUnsavedWitness;
+    }
+
+    boolean isDurable() {
+        return syncedSequence >= requiredSequence;
+    }
+
+    void flush() {
+        if (isSaveRequested && syncedSequence == writtenSequence) {
+            isSaveRequested = false;
+            hasUnsavedWitness = false;
+            writtenCounter = metadata.counter;
+            output.saveMetadata(++writtenSequence, metadata.encode());
+        }
+    }
+
+    void onSynced(long sequence) {
+        if (sequence != writtenSequence) {
+            throw new IllegalArgumentException(
+                    "metadata sequence=%d, expected %d".formatted(sequence, writtenSequence));
+        }
+        syncedSequence = sequence;
+        durableCounter = writtenCounter;
+    }
+}

@@ -1,0 +1,320 @@
+package io.cinnabar.consensus;
+
+import io.cinnabar.consensus.RaftMessage.AppendRequest;
+import io.cinnabar.consensus.RaftMessage.AppendResponse;
+import io.cinnabar.consensus.RaftMessage.CounterUpdate;
+import io.cinnabar.consensus.RaftMessage.ProbeRequest;
+import io.cinnabar.consensus.RaftMessage.ProbeResponse;
+import io.cinnabar.consensus.RaftMessage.ReadIndexRequest;
+import io.cinnabar.consensus.RaftMessage.ReadIndexResponse;
+import io.cinnabar.consensus.RaftMessage.TimeoutNow;
+import io.cinnabar.consensus.RaftMessage.VoteRequest;
+import io.cinnabar.consensus.RaftMessage.VoteResponse;
+import io.cinnabar.storage.EntryType;
+import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.LogPoint;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's Raft, without I/O, threads or clocks. Confined to one thread. The caller feeds it a batch of inputs,
+ * calls {@link #flush}, and then applies the entries up to {@link #getCommitIndex}.
+ */
+public final class Raft {
+    /** The id that stands for no replica. Replica ids start at 1. */
+    public static final int NO_REPLICA = 0;
+
+    /** What {@link #propose} returns for an entry that was certainly not appended. */
+    public static final long REFUSED = 0;
+
+    private final RaftContext context;
+    private final LogTail log;
+    private final RestartGuard guard;
+    private long appliedIndex;
+
+    /**
+     * Creates a follower. It produces no output before the first input.
+     *
+     * @param incarnation random for each start, and not derived from the disk
+     * @param seed randomizes election timeouts
+     */
+    public Raft(
+            RaftSettings settings,
+            int replicaId,
+            int replicaCount,
+            long incarnation,
+            RestartState restartState,
+            RaftOutput output,
+            long seed) {
+        context = new RaftContext(settings, replicaId, replicaCount, incarnation, restartState, output, seed);
+        log = context.log;
+        guard = context.guard;
+    }
+
+    /** Advances time; call it every few milliseconds. {@code nowNanos} is monotonic, {@code wallMillis} may jump. */
+    public void tick(long nowNanos, long wallMillis) {
+        context.advanceTime(nowNanos, wallMillis);
+        guard.tick();
+        context.getRole().tick();
+        context.reads.tick();
+    }
+
+    public void receive(int from, RaftMessage message) {
+        context.requirePeer(from);
+        observeTerm(message.term());
+        RoleState role = context.getRole();
+        boolean isCurrentTerm = message.term() == getTerm();
+        switch (message) {
+            case AppendRequest request -> {
+                if (isCurrentTerm) {
+                    context.followLeader(from).handleAppendRequest(request);
+                } else {
+                    guard.announceCounter(from); // Any message deposes the sender, since it carries the term.
+                }
+            }
+            case AppendResponse response -> {
+                if (isCurrentTerm && role instanceof Leader leader) {
+                    leader.handleAppendResponse(from, response);
+                }
+            }
+            case VoteRequest request -> context.voter.handleVoteRequest(from, request);
+            case VoteResponse response -> {
+                if (isCurrentTerm && role instanceof Campaigner campaigner) {
+                    campaigner.handleVoteResponse(from, response);
+                }
+            }
+            case TimeoutNow _ -> {
+                if (isCurrentTerm && role instanceof Follower) {
+                    context.startPreVote(true);
+                }
+            }
+            case ReadIndexRequest request -> {
+                if (role instanceof Leader leader) {
+                    leader.handleReadIndexRequest(from, request);
+                }
+            }
+            case ReadIndexResponse response -> context.reads.handleResponse(response);
+            case ProbeRequest request -> {
+                guard.handleProbeRequest(from, request);
+                role.onPeerConnected(from);
+            }
+            case ProbeResponse response -> guard.handleProbeResponse(from, response);
+            case CounterUpdate update -> context.metadata.witnessCounter(from, update.counter());
+        }
+    }
+
+    /** Resends at once what the peer may have missed. Only an optimization, like {@link #onPeerDisconnected}. */
+    public void onPeerConnected(int peerId) {
+        context.requirePeer(peerId);
+        guard.probeIfUnanswered(peerId);
+        context.getRole().onPeerConnected(peerId);
+    }
+
+    /** Starts a pre-vote without waiting for the election timeout if the peer is the leader. */
+    public void onPeerDisconnected(int peerId) {
+        if (context.getRole() instanceof Follower follower) {
+            follower.onPeerDisconnected(peerId);
+        }
+    }
+
+    /**
+     * Appends an entry and returns its index, or {@link #REFUSED} if this replica is not the leader, is transferring
+     * leadership or has {@link RaftSettings#maxPendingBytes} pending.
+     */
+    public long propose(EntryType type, byte[] payload) {
+        if (payload.length > LogEntry.MAX_PAYLOAD_BYTES) {
+            throw new IllegalArgumentException(
+                    "payload length=%d exceeds %d bytes".formatted(payload.length, LogEntry.MAX_PAYLOAD_BYTES));
+        }
+        return context.getRole() instanceof Leader leader ? leader.propose(type, payload) : REFUSED;
+    }
+
+    /**
+     * Requests a read index on any replica. Exactly one of {@link RaftOutput#onReadIndex} and {@link
+     * RaftOutput#onReadIndexFailed} follows. {@code id} is opaque and never leaves this replica.
+     */
+    public void requestReadIndex(long id) {
+        context.reads.add(id);
+    }
+
+    /** Starts a transfer, and returns false unless this is the leader and the target is an up-to-date voter. */
+    public boolean transferLeadership(int targetId) {
+        return context.getRole() instanceof Leader leader && leader.startTransfer(targetId);
+    }
+
+    /** Reports that all log operations through {@code sequence} are durable. */
+    public void onLogSynced(long sequence) {
+        log.onSynced(sequence);
+    }
+
+    public void onMetadataSynced(long sequence) {
+        context.metadata.onSynced(sequence);
+        context.sendDeferredMessages();
+        guard.onMetadataSynced();
+    }
+
+    /** Advances the commit index, and emits the batched messages and writes. Call it after each batch of inputs. */
+    public void flush() {
+        context.reads.flush();
+        RoleState role;
+        do {
+            role = context.getRole();
+            role.flush();
+        } while (role != context.getRole());
+        context.metadata.flush();
+        // The stale flag and the term reach the disk before the entries that depend on them.
+        if (context.metadata.isDurable()) {
+            log.flush();
+        }
+        evictEntries();
+    }
+
+    /** Adopts a term learned outside Raft's messages, if it is higher. */
+    public void observeTerm(long term) {
+        if (term > getTerm()) {
+            context.metadata.setTermAndVote(term, NO_REPLICA);
+            context.becomeFollower();
+        }
+    }
+
+    /**
+     * Appends and commits consecutive entries that a peer knows to be committed. The first index is at most {@link
+     * #getCommitIndex} + 1.
+     *
+     * @param sourceTerm the peer's term when it served them. Adopting it shuts out leaders that lack these entries.
+     * @return false, with nothing appended, while {@link #canAppendCommitted} is false
+     */
+    public boolean appendCommitted(long sourceTerm, List<LogEntry> entries) {
+        observeTerm(sourceTerm);
+        if (entries.isEmpty() || entries.getLast().index() <= getCommitIndex()) {
+            return true;
+        }
+        if (entries.getFirst().index() > getCommitIndex() + 1) {
+            throw new IllegalArgumentException("first index=%d leaves a gap after commitIndex=%d"
+                    .formatted(entries.getFirst().index(), getCommitIndex()));
+        }
+        if (!canAppendCommitted()) {
+            return false;
+        }
+        observeTerm(entries.getLast().term());
+        LogTail.MergeResult result = log.merge(entries);
+        log.commitThrough(entries.getLast().index());
+        // A candidate's log must not change during its election, nor a follower's verified prefix.
+        if (result == LogTail.MergeResult.TRUNCATED
+                || (result == LogTail.MergeResult.EXTENDED && getRole() != Role.FOLLOWER)) {
+            context.becomeFollower();
+        }
+        return true;
+    }
+
+    /** Returns whether fewer than {@link RaftSettings#maxPendingBytes} are waiting for a sync. */
+    public boolean canAppendCommitted() {
+        return context.hasRoomAfter(log.getSyncedIndex());
+    }
+
+    /**
+     * Continues the log after a checkpoint that is already durable. A log that holds {@code point} is kept, because
+     * its later entries may have been acknowledged; any other, and a damaged one, is reset at the next flush.
+     */
+    public void installSnapshot(long sourceTerm, LogPoint point) {
+        observeTerm(Math.max(sourceTerm, point.term()));
+        boolean isInLog = point.index() <= getCommitIndex() || log.contains(point.index(), point.term());
+        if (isInLog && !guard.isAwaitingRepair()) {
+            log.commitThrough(point.index());
+            return;
+        }
+        log.reset(point.index(), point.term(), point.logTime());
+        appliedIndex = point.index();
+        guard.onLogReplaced();
+        context.becomeFollower();
+    }
+
+    /**
+     * While true, the leader sends only heartbeats and this replica does not campaign; it still votes. Clear it once
+     * no peer has more committed entries, since uncommitted ones arrive only from the leader.
+     */
+    public void setCatchingUp(boolean isCatchingUp) {
+        context.setCatchingUp(isCatchingUp);
+    }
+
+    /**
+     * Makes this replica stale because its stored state is damaged. It is not released before the next {@link
+     * #installSnapshot}, which discards the whole log and may lower the commit index, or a restart.
+     */
+    public void markDamaged() {
+        guard.markDamaged();
+    }
+
+    /** Returns the entry, committed or not, or null if it is not in memory. Evicted entries are synced in the log. */
+    public @Nullable LogEntry getEntry(long index) {
+        return index > log.getBaseIndex() && index <= log.getLastIndex() ? log.getEntry(index) : null;
+    }
+
+    public long getFirstCachedIndex() {
+        return log.getBaseIndex() + 1;
+    }
+
+    /** Allows eviction through {@code newAppliedIndex}. Above {@link RaftSettings#maxCacheBytes} it happens anyway. */
+    public void releaseEntries(long newAppliedIndex) {
+        appliedIndex = newAppliedIndex;
+        evictEntries();
+    }
+
+    private void evictEntries() {
+        long unneededIndex = context.getRole() instanceof Leader leader
+                ? Math.min(appliedIndex, leader.getUnneededIndex())
+                : appliedIndex;
+        log.evict(unneededIndex, context.settings.cacheBytes());
+        log.evict(Long.MAX_VALUE, context.settings.maxCacheBytes());
+    }
+
+    public Role getRole() {
+        return context.getRole().getRole();
+    }
+
+    public long getTerm() {
+        return context.metadata.getTerm();
+    }
+
+    /** Returns the leader of the current term, or {@link #NO_REPLICA}. */
+    public int getLeaderId() {
+        return context.getRole().getLeaderId();
+    }
+
+    /** Returns the last committed index in the local log. It may exceed {@link #getSyncedIndex}. */
+    public long getCommitIndex() {
+        return log.getCommitIndex();
+    }
+
+    public long getLastIndex() {
+        return log.getLastIndex();
+    }
+
+    public long getSyncedIndex() {
+        return log.getSyncedIndex();
+    }
+
+    /** Returns the highest index known to be committed, in the local log or by any leader that was heard. */
+    public long getLeaderCommitIndex() {
+        return Math.max(context.getLeaderCommitIndex(), getCommitIndex());
+    }
+
+    /** Returns whether the leader no longer holds the entries that this follower needs, so that it must pull them. */
+    public boolean isBehindLeaderTail() {
+        return context.getRole() instanceof Follower follower && follower.isBehindLeaderTail();
+    }
+
+    public VotingState getVotingState() {
+        return guard.getVotingState();
+    }
+
+    /** Returns whether the term, the vote and the stale flag are on disk. */
+    public boolean isMetadataDurable() {
+        return context.metadata.isDurable();
+    }
+
+    /** Returns the progress of every follower, or nothing unless this replica is the leader. */
+    public List<FollowerStatus> getFollowerStatuses() {
+        return context.getRole() instanceof Leader leader ? leader.getFollowerStatuses() : List.of();
+    }
+}

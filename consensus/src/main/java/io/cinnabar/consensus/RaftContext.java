@@ -1,0 +1,235 @@
+package io.cinnabar.consensus;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The state that all roles share, and the transitions between them:
+ *
+ * <pre>
+ * Follower     -> PreCandidate  the leader timed out, disconnected or sent TimeoutNow
+ * PreCandidate -> Candidate     a majority granted the pre-vote
+ * Candidate    -> Leader        the votes suffice; PreCandidate after a timeout
+ * any          -> Follower      a higher term, a leader, a lost quorum, or a stale disk
+ * </pre>
+ */
+final class RaftContext {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Raft.class);
+    private static final int MAX_DEFERRED_MESSAGES = 256;
+    private static final long NANOS_PER_MILLI = 1_000_000;
+
+    private record DeferredMessage(int to, RaftMessage message) {}
+
+    final RaftSettings settings;
+    final int replicaId;
+    final int replicaCount;
+    final int quorumSize;
+    final int[] peerIds;
+    final MetadataWriter metadata;
+    final LogTail log;
+    final RestartGuard guard;
+    final PendingReads reads;
+    final Voter voter;
+
+    private final RaftOutput output;
+    private final SplittableRandom random;
+    private final ArrayDeque<DeferredMessage> deferredMessages = new ArrayDeque<>();
+    private RoleState role;
+    private boolean hasTicked;
+    private long monotonicNanos;
+    private long timerNanos;
+    private long wallMillis;
+    private long lastUniqueId;
+    private long leaderCommitIndex;
+    private int leaderlessElectionCount;
+    private boolean isCatchingUp;
+
+    RaftContext(
+            RaftSettings settings,
+            int replicaId,
+            int replicaCount,
+            long incarnation,
+            RestartState restartState,
+            RaftOutput output,
+            long seed) {
+        if (replicaCount % 2 == 0 || replicaId < 1 || replicaId > replicaCount) {
+            throw new IllegalArgumentException(
+                    "expected an odd replicaCount=%d and 1 <= replicaId=%d <= it".formatted(replicaCount, replicaId));
+        }
+        this.settings = settings;
+        this.replicaId = replicaId;
+        this.replicaCount = replicaCount;
+        this.output = output;
+        quorumSize = replicaCount / 2 + 1;
+        peerIds = new int[replicaCount - 1];
+        for (int offset = 0; offset < peerIds.length; offset++) {
+            peerIds[offset] = offset + 1 < replicaId ? offset + 1 : offset + 2;
+        }
+        random = new SplittableRandom(seed);
+        // Mixed, so that the id ranges of two starts do not overlap even if their incarnations are consecutive.
+        lastUniqueId = new SplittableRandom(incarnation).nextLong();
+        log = new LogTail(restartState, output);
+        metadata = new MetadataWriter(RaftMetadata.decode(restartState.metadata(), replicaCount), output);
+        if (log.getLastTerm() > metadata.getTerm()) {
+            // A checkpoint can reach the disk before its term does.
+            metadata.setTermAndVote(log.getLastTerm(), Raft.NO_REPLICA);
+        }
+        guard = new RestartGuard(this, restartState);
+        reads = new PendingReads(this, output);
+        voter = new Voter(this);
+        role = new Follower(
+                this, replicaCount == 1 ? 0 : 2L * settings.heartbeatMillis() + getStaggerMillis(replicaId));
+    }
+
+    void advanceTime(long nowNanos, long newWallMillis) {
+        if (hasTicked) {
+            // A pause of this process is no evidence against its peers, so it counts only in part toward timeouts.
+            long maxStepNanos = settings.electionTimeoutMillis() * NANOS_PER_MILLI / 5;
+            timerNanos += Math.clamp(nowNanos - monotonicNanos, 0, maxStepNanos);
+        }
+        hasTicked = true;
+        monotonicNanos = nowNanos;
+        wallMillis = newWallMillis;
+    }
+
+    /** Returns the clock of all timeouts, which starts at 0. */
+    long getNowMillis() {
+        return timerNanos / NANOS_PER_MILLI;
+    }
+
+    long getMonotonicNanos() {
+        return monotonicNanos;
+    }
+
+    long getWallMillis() {
+        return wallMillis;
+    }
+
+    /** Returns an id that no other call returns, in this or any other incarnation. */
+    long createUniqueId() {
+        return ++lastUniqueId;
+    }
+
+    /** Returns a duration from {@code millis} to 1.25 times as much. */
+    long addJitter(long millis) {
+        return millis + random.nextLong(millis / 4 + 1);
+    }
+
+    /** Returns the delay that keeps the campaign with this {@code rank} apart from the others. */
+    long getStaggerMillis(int rank) {
+        return (long) rank * settings.heartbeatMillis() / 5;
+    }
+
+    /** Returns the highest value that a majority of {@code values}, one per replica, has reached. Sorts the array. */
+    long getQuorumValue(long[] values) {
+        Arrays.sort(values);
+        return values[replicaCount - quorumSize];
+    }
+
+    boolean hasRoomAfter(long index) {
+        return log.getByteCount(index, log.getLastIndex()) < settings.maxPendingBytes();
+    }
+
+    void requirePeer(int peerId) {
+        if (peerId < 1 || peerId > replicaCount || peerId == replicaId) {
+            throw new IllegalArgumentException(
+                    "peerId=%d is no peer of replicaId=%d, replicaCount=%d".formatted(peerId, replicaId, replicaCount));
+        }
+    }
+
+    /** Sends {@code message} once the term, the vote and the disk state that it may reveal are durable. */
+    void send(int to, RaftMessage message) {
+        if (metadata.isDurable()) {
+            output.send(to, message);
+            return;
+        }
+        if (deferredMessages.size() == MAX_DEFERRED_MESSAGES) {
+            deferredMessages.removeFirst();
+        }
+        deferredMessages.add(new DeferredMessage(to, message));
+    }
+
+    void sendDeferredMessages() {
+        while (metadata.isDurable() && !deferredMessages.isEmpty()) {
+            DeferredMessage deferred = deferredMessages.removeFirst();
+            output.send(deferred.to(), deferred.message());
+        }
+    }
+
+    long getLeaderCommitIndex() {
+        return leaderCommitIndex;
+    }
+
+    void observeLeaderCommitIndex(long index) {
+        leaderCommitIndex = Math.max(leaderCommitIndex, index);
+    }
+
+    boolean isCatchingUp() {
+        return isCatchingUp;
+    }
+
+    void setCatchingUp(boolean newValue) {
+        if (isCatchingUp == newValue) {
+            return;
+        }
+        isCatchingUp = newValue;
+        if (role instanceof Follower follower) {
+            follower.reportResumeIndex();
+        } else if (role instanceof Campaigner) {
+            becomeFollower();
+        }
+    }
+
+    RoleState getRole() {
+        return role;
+    }
+
+    void becomeFollower() {
+        becomeFollower(addJitter(settings.electionTimeoutMillis()));
+    }
+
+    void becomeFollower(long campaignDelayMillis) {
+        if (role instanceof Leader) {
+            LOGGER.info("Replica {} is no longer the leader, term={}", replicaId, metadata.getTerm());
+        }
+        role = new Follower(this, campaignDelayMillis);
+    }
+
+    /** Returns the follower role after a message from the leader of the current term. */
+    Follower followLeader(int leaderId) {
+        if (role instanceof Leader) {
+            throw new IllegalStateException(
+                    "replicas %d and %d both lead term=%d".formatted(replicaId, leaderId, metadata.getTerm()));
+        }
+        Follower follower = role instanceof Follower current ? current : new Follower(this, 0);
+        role = follower;
+        leaderlessElectionCount = 0;
+        follower.onLeaderContact(leaderId);
+        return follower;
+    }
+
+    /** Starts a pre-vote (Raft dissertation section 9.6), unless this replica may not lead. */
+    void startPreVote(boolean isTransfer) {
+        if (guard.getVotingState().isVoting() && !isCatchingUp) {
+            role = new PreCandidate(this, isTransfer);
+        }
+    }
+
+    void becomeCandidate(PreCandidate preVote) {
+        metadata.setTermAndVote(metadata.getTerm() + 1, replicaId);
+        // Backing off lets an election finish on disks that are slower than the election timeout.
+        long timeoutMillis = (long) settings.electionTimeoutMillis() << Math.min(leaderlessElectionCount++, 2);
+        role = new Candidate(this, preVote, timeoutMillis);
+    }
+
+    void becomeLeader(LogClock clock) {
+        LOGGER.info(
+                "Replica {} is the leader, term={} lastIndex={}", replicaId, metadata.getTerm(), log.getLastIndex());
+        leaderlessElectionCount = 0;
+        guard.confirm();
+        role = new Leader(this, clock);
+    }
+}

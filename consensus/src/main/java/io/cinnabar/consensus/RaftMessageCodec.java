@@ -1,0 +1,199 @@
+package io.cinnabar.consensus;
+
+import io.cinnabar.consensus.RaftMessage.AppendRequest;
+import io.cinnabar.consensus.RaftMessage.AppendResponse;
+import io.cinnabar.consensus.RaftMessage.CounterUpdate;
+import io.cinnabar.consensus.RaftMessage.ProbeRequest;
+import io.cinnabar.consensus.RaftMessage.ProbeResponse;
+import io.cinnabar.consensus.RaftMessage.ReadIndexRequest;
+import io.cinnabar.consensus.RaftMessage.ReadIndexResponse;
+import io.cinnabar.consensus.RaftMessage.TimeoutNow;
+import io.cinnabar.consensus.RaftMessage.VotePhase;
+import io.cinnabar.consensus.RaftMessage.VoteRequest;
+import io.cinnabar.consensus.RaftMessage.VoteResponse;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.storage.LogEntry;
+import java.util.List;
+
+/** Encodes a {@link RaftMessage} as {@code u8 version, u8 type}, then the record's components in order. */
+public final class RaftMessageCodec {
+    private static final int VERSION = 1;
+    private static final int APPEND_HEADER_BYTES = 2 + 8 * Long.BYTES + Integer.BYTES;
+    private static final Type[] TYPES = Type.values();
+    private static final VotePhase[] VOTE_PHASES = VotePhase.values();
+    private static final VotingState[] VOTING_STATES = VotingState.values();
+
+    /** Ordinals are sent, so constants may only be appended. */
+    private enum Type {
+        APPEND_REQUEST,
+        APPEND_RESPONSE,
+        VOTE_REQUEST,
+        VOTE_RESPONSE,
+        TIMEOUT_NOW,
+        READ_INDEX_REQUEST,
+        READ_INDEX_RESPONSE,
+        PROBE_REQUEST,
+        PROBE_RESPONSE,
+        COUNTER_UPDATE
+    }
+
+    private RaftMessageCodec() {}
+
+    public static byte[] encode(RaftMessage message) {
+        ByteWriter writer = new ByteWriter(getMaxEncodedLength(message));
+        encode(message, writer);
+        return writer.finish();
+    }
+
+    /** Returns an upper bound that is exact for an {@link AppendRequest}, so that its entries are copied once. */
+    public static int getMaxEncodedLength(RaftMessage message) {
+        int length = APPEND_HEADER_BYTES;
+        if (message instanceof AppendRequest request) {
+            for (LogEntry entry : request.entries()) {
+                length += entry.getEncodedLength();
+            }
+        }
+        return length;
+    }
+
+    public static void encode(RaftMessage message, ByteWriter writer) {
+        switch (message) {
+            case AppendRequest request -> {
+                writeHeader(writer, Type.APPEND_REQUEST, message)
+                        .writeLong(request.round())
+                        .writeLong(request.previousIndex())
+                        .writeLong(request.previousTerm())
+                        .writeLong(request.commitIndex())
+                        .writeLong(request.baseIndex())
+                        .writeLong(request.joinIncarnation())
+                        .writeLong(request.joinIndex())
+                        .writeInt(request.entries().size());
+                for (LogEntry entry : request.entries()) {
+                    entry.encode(writer);
+                }
+            }
+            case AppendResponse response ->
+                writeHeader(writer, Type.APPEND_RESPONSE, message)
+                        .writeLong(response.incarnation())
+                        .writeLong(response.round())
+                        .writeLong(response.matchIndex())
+                        .writeLong(response.resumeIndex())
+                        .writeEnum(response.votingState())
+                        .writeBoolean(response.isCatchingUp())
+                        .writeLong(response.wallMillis());
+            case VoteRequest request ->
+                writeHeader(writer, Type.VOTE_REQUEST, message)
+                        .writeEnum(request.phase())
+                        .writeLong(request.ballotId())
+                        .writeLong(request.lastIndex())
+                        .writeLong(request.lastTerm());
+            case VoteResponse response ->
+                writeHeader(writer, Type.VOTE_RESPONSE, message)
+                        .writeLong(response.ballotId())
+                        .writeBoolean(response.isGranted())
+                        .writeEnum(response.votingState())
+                        .writeLong(response.restartEpoch())
+                        .writeLong(response.wallMillis());
+            case TimeoutNow _ -> writeHeader(writer, Type.TIMEOUT_NOW, message);
+            case ReadIndexRequest request ->
+                writeHeader(writer, Type.READ_INDEX_REQUEST, message)
+                        .writeLong(request.incarnation())
+                        .writeLong(request.sequence());
+            case ReadIndexResponse response ->
+                writeHeader(writer, Type.READ_INDEX_RESPONSE, message)
+                        .writeLong(response.incarnation())
+                        .writeLong(response.sequence())
+                        .writeLong(response.index());
+            case ProbeRequest request ->
+                writeHeader(writer, Type.PROBE_REQUEST, message).writeLong(request.nonce());
+            case ProbeResponse response ->
+                writeHeader(writer, Type.PROBE_RESPONSE, message)
+                        .writeLong(response.nonce())
+                        .writeLong(response.witnessedCounter());
+            case CounterUpdate update ->
+                writeHeader(writer, Type.COUNTER_UPDATE, message).writeLong(update.counter());
+        }
+    }
+
+    private static ByteWriter writeHeader(ByteWriter writer, Type type, RaftMessage message) {
+        return writer.writeByte(VERSION).writeEnum(type).writeLong(message.term());
+    }
+
+    public static RaftMessage decode(byte[] bytes) {
+        return decode(new ByteReader(bytes));
+    }
+
+    /** Decodes all remaining bytes of {@code reader}, or throws {@link MalformedMessageException}. */
+    public static RaftMessage decode(ByteReader reader) {
+        int version = reader.readUnsignedByte();
+        if (version != VERSION) {
+            throw new MalformedMessageException("Raft message version=%d, expected %d".formatted(version, VERSION));
+        }
+        Type type = reader.readEnum(TYPES);
+        long term = reader.readLong();
+        RaftMessage message = switch (type) {
+            case APPEND_REQUEST -> decodeAppendRequest(term, reader);
+            case APPEND_RESPONSE ->
+                new AppendResponse(
+                        term,
+                        reader.readLong(),
+                        reader.readLong(),
+                        reader.readLong(),
+                        reader.readLong(),
+                        reader.readEnum(VOTING_STATES),
+                        reader.readBoolean(),
+                        reader.readLong());
+            case VOTE_REQUEST ->
+                new VoteRequest(
+                        term, reader.readEnum(VOTE_PHASES), reader.readLong(), reader.readLong(), reader.readLong());
+            case VOTE_RESPONSE ->
+                new VoteResponse(
+                        term,
+                        reader.readLong(),
+                        reader.readBoolean(),
+                        reader.readEnum(VOTING_STATES),
+                        reader.readLong(),
+                        reader.readLong());
+            case TIMEOUT_NOW -> new TimeoutNow(term);
+            case READ_INDEX_REQUEST -> new ReadIndexRequest(term, reader.readLong(), reader.readLong());
+            case READ_INDEX_RESPONSE ->
+                new ReadIndexResponse(term, reader.readLong(), reader.readLong(), reader.readLong());
+            case PROBE_REQUEST -> new ProbeRequest(term, reader.readLong());
+            case PROBE_RESPONSE -> new ProbeResponse(term, reader.readLong(), reader.readLong());
+            case COUNTER_UPDATE -> new CounterUpdate(term, reader.readLong());
+        };
+        reader.requireEnd();
+        return message;
+    }
+
+    private static AppendRequest decodeAppendRequest(long term, ByteReader reader) {
+        long round = reader.readLong();
+        long previousIndex = reader.readLong();
+        long previousTerm = reader.readLong();
+        long commitIndex = reader.readLong();
+        long baseIndex = reader.readLong();
+        long joinIncarnation = reader.readLong();
+        long joinIndex = reader.readLong();
+        LogEntry[] entries = new LogEntry[reader.readCount(LogEntry.HEADER_BYTES)];
+        for (int offset = 0; offset < entries.length; offset++) {
+            LogEntry entry = LogEntry.decode(reader);
+            if (entry.index() != previousIndex + 1 + offset || entry.term() > term) {
+                throw new MalformedMessageException("entry index=%d term=%d, expected index=%d and term<=%d"
+                        .formatted(entry.index(), entry.term(), previousIndex + 1 + offset, term));
+            }
+            entries[offset] = entry;
+        }
+        return new AppendRequest(
+                term,
+                round,
+                previousIndex,
+                previousTerm,
+                commitIndex,
+                baseIndex,
+                joinIncarnation,
+                joinIndex,
+                List.of(entries));
+    }
+}

@@ -1,0 +1,85 @@
+package io.cinnabar.consensus;
+
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.MalformedMessageException;
+
+/** The persistent state of a replica apart from its log, and the two ways to create it offline. */
+public final class RaftMetadata {
+    private static final int VERSION = 1;
+
+    /** What is known about the disk. Ordinals are stored, so constants may only be appended. */
+    enum DiskState {
+        INTACT,
+        /** A copy that no peer has shown to be outdated so far. */
+        COPY,
+        STALE,
+        /** Declared usable by the operator, whatever the peers have witnessed. */
+        FORCED
+    }
+
+    long term;
+    int votedFor = Raft.NO_REPLICA;
+    DiskState diskState;
+    long counter;
+    /** The highest counter received from each peer, by replica id. */
+    final long[] witnessedCounters;
+
+    private RaftMetadata(int replicaCount, DiskState diskState) {
+        this.diskState = diskState;
+        witnessedCounters = new long[replicaCount + 1];
+    }
+
+    /** Returns the metadata of a replica of a new cluster. It must never be written to a replica that has run. */
+    public static byte[] createFormatted(int replicaCount) {
+        return new RaftMetadata(replicaCount, DiskState.INTACT).encode();
+    }
+
+    /**
+     * Returns {@code metadata} (empty for an empty disk) changed so that the replica votes although it is stale. This
+     * is the operator's last resort when a majority of the disks is lost. It <b>loses every acknowledged command that
+     * is on none of the replicas in the next election</b>, so force only as many replicas as a majority lacks.
+     */
+    public static byte[] forceVoting(byte[] metadata, int replicaCount) {
+        RaftMetadata forced = decode(metadata, replicaCount);
+        forced.diskState = DiskState.FORCED;
+        return forced.encode();
+    }
+
+    static RaftMetadata decode(byte[] bytes, int replicaCount) {
+        RaftMetadata metadata = new RaftMetadata(replicaCount, DiskState.STALE);
+        if (bytes.length == 0) {
+            return metadata;
+        }
+        ByteReader reader = new ByteReader(bytes);
+        int version = reader.readUnsignedByte();
+        int storedReplicaCount = reader.readUnsignedByte();
+        if (version != VERSION || storedReplicaCount != replicaCount) {
+            throw new MalformedMessageException("Raft metadata has version=%d and replicaCount=%d, expected %d and %d"
+                    .formatted(version, storedReplicaCount, VERSION, replicaCount));
+        }
+        metadata.term = reader.readLong();
+        metadata.votedFor = reader.readUnsignedByte();
+        metadata.diskState = reader.readEnum(DiskState.values());
+        metadata.counter = reader.readLong();
+        for (int replicaId = 1; replicaId <= replicaCount; replicaId++) {
+            metadata.witnessedCounters[replicaId] = reader.readLong();
+        }
+        reader.requireEnd();
+        return metadata;
+    }
+
+    byte[] encode() {
+        ByteWriter writer = new ByteWriter()
+                .writeByte(VERSION)
+                .writeByte(witnessedCounters.length - 1)
+                .writeLong(term)
+                .writeByte(votedFor)
+                .writeEnum(diskState)
+                .writeLong(counter);
+        for (int replicaId = 1; replicaId < witnessedCounters.length; replicaId++) {
+            writer.writeLong(witnessedCounters[replicaId]);
+        }
+        return writer.finish();
+    }
+}

@@ -1,0 +1,30 @@
+package io.cinnabar.consensus;
+
+import io.cinnabar.storage.LogEntry;
+import java.util.List;
+
+/** The effects of {@link Raft}. Called on its thread; an implementation must not call back into it synchronously. */
+public interface RaftOutput {
+    /** Sends a message, which may be lost, delayed, reordered or duplicated. */
+    void send(int to, RaftMessage message);
+
+    /**
+     * Writes consecutive entries after all earlier log operations, and later calls {@link Raft#onLogSynced}. A first
+     * index at or below the log's last index truncates the log.
+     *
+     * @param commitIndex the index to record with the entries; it covers only entries that are already durable
+     */
+    void appendToLog(long sequence, List<LogEntry> entries, long commitIndex);
+
+    /** Empties the log, so that it continues after ({@code index}, {@code term}); then {@link Raft#onLogSynced}. */
+    void resetLog(long sequence, long index, long term);
+
+    /** Atomically replaces the metadata, and later calls {@link Raft#onMetadataSynced}. One write is open at most. */
+    void saveMetadata(long sequence, byte[] metadata);
+
+    /** Reports that the read {@code id} is linearizable on the state at {@code index} or later. */
+    void onReadIndex(long id, long index);
+
+    /** Reports that no leader confirmed the read {@code id} in time, or that too many reads are pending. */
+    void onReadIndexFailed(long id);
+}

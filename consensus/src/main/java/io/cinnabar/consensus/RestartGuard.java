@@ -1,0 +1,212 @@
+package io.cinnabar.consensus;
+
+import io.cinnabar.consensus.RaftMessage.CounterUpdate;
+import io.cinnabar.consensus.RaftMessage.ProbeRequest;
+import io.cinnabar.consensus.RaftMessage.ProbeResponse;
+import io.cinnabar.consensus.RaftMetadata.DiskState;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether this replica's disk can be trusted, and witnesses the counters by which its peers decide the same.
+ * {@code docs/consensus.md} states the rules, and {@code consensus/model} checks them.
+ */
+final class RestartGuard {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RestartGuard.class);
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** Lifts a restored counter above the values that only unreachable peers have witnessed. */
+    private static final long COUNTER_MARGIN = 1L << 32;
+
+    private final RaftContext context;
+    private final MetadataWriter metadata;
+    private final long nonce;
+    private final long counterAtStart;
+    private final boolean[] hasAnswered;
+    private final long[] peerNonces;
+
+    private long incarnation;
+    private long restartEpoch;
+    private int answerCount = 1;
+    private long highestWitnessedCounter;
+    private long graceDeadlineMillis = NEVER;
+    private boolean isProbeComplete;
+    private boolean isConfirmed;
+    private boolean isAwaitingRepair;
+    private long nextProbeMillis;
+    private long nextCounterMillis;
+    private long announcedCounter;
+
+    RestartGuard(RaftContext context, RestartState restartState) {
+        this.context = context;
+        metadata = context.metadata;
+        nonce = context.createUniqueId();
+        incarnation = context.createUniqueId();
+        restartEpoch = context.createUniqueId();
+        counterAtStart = metadata.getCounter();
+        hasAnswered = new boolean[context.replicaCount + 1];
+        peerNonces = new long[context.replicaCount + 1];
+
+        DiskState diskState = metadata.getDiskState();
+        if (restartState.metadata().length == 0) {
+            setStale(DiskState.STALE, "its disk is empty");
+        } else if (restartState.isDamaged() && diskState != DiskState.FORCED) {
+            setStale(DiskState.STALE, "its disk is damaged");
+        } else if (restartState.isCopy() && diskState == DiskState.INTACT) {
+            setStale(DiskState.COPY, "its metadata file is a copy");
+        }
+    }
+
+    VotingState getVotingState() {
+        if (isStale()) {
+            return VotingState.STALE;
+        }
+        if (!isProbeComplete) {
+            return VotingState.PROBING;
+        }
+        return isConfirmed ? VotingState.CONFIRMED : VotingState.UNCONFIRMED;
+    }
+
+    private boolean isStale() {
+        return metadata.getDiskState() == DiskState.STALE || metadata.getDiskState() == DiskState.COPY;
+    }
+
+    /** Returns the id under which this replica acknowledges. It changes whenever earlier acknowledgements are void. */
+    long getIncarnation() {
+        return incarnation;
+    }
+
+    long getRestartEpoch() {
+        return restartEpoch;
+    }
+
+    boolean isAwaitingRepair() {
+        return isAwaitingRepair;
+    }
+
+    void tick() {
+        long nowMillis = context.getNowMillis();
+        if (nowMillis >= nextProbeMillis) {
+            // The probe goes on after the grace period, since a late answer can still expose a rollback.
+            RaftSettings settings = context.settings;
+            nextProbeMillis = nowMillis + (isProbeComplete ? settings.counterMillis() : settings.getRetryMillis());
+            for (int peerId : context.peerIds) {
+                probeIfUnanswered(peerId);
+            }
+        }
+        evaluateProbe();
+        if (nowMillis >= nextCounterMillis) {
+            nextCounterMillis = nowMillis + context.settings.counterMillis();
+            metadata.saveWitnesses();
+            if (getVotingState().isVoting()) {
+                metadata.raiseCounter(metadata.getCounter() + 1);
+            }
+        }
+    }
+
+    void probeIfUnanswered(int peerId) {
+        if (!hasAnswered[peerId]) {
+            context.send(peerId, new ProbeRequest(metadata.getTerm(), nonce));
+        }
+    }
+
+    void handleProbeRequest(int from, ProbeRequest request) {
+        if (peerNonces[from] != request.nonce()) {
+            peerNonces[from] = request.nonce();
+            restartEpoch = context.createUniqueId();
+        }
+        context.send(from, new ProbeResponse(metadata.getTerm(), request.nonce(), metadata.getWitnessedCounter(from)));
+    }
+
+    void handleProbeResponse(int from, ProbeResponse response) {
+        if (response.nonce() != nonce || hasAnswered[from]) {
+            return;
+        }
+        hasAnswered[from] = true;
+        answerCount++;
+        long witnessedCounter = response.witnessedCounter();
+        highestWitnessedCounter = Math.max(highestWitnessedCounter, witnessedCounter);
+        if (witnessedCounter > counterAtStart) {
+            if (isConfirmed || metadata.getDiskState() == DiskState.FORCED) {
+                restoreCounter();
+            } else if (metadata.getDiskState() != DiskState.STALE) {
+                becomeStale("replica %d has seen counter=%d, but its disk had counter=%d"
+                        .formatted(from, witnessedCounter, counterAtStart));
+            }
+        }
+        evaluateProbe();
+    }
+
+    private void evaluateProbe() {
+        boolean hasAllAnswers = answerCount == context.replicaCount;
+        if (answerCount >= context.quorumSize && graceDeadlineMillis == NEVER) {
+            graceDeadlineMillis = context.getNowMillis() + context.settings.graceMillis();
+        }
+        isProbeComplete = hasAllAnswers || context.getNowMillis() >= graceDeadlineMillis;
+        if (hasAllAnswers && metadata.getDiskState() == DiskState.COPY) {
+            LOGGER.info("Replica {} votes again: no peer has seen a later state than its copy", context.replicaId);
+            metadata.setDiskState(DiskState.INTACT);
+        }
+    }
+
+    /** Reports that this replica durably holds the leader's log through the join index of its incarnation. */
+    void onCaughtUp() {
+        if (isProbeComplete && !isAwaitingRepair) {
+            confirm();
+        }
+    }
+
+    /** Trusts the disk from now on: it holds everything that any earlier incarnation may have acknowledged. */
+    void confirm() {
+        isConfirmed = true;
+        if (metadata.getDiskState() != DiskState.INTACT) {
+            LOGGER.info("Replica {} has caught up and votes again, term={}", context.replicaId, metadata.getTerm());
+            restoreCounter();
+            metadata.setDiskState(DiskState.INTACT);
+        }
+    }
+
+    private void restoreCounter() {
+        metadata.raiseCounter(highestWitnessedCounter + COUNTER_MARGIN);
+    }
+
+    void markDamaged() {
+        isAwaitingRepair = true;
+        becomeStale("its stored state is damaged");
+    }
+
+    void onLogReplaced() {
+        if (isAwaitingRepair) {
+            isAwaitingRepair = false;
+            incarnation = context.createUniqueId();
+        }
+    }
+
+    private void becomeStale(String reason) {
+        isConfirmed = false;
+        incarnation = context.createUniqueId();
+        setStale(DiskState.STALE, reason);
+        if (context.getRole().getRole() != Role.FOLLOWER) {
+            context.becomeFollower();
+        }
+    }
+
+    private void setStale(DiskState diskState, String reason) {
+        LOGGER.warn("Replica {} does not vote until it has caught up: {}", context.replicaId, reason);
+        metadata.setDiskState(diskState);
+    }
+
+    void onMetadataSynced() {
+        if (metadata.getDurableCounter() > announcedCounter) {
+            announcedCounter = metadata.getDurableCounter();
+            for (int peerId : context.peerIds) {
+                announceCounter(peerId);
+            }
+        }
+    }
+
+    /** Sends the term, and the counter once the peer's answer to the probe can no longer be affected by it. */
+    void announceCounter(int peerId) {
+        context.send(peerId, new CounterUpdate(metadata.getTerm(), hasAnswered[peerId] ? announcedCounter : 0));
+    }
+}

@@ -1,0 +1,25 @@
+package io.cinnabar.consensus;
+
+import io.cinnabar.storage.LogEntry;
+import java.util.List;
+
+/**
+ * What a replica found on its disk. All of it must be durable, so storage syncs what a killed process left behind.
+ *
+ * @param metadata the last bytes of {@link RaftOutput#saveMetadata} or {@link RaftMetadata}; empty for an empty disk
+ * @param isCopy whether the metadata file is not the file that was written
+ * @param isDamaged whether synced data is corrupt or missing
+ * @param baseIndex the last entry known to be committed: the checkpoint's or the one that the log records, if higher
+ * @param isBaseInLog whether the log holds, or starts directly after, an entry with {@code baseIndex} and {@code
+ *     baseTerm}. False after a crash between a checkpoint's commit and the log write: the log is then reset.
+ * @param tail the log's entries above {@code baseIndex}
+ */
+public record RestartState(
+        byte[] metadata,
+        boolean isCopy,
+        boolean isDamaged,
+        long baseIndex,
+        long baseTerm,
+        long baseLogTime,
+        boolean isBaseInLog,
+        List<LogEntry> tail) {}
