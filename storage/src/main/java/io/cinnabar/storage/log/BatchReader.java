@@ -34,7 +34,7 @@ final class BatchReader {
     private long commitIndex;
 
     /** Reads ahead up to {@code expectedEndSector}, and never beyond {@code limitSector}. */
-    BatchReader(LogFile file, LogFile.BatchLocation start, int expectedEndSector, int limitSector) {
+    BatchReader(LogFile file, BatchLocation start, int expectedEndSector, int limitSector) {
         this.file = file;
         this.expectedEndSector = expectedEndSector;
         this.limitSector = limitSector;
@@ -90,6 +90,7 @@ final class BatchReader {
             copiedBytes += byteCount;
         }
         verifyEntries(output.getArray(), start, start + length, entryCount);
+        file.recordLocation(new BatchLocation(nextSector, nextIndex));
         nextSector = sector;
         nextIndex += entryCount;
         commitIndex = batchCommitIndex;

@@ -5,9 +5,7 @@ import io.cinnabar.storage.file.FileHandle;
 import io.cinnabar.storage.file.FileSystem;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,18 +15,15 @@ import org.jspecify.annotations.Nullable;
 final class LogFile implements AutoCloseable {
     static final int FIRST_DATA_SECTOR = Sectors.PER_BLOCK;
 
-    /** The distance between the sectors that a binary search samples. */
+    /** The distance in sectors at which a binary search ends, as scanning it costs about one more probe. */
     static final int SEARCH_STRIDE = 256;
 
     private static final String NAME_PREFIX = "log-";
     private static final int NAME_DIGIT_COUNT = 10;
 
-    /** The start of a batch. */
-    record BatchLocation(int sector, long firstIndex) {}
-
     private final int number;
     private final FileHandle handle;
-    private final Map<Integer, BatchLocation> sampledLocations = new ConcurrentHashMap<>();
+    private final BatchIndex batchIndex = new BatchIndex();
 
     private volatile @Nullable LogFileHeader header;
     private volatile int sectorCount;
@@ -187,22 +182,37 @@ final class LogFile implements AutoCloseable {
         writeHeader(getHeader());
     }
 
+    void recordLocation(BatchLocation location) {
+        batchIndex.add(location);
+    }
+
     /** Returns a batch that starts at or shortly before the stored entry {@code index}. */
     BatchLocation findBatch(long index) {
-        BatchLocation best = new BatchLocation(FIRST_DATA_SECTOR, getFirstIndex());
-        int low = 1;
-        int high = (endSector - 1) / SEARCH_STRIDE;
-        while (low <= high && best.firstIndex() < index) {
+        BatchLocation best = findFloor(index);
+        int low = best.sector();
+        int high = findHigher(index).sector();
+        while (high - low > SEARCH_STRIDE && estimateSector(index) - best.sector() > SEARCH_STRIDE) {
             int middle = (low + high) >>> 1;
-            BatchLocation location = sampleLocation(middle * SEARCH_STRIDE);
+            BatchLocation location = readLocation(middle);
+            if (location != null) {
+                recordLocation(location);
+            }
             if (location != null && location.firstIndex() <= index) {
                 best = location;
-                low = middle + 1;
+                low = middle;
             } else {
-                high = middle - 1;
+                high = middle;
             }
         }
         return best;
+    }
+
+    /** Estimates where the entry {@code index} starts, by interpolation between the nearest known batches. */
+    int estimateSector(long index) {
+        BatchLocation floor = findFloor(index);
+        BatchLocation higher = findHigher(index);
+        double fraction = (double) (index - floor.firstIndex()) / Math.max(1, higher.firstIndex() - floor.firstIndex());
+        return floor.sector() + (int) (Math.min(1, fraction) * (higher.sector() - floor.sector()));
     }
 
     /** Returns the batch that contains {@code sector}, or null if the sector is not live. */
@@ -215,17 +225,13 @@ final class LogFile implements AutoCloseable {
         return new BatchLocation(sectors.getBatchStart(sector), getFirstIndex() + sectors.getEntryOffset(sector));
     }
 
-    /** Estimates the size of this file's entries in the inclusive range, from their average size. */
+    /** Estimates the size of this file's entries in the inclusive range. */
     long estimateBytes(long fromIndex, long toIndex) {
-        long last = lastIndex;
-        long entryCount = Math.min(toIndex, last) - Math.max(fromIndex, getFirstIndex()) + 1;
-        if (entryCount <= 0) {
-            return 0;
-        }
-        return (long) (endSector - FIRST_DATA_SECTOR)
-                * Sectors.PAYLOAD_BYTES
-                * entryCount
-                / (last - getFirstIndex() + 1);
+        long first = Math.max(fromIndex, getFirstIndex());
+        long last = Math.min(toIndex, lastIndex);
+        return first > last
+                ? 0
+                : Math.max(1L, estimateSector(last + 1) - estimateSector(first)) * Sectors.PAYLOAD_BYTES;
     }
 
     @Override
@@ -234,15 +240,12 @@ final class LogFile implements AutoCloseable {
         handle.close();
     }
 
-    private @Nullable BatchLocation sampleLocation(int sector) {
-        BatchLocation location = sampledLocations.get(sector);
-        if (location == null) {
-            location = readLocation(sector);
-            if (location != null) {
-                sampledLocations.put(sector, location);
-            }
-        }
-        return location;
+    private BatchLocation findFloor(long index) {
+        return batchIndex.findFloor(index, new BatchLocation(FIRST_DATA_SECTOR, getFirstIndex()));
+    }
+
+    private BatchLocation findHigher(long index) {
+        return batchIndex.findHigher(index, new BatchLocation(endSector, lastIndex + 1));
     }
 
     private void writeHeader(LogFileHeader newHeader) {

@@ -96,12 +96,10 @@ final class LogReader {
         }
 
         private void readBatches(LogFile file, long lastIndex) {
-            LogFile.BatchLocation start = file.findBatch(nextIndex);
-            long skippedBytes = file.estimateBytes(start.firstIndex(), nextIndex - 1);
-            long expectedBytes = Math.min(
-                    skippedBytes + maxBytes - (endOffset - startOffset),
-                    file.estimateBytes(start.firstIndex(), lastIndex));
-            int expectedEndSector = start.sector() + Sectors.countForPayload((int) expectedBytes);
+            BatchLocation start = file.findBatch(nextIndex);
+            int budgetSectors = Sectors.countForPayload(maxBytes - (endOffset - startOffset));
+            int expectedEndSector =
+                    Math.min(file.estimateSector(nextIndex) + budgetSectors, file.estimateSector(lastIndex + 1));
             BatchReader reader =
                     new BatchReader(file, start, expectedEndSector + LogFile.SEARCH_STRIDE / 2, file.getEndSector());
             while (nextIndex <= lastIndex && !isFinished) {

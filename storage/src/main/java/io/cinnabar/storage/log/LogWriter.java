@@ -134,7 +134,9 @@ final class LogWriter {
             if (entryCount == 0) {
                 break;
             }
-            int entryOffset = Math.toIntExact(entries.get(writtenCount).entry().index() - file.getFirstIndex());
+            long firstIndex = entries.get(writtenCount).entry().index();
+            int entryOffset = Math.toIntExact(firstIndex - file.getFirstIndex());
+            file.recordLocation(new BatchLocation(endSector, firstIndex));
             endSector = sectors.putBatch(
                     endSector, batch.getArray(), batch.getLength(), file.getNumber(), writeStart, entryOffset);
             writtenCount += entryCount;

@@ -2,7 +2,6 @@ package io.cinnabar.storage.log;
 
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.file.DamagedFileException;
-import io.cinnabar.storage.log.LogFile.BatchLocation;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -31,11 +31,10 @@ public final class LogBenchmark {
     public static void main(String[] args) {
         FileSystem fileSystem = new DiskFileSystem(Path.of(args[0]));
         if (!fileSystem.listFiles().isEmpty()) {
-            long startNanos = System.nanoTime();
-            try (Log log = Log.open(fileSystem, LogSettings.DEFAULT, new LogPoint(Long.parseLong(args[1]), 1, 0, 0))
-                    .log()) {
-                System.out.printf(
-                        "open of %d MiB: %.1f ms%n", log.getDiskBytes() >> 20, (System.nanoTime() - startNanos) / 1e6);
+            LogPoint checkpoint = new LogPoint(Long.parseLong(args[1]), 1, 0, 0);
+            measureOpen(fileSystem, checkpoint).close();
+            try (Log log = measureOpen(fileSystem, checkpoint)) {
+                measureReads(log);
             }
             return;
         }
@@ -49,12 +48,13 @@ public final class LogBenchmark {
             for (String phase : List.of("new files", "recycled files")) {
                 System.out.println(phase);
                 benchmark.measureLatency(5000, 4000);
+                benchmark.measureLatency(5000, 4000);
                 benchmark.measureLatency(20_000, 1000);
                 benchmark.measureLatency(5000, 32_000);
                 benchmark.measureThroughput(3L << 30);
                 benchmark.measureThroughput(3L << 29);
             }
-            benchmark.measureReads();
+            measureReads(log);
             measureMetadata(fileSystem);
             System.out.println("checkpoint index for the second run: " + benchmark.lastIndex);
         }
@@ -121,13 +121,22 @@ public final class LogBenchmark {
                 totalBytes >> 20, (double) totalBytes / (System.nanoTime() - startNanos));
     }
 
-    private void measureReads() {
+    private static Log measureOpen(FileSystem fileSystem, LogPoint checkpoint) {
+        long startNanos = System.nanoTime();
+        Log log = Log.open(fileSystem, LogSettings.DEFAULT, checkpoint).log();
+        long durationNanos = System.nanoTime() - startNanos;
+        System.out.printf("open of %d MiB: %.1f ms%n", log.getDiskBytes() >> 20, durationNanos / 1e6);
+        return log;
+    }
+
+    private static void measureReads(Log log) {
+        long index = log.getFirstIndex();
         for (int maxBytes : new int[] {1 << 20, 1 << 18, 1 << 22}) {
             long startNanos = System.nanoTime();
             long startCpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
             long byteCount = 0;
-            for (long index = log.getFirstIndex(); byteCount < 1 << 30; ) {
-                EncodedEntries entries = log.read(index, lastIndex, maxBytes);
+            while (byteCount < 1 << 30) {
+                EncodedEntries entries = log.read(index, Long.MAX_VALUE, maxBytes);
                 index += entries.entryCount();
                 byteCount += entries.bytes().length;
             }
