@@ -1,0 +1,209 @@
+package io.cinnabar.client;
+
+import io.cinnabar.client.CinnabarException.Reason;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.Operation;
+import io.cinnabar.protocol.Refusal;
+import io.cinnabar.protocol.ResultCode;
+import io.cinnabar.protocol.wire.FrameType;
+import io.cinnabar.protocol.wire.InvalidRequest;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests of one frame, which are sent, retried and timed out together. Every attempt sends the same bytes, and so
+ * the same request ids and deadlines. Confined to the client's I/O thread.
+ */
+final class Batch implements Comparable<Batch> {
+    static final int ANY_REPLICA = 0;
+
+    private static final Operation<?>[] NO_OPERATIONS = {};
+
+    final FrameType type;
+    final int pinnedReplicaId;
+    final byte[] payload;
+    private final boolean changesState;
+    private final Operation<?>[] operations;
+    private final ResultCallback<?>[] callbacks;
+
+    /** Numbers batches in the order of submission, which is also the order of {@link #expiryNanos}. */
+    long sequence;
+
+    long expiryNanos;
+    long lastSendNanos;
+
+    /** Has the bit of each endpoint that holds an unanswered attempt. */
+    long attemptMask;
+
+    boolean isFinished;
+
+    /** Attempts that were sent and not refused: any of them may be applied. */
+    private int unresolvedAttemptCount;
+
+    private boolean hasAbsoluteDeadlines;
+    private @Nullable Refusal lastRefusal;
+
+    Batch(
+            FrameType type,
+            boolean changesState,
+            int pinnedReplicaId,
+            byte[] payload,
+            Operation<?>[] operations,
+            ResultCallback<?>[] callbacks) {
+        this.type = type;
+        this.changesState = changesState;
+        this.pinnedReplicaId = pinnedReplicaId;
+        this.payload = payload;
+        this.operations = operations;
+        this.callbacks = callbacks;
+    }
+
+    /** Creates a batch of one request that is not an operation, and ends with {@link #completeWithValue}. */
+    Batch(FrameType type, boolean changesState, int pinnedReplicaId, byte[] payload, ResultCallback<?> callback) {
+        this(type, changesState, pinnedReplicaId, payload, NO_OPERATIONS, new ResultCallback<?>[] {callback});
+    }
+
+    int getCount() {
+        return callbacks.length;
+    }
+
+    boolean isPinned() {
+        return pinnedReplicaId != ANY_REPLICA;
+    }
+
+    boolean needsDeadlines() {
+        return type == FrameType.COMMANDS && !hasAbsoluteDeadlines;
+    }
+
+    /**
+     * Converts relative deadlines to log time, once. A retry with a later deadline could arrive after the cluster has
+     * dropped the first result, and would be applied again.
+     */
+    void setDeadlines(long logTime) {
+        hasAbsoluteDeadlines = true;
+        for (int offset = 0; offset < payload.length; offset += Envelope.getLength(payload, offset)) {
+            int deadlineOffset = Envelope.getCommandBodyOffset(payload, offset) - Long.BYTES;
+            Bytes.putLong(payload, deadlineOffset, logTime + Envelope.getDeadline(payload, offset));
+        }
+    }
+
+    void recordAttempt(long nowNanos) {
+        lastSendNanos = nowNanos;
+        unresolvedAttemptCount++;
+    }
+
+    void recordRefusal(Refusal refusal) {
+        lastRefusal = refusal;
+        if (refusal.isNotApplied()) {
+            unresolvedAttemptCount--;
+        }
+    }
+
+    /** Passes each request the result that {@code results} holds for it. */
+    void completeWithResults(ByteReader results) {
+        ByteReader result = new ByteReader(results.getArray());
+        for (int index = 0; index < callbacks.length; index++) {
+            Object value;
+            try {
+                int length = results.readInt();
+                result.wrap(results.getArray(), results.skip(length), length);
+                ResultCode code = ResultCode.read(result);
+                value = code == ResultCode.EXECUTED ? operations[index].decodeResult(result) : createFailure(code);
+            } catch (RuntimeException malformed) {
+                value = createFailure(Reason.PROTOCOL_ERROR, "cannot decode the result: " + malformed.getMessage());
+            }
+            deliver(index, value);
+        }
+    }
+
+    void completeWithValue(Object value) {
+        deliver(0, value);
+    }
+
+    void fail(Reason reason, String detail) {
+        CinnabarException failure = createFailure(reason, detail);
+        for (int index = 0; index < callbacks.length; index++) {
+            deliver(index, failure);
+        }
+    }
+
+    /** Returns a batch of the other requests, with this one's history, after an attempt that submitted nothing. */
+    Batch excludeRequests(List<InvalidRequest> invalidRequests) {
+        unresolvedAttemptCount--;
+        BitSet excluded = new BitSet();
+        invalidRequests.forEach(request -> excluded.set(request.index()));
+        ByteWriter envelopes = new ByteWriter();
+        List<Operation<?>> keptOperations = new ArrayList<>();
+        List<ResultCallback<?>> keptCallbacks = new ArrayList<>();
+        for (int index = 0, offset = 0; index < operations.length; index++) {
+            int length = Envelope.getLength(payload, offset);
+            if (!excluded.get(index)) {
+                envelopes.writeBytes(payload, offset, length);
+                keptOperations.add(operations[index]);
+                keptCallbacks.add(callbacks[index]);
+            }
+            offset += length;
+        }
+        Batch remainder = new Batch(
+                type,
+                changesState,
+                pinnedReplicaId,
+                envelopes.finish(),
+                keptOperations.toArray(NO_OPERATIONS),
+                keptCallbacks.toArray(new ResultCallback<?>[0]));
+        remainder.sequence = sequence;
+        remainder.expiryNanos = expiryNanos;
+        remainder.unresolvedAttemptCount = unresolvedAttemptCount;
+        remainder.hasAbsoluteDeadlines = hasAbsoluteDeadlines;
+        return remainder;
+    }
+
+    void failRequest(InvalidRequest request) {
+        lastRefusal = request.refusal();
+        Reason reason = request.refusal() == Refusal.FORBIDDEN ? Reason.FORBIDDEN : Reason.MALFORMED;
+        deliver(request.index(), createFailure(reason, request.message()));
+    }
+
+    @Override
+    public int compareTo(Batch other) {
+        return Long.compare(sequence, other.sequence);
+    }
+
+    private CinnabarException createFailure(Reason reason, String detail) {
+        String suffix = lastRefusal == null ? "" : "; lastRefusal=" + lastRefusal;
+        return new CinnabarException(reason, changesState && unresolvedAttemptCount > 0, lastRefusal, detail + suffix);
+    }
+
+    /** The attempt that brought {@code code} was not applied, but that says nothing about the other attempts. */
+    private CinnabarException createFailure(ResultCode code) {
+        Reason reason = switch (code) {
+            case DEADLINE_EXCEEDED -> Reason.DEADLINE_EXCEEDED;
+            case DEADLINE_TOO_FAR -> Reason.DEADLINE_TOO_FAR;
+            case REQUEST_ID_REUSED -> Reason.REQUEST_ID_REUSED;
+            case RESULT_STORE_FULL -> Reason.RESULT_STORE_FULL;
+            case EXECUTED -> throw new IllegalArgumentException("code=EXECUTED is not a failure");
+        };
+        return new CinnabarException(
+                reason, changesState && unresolvedAttemptCount > 1, lastRefusal, "the cluster refused the command");
+    }
+
+    @SuppressWarnings("unchecked") // RequestQueue pairs each callback with a request of its result type.
+    private void deliver(int index, Object outcome) {
+        ResultCallback<Object> callback = (ResultCallback<Object>) callbacks[index];
+        try {
+            if (outcome instanceof CinnabarException failure) {
+                callback.onFailure(failure);
+            } else {
+                callback.onResult(outcome);
+            }
+        } catch (RuntimeException | AssertionError thrown) {
+            // The other requests of the batch still get their outcomes.
+            System.getLogger(Batch.class.getName()).log(System.Logger.Level.ERROR, "a ResultCallback threw", thrown);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package io.cinnabar.client;
+
+import io.cinnabar.protocol.Operation;
+import io.cinnabar.protocol.ResultCode;
+import io.cinnabar.protocol.admin.AdminRequest;
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The asynchronous client of a cluster. It is thread-safe and never blocks. Requests that are in flight together may
+ * execute in any order. A future fails only with {@link CinnabarException}, and completes on the client's I/O thread,
+ * so dependent actions must not block.
+ *
+ * <p>A client has one I/O thread and one connection to each replica. For more than about a million requests a second,
+ * use several clients.
+ */
+public final class CinnabarClient implements AutoCloseable {
+    /** Leaves a margin for an error in the estimate of log time. */
+    public static final Duration MAX_RETENTION =
+            Duration.ofMillis(ResultCode.MAX_DEADLINE_MILLIS).minusMinutes(1);
+
+    private final ClientDriver driver;
+    private final RequestQueue queue;
+    private final Duration requestTimeout;
+    private final @Nullable ClientThreads ownedThreads;
+
+    private CinnabarClient(ClientSettings settings, ClientThreads threads, @Nullable ClientThreads ownedThreads) {
+        this.driver = new ClientDriver(settings, threads);
+        this.queue = driver.getQueue();
+        this.requestTimeout = settings.requestTimeout();
+        this.ownedThreads = ownedThreads;
+        driver.start();
+    }
+
+    /** Returns a client with an I/O thread of its own. It connects in the background; requests wait for that. */
+    public static CinnabarClient connect(ClientSettings settings) {
+        ClientThreads threads = ClientThreads.create(1);
+        try {
+            return new CinnabarClient(settings, threads, threads);
+        } catch (RuntimeException failure) {
+            threads.close();
+            throw failure;
+        }
+    }
+
+    /** Returns a client that runs on one of {@code threads}. */
+    public static CinnabarClient connect(ClientSettings settings, ClientThreads threads) {
+        return new CinnabarClient(settings, threads, null);
+    }
+
+    /** Executes a command at most once, or a linearizable read, on whichever replica answers. */
+    public <R> CompletableFuture<R> submit(Operation<R> operation) {
+        FutureCallback<R> future = new FutureCallback<>();
+        submit(operation, future);
+        return future;
+    }
+
+    /** As {@link #submit(Operation)}, but allocates nothing for the request. */
+    public <R> void submit(Operation<R> operation, ResultCallback<R> callback) {
+        queue.add(operation, null, requestTimeout.toMillis(), Batch.ANY_REPLICA, callback);
+    }
+
+    /** Calls {@link #submit(Operation, UUID, Duration)} with the request timeout as the retention. */
+    public <R> CompletableFuture<R> submit(Operation<R> operation, UUID requestId) {
+        return submit(operation, requestId, requestTimeout);
+    }
+
+    /**
+     * Executes a command under the caller's id. For {@code retention} after this call, submitting the same command and
+     * id, from any client, returns the first result. After that it would execute again.
+     */
+    public <R> CompletableFuture<R> submit(Operation<R> operation, UUID requestId, Duration retention) {
+        ClientSettings.requireInRange("retentionMillis", retention.toMillis(), MAX_RETENTION.toMillis());
+        FutureCallback<R> future = new FutureCallback<>();
+        queue.add(operation, requestId, retention.toMillis(), Batch.ANY_REPLICA, future);
+        return future;
+    }
+
+    /** Makes a single attempt on one replica, reconnecting to it at once if necessary. */
+    public <R> CompletableFuture<R> submitTo(int replicaId, Operation<R> operation) {
+        requireReplicaId(replicaId);
+        FutureCallback<R> future = new FutureCallback<>();
+        queue.add(operation, null, requestTimeout.toMillis(), replicaId, future);
+        return future;
+    }
+
+    /** Sends an admin request to one replica, which answers even while it does not serve. */
+    public CompletableFuture<ReplicaStatus> administer(int replicaId, AdminRequest request) {
+        requireReplicaId(replicaId);
+        FutureCallback<ReplicaStatus> future = new FutureCallback<>();
+        queue.addAdminRequest(request, replicaId, future);
+        return future;
+    }
+
+    /** Returns the HOST:PORT of every replica, once any replica has answered. Element 0 is replica 1. */
+    public CompletableFuture<List<String>> getMembers() {
+        FutureCallback<List<String>> future = new FutureCallback<>();
+        queue.addMembersRequest(future);
+        return future;
+    }
+
+    /** Closes the connections, and fails the requests in flight with {@link CinnabarException.Reason#CLOSED}. */
+    @Override
+    public void close() {
+        driver.close();
+        if (ownedThreads != null) {
+            ownedThreads.close();
+        }
+    }
+
+    private static void requireReplicaId(int replicaId) {
+        ClientSettings.requireInRange("replicaId", replicaId, Membership.MAX_ENDPOINT_COUNT);
+    }
+}

@@ -1,0 +1,64 @@
+package io.cinnabar.client;
+
+import io.cinnabar.client.transport.Transport;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLException;
+
+/** I/O threads and TLS contexts that many clients share. Each client uses one of the threads. */
+public final class ClientThreads implements AutoCloseable {
+    private final EventLoopGroup eventLoops;
+    private final Map<Path, SslContext> tlsContexts = new ConcurrentHashMap<>();
+    private final Set<ClientDriver> clients = ConcurrentHashMap.newKeySet();
+
+    private ClientThreads(int threadCount) {
+        eventLoops = Transport.createEventLoops("cinnabar-client", threadCount);
+    }
+
+    public static ClientThreads create(int threadCount) {
+        return new ClientThreads(threadCount);
+    }
+
+    /** Closes the clients that are still open, and stops the threads. */
+    @Override
+    public void close() {
+        clients.forEach(ClientDriver::close);
+        Transport.shutDown(eventLoops);
+    }
+
+    void register(ClientDriver client) {
+        clients.add(client);
+    }
+
+    void unregister(ClientDriver client) {
+        clients.remove(client);
+    }
+
+    EventLoop assignEventLoop() {
+        return eventLoops.next();
+    }
+
+    SslContext getTlsContext(Path certificateAuthority) {
+        return tlsContexts.computeIfAbsent(certificateAuthority, ClientThreads::createTlsContext);
+    }
+
+    private static SslContext createTlsContext(Path certificateAuthority) {
+        try {
+            // The CA signs only this cluster's replicas, so the host name adds nothing, and a replica is free to move.
+            return SslContextBuilder.forClient()
+                    .protocols("TLSv1.3")
+                    .trustManager(certificateAuthority.toFile())
+                    .endpointIdentificationAlgorithm(null)
+                    .build();
+        } catch (SSLException failure) {
+            throw new UncheckedIOException("cannot use certificateAuthority=" + certificateAuthority, failure);
+        }
+    }
+}

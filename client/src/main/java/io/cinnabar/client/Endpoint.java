@@ -1,0 +1,139 @@
+package io.cinnabar.client;
+
+import io.cinnabar.client.CinnabarException.Reason;
+import io.cinnabar.client.transport.Backoff;
+import io.cinnabar.protocol.wire.Frame;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What the client knows about one address, and the attempts that await an answer from it. */
+final class Endpoint {
+    static final int UNKNOWN_REPLICA = 0;
+    static final long NEVER = Long.MAX_VALUE;
+
+    private static final Backoff BACKOFF =
+            new Backoff(TimeUnit.MILLISECONDS.toNanos(2), TimeUnit.MILLISECONDS.toNanos(250));
+
+    /** Each state but {@link #SERVING} and {@link #CLOSING} ends at {@link #stateEndNanos} at the latest. */
+    enum State {
+        DISCONNECTED,
+        CONNECTING,
+        /** Receives requests. */
+        SERVING,
+        /** Refused an attempt or stayed silent, and is left alone for a backoff. */
+        SUSPENDED,
+        /** Has been sent a ping, which it answers once it serves. */
+        PINGED,
+        CLOSING
+    }
+
+    /** A frame that awaits its response. */
+    record Attempt(int frameId, Batch batch, long sendNanos, long timerStartNanos) {}
+
+    /** Why a connection ended. Only {@link Reason#UNAVAILABLE} can be expected to pass by itself. */
+    record Failure(Reason reason, String detail) {}
+
+    final int index;
+    final String address;
+    int replicaId = UNKNOWN_REPLICA;
+    State state = State.DISCONNECTED;
+    long stateEndNanos;
+    int consecutiveFailureCount;
+
+    /** Null while connected, and until the first connection has failed. */
+    @Nullable
+    Failure failure;
+
+    /** In the order of {@link Attempt#timerStartNanos}. */
+    private final Map<Integer, Attempt> attempts = new LinkedHashMap<>();
+
+    private int nextFrameId = 1;
+    private int inFlightCount;
+    private long inFlightBytes;
+
+    Endpoint(int index, String address) {
+        this.index = index;
+        this.address = address;
+    }
+
+    /** Returns the unresolved form of HOST:PORT. */
+    static InetSocketAddress parseAddress(String address) {
+        URI uri = URI.create("cinnabar://" + address);
+        if (uri.getHost() == null || uri.getPort() < 0) {
+            throw new IllegalArgumentException("expected HOST:PORT, but address='%s'".formatted(address));
+        }
+        return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
+    }
+
+    boolean isConnected() {
+        return state == State.SERVING || state == State.SUSPENDED || state == State.PINGED;
+    }
+
+    /** Returns whether a replica would read another frame from this connection. */
+    boolean hasCapacity() {
+        return inFlightCount < Frame.MAX_IN_FLIGHT_COUNT && inFlightBytes < Frame.MAX_IN_FLIGHT_BYTES;
+    }
+
+    int getInFlightCount() {
+        return inFlightCount;
+    }
+
+    boolean hasAttemptOf(Batch batch) {
+        return (batch.attemptMask & (1L << index)) != 0;
+    }
+
+    void enterState(State newState, long endNanos) {
+        state = newState;
+        stateEndNanos = endNanos;
+    }
+
+    /** Enters {@code newState} for a time that grows with each failure since the last result. */
+    void backOff(State newState, long nowNanos) {
+        enterState(newState, nowNanos + BACKOFF.drawDelayNanos(++consecutiveFailureCount));
+    }
+
+    /** Returns the frame id of the new attempt. */
+    int addAttempt(Batch batch, long nowNanos) {
+        int frameId = nextFrameId++;
+        attempts.put(frameId, new Attempt(frameId, batch, nowNanos, nowNanos));
+        batch.attemptMask |= 1L << index;
+        inFlightCount += batch.getCount();
+        inFlightBytes += batch.payload.length;
+        return frameId;
+    }
+
+    @Nullable
+    Attempt findAttempt(int frameId) {
+        return attempts.get(frameId);
+    }
+
+    /** Returns the attempt whose timer has run longest. */
+    @Nullable
+    Attempt findOldestAttempt() {
+        return attempts.isEmpty() ? null : attempts.values().iterator().next();
+    }
+
+    void restartTimer(Attempt attempt, long nowNanos) {
+        attempts.remove(attempt.frameId());
+        attempts.put(attempt.frameId(), new Attempt(attempt.frameId(), attempt.batch(), attempt.sendNanos(), nowNanos));
+    }
+
+    void removeAttempt(Attempt attempt) {
+        attempts.remove(attempt.frameId());
+        attempt.batch().attemptMask &= ~(1L << index);
+        inFlightCount -= attempt.batch().getCount();
+        inFlightBytes -= attempt.batch().payload.length;
+    }
+
+    List<Attempt> removeAllAttempts() {
+        List<Attempt> removed = new ArrayList<>(attempts.values());
+        removed.forEach(this::removeAttempt);
+        return removed;
+    }
+}

@@ -1,0 +1,16 @@
+package io.cinnabar.client;
+
+import java.util.concurrent.CompletableFuture;
+
+/** A future that is its own callback. */
+final class FutureCallback<R> extends CompletableFuture<R> implements ResultCallback<R> {
+    @Override
+    public void onResult(R result) {
+        complete(result);
+    }
+
+    @Override
+    public void onFailure(CinnabarException failure) {
+        completeExceptionally(failure);
+    }
+}

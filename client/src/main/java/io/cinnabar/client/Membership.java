@@ -1,0 +1,146 @@
+package io.cinnabar.client;
+
+import io.cinnabar.client.CinnabarException.Reason;
+import io.cinnabar.client.Endpoint.Failure;
+import io.cinnabar.client.Endpoint.State;
+import io.cinnabar.protocol.wire.ClientHello;
+import io.cinnabar.protocol.wire.ConnectionError;
+import io.cinnabar.protocol.wire.ConnectionException;
+import io.cinnabar.protocol.wire.Welcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configured and the discovered endpoints. A replica may have several, as after a move or behind a proxy, of which
+ * one is connected at a time. Confined to the client's I/O thread.
+ */
+final class Membership {
+    /** The number of bits in {@link Batch#attemptMask}. */
+    static final int MAX_ENDPOINT_COUNT = Long.SIZE;
+
+    private final ClientSettings settings;
+    private final List<Endpoint> endpoints = new ArrayList<>();
+    private UUID clusterId;
+    private List<String> members = List.of();
+    private int rotationIndex;
+
+    Membership(ClientSettings settings) {
+        this.settings = settings;
+        this.clusterId = Objects.requireNonNullElse(settings.clusterId(), ClientHello.ANY_CLUSTER);
+        settings.addresses().stream().distinct().forEach(this::addEndpoint);
+    }
+
+    List<Endpoint> getEndpoints() {
+        return endpoints;
+    }
+
+    /** Returns an empty list until the first handshake. */
+    List<String> getMembers() {
+        return members;
+    }
+
+    ClientHello createHello() {
+        return new ClientHello(clusterId, Objects.requireNonNullElse(settings.token(), ""));
+    }
+
+    /** Checks the cluster id, and learns the replica id of {@code endpoint} and the other members. */
+    void recordWelcome(Endpoint endpoint, Welcome welcome) {
+        if (!clusterId.equals(ClientHello.ANY_CLUSTER) && !clusterId.equals(welcome.clusterId())) {
+            throw new ConnectionException(
+                    ConnectionError.Code.WRONG_CLUSTER,
+                    "expected clusterId=%s, but clusterId=%s".formatted(clusterId, welcome.clusterId()));
+        }
+        welcome.members().forEach(Endpoint::parseAddress);
+        clusterId = welcome.clusterId();
+        members = welcome.members();
+        endpoint.replicaId = welcome.replicaId();
+        for (int replicaId = 1; replicaId <= members.size(); replicaId++) {
+            learnMember(replicaId, members.get(replicaId - 1));
+        }
+    }
+
+    @Nullable
+    Endpoint findConnected(int replicaId) {
+        for (Endpoint endpoint : endpoints) {
+            if (endpoint.replicaId == replicaId && endpoint.isConnected()) {
+                return endpoint;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the endpoints that lead to the replica, or that may because their replica is not known yet. */
+    List<Endpoint> listCandidates(int replicaId) {
+        return endpoints.stream()
+                .filter(endpoint -> endpoint.replicaId == replicaId || endpoint.replicaId == Endpoint.UNKNOWN_REPLICA)
+                .toList();
+    }
+
+    /** Picks the least busy serving replica, so that a slow one gets less; equally busy ones take turns. */
+    @Nullable
+    Endpoint chooseEndpoint(Batch batch) {
+        Endpoint best = null;
+        for (int step = 1; step <= endpoints.size(); step++) {
+            Endpoint endpoint = endpoints.get((rotationIndex + step) % endpoints.size());
+            if (endpoint.state == State.SERVING
+                    && endpoint.hasCapacity()
+                    && !endpoint.hasAttemptOf(batch)
+                    && (best == null || endpoint.getInFlightCount() < best.getInFlightCount())) {
+                best = endpoint;
+            }
+        }
+        if (best != null) {
+            rotationIndex = best.index;
+        }
+        return best;
+    }
+
+    /** Returns a failure that waiting will not cure, such as a refused token, if every endpoint has failed. */
+    @Nullable
+    Failure findPermanentFailure() {
+        Failure permanent = null;
+        for (Endpoint endpoint : endpoints) {
+            if (endpoint.failure == null) {
+                return null;
+            } else if (endpoint.failure.reason() != Reason.UNAVAILABLE) {
+                permanent = endpoint.failure;
+            }
+        }
+        return permanent;
+    }
+
+    String describeEndpoints() {
+        return endpoints.stream()
+                .map(endpoint -> endpoint.failure != null
+                        ? endpoint.failure.detail()
+                        : endpoint.address + (endpoint.state == State.CONNECTING ? ": connecting" : ": connected"))
+                .toList()
+                .toString();
+    }
+
+    private void learnMember(int replicaId, String address) {
+        for (Endpoint endpoint : endpoints) {
+            if (endpoint.address.equals(address)) {
+                if (endpoint.replicaId == Endpoint.UNKNOWN_REPLICA) {
+                    endpoint.replicaId = replicaId;
+                }
+                return;
+            }
+        }
+        if (settings.discoverMembers() && endpoints.size() < MAX_ENDPOINT_COUNT) {
+            addEndpoint(address).replicaId = replicaId;
+        }
+    }
+
+    private Endpoint addEndpoint(String address) {
+        Endpoint endpoint = new Endpoint(endpoints.size(), address);
+        endpoints.add(endpoint);
+        // A random start keeps clients that each send one request from all choosing the same replica.
+        rotationIndex = ThreadLocalRandom.current().nextInt(endpoints.size());
+        return endpoint;
+    }
+}

@@ -1,0 +1,209 @@
+package io.cinnabar.client;
+
+import io.cinnabar.client.CinnabarException.Reason;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.protocol.Operation;
+import io.cinnabar.protocol.admin.AdminRequest;
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.wire.Frame;
+import io.cinnabar.protocol.wire.FrameType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes requests on the callers' threads, and bounds those in flight. A batch is whatever has accumulated when the
+ * I/O thread next calls {@link #drain}, so batches grow with load and no request waits for a timer. Thread-safe.
+ */
+final class RequestQueue {
+    /** A batch is sealed at this size; with one more envelope of the largest size it still fits in a frame. */
+    private static final int TARGET_BATCH_BYTES = 128 * 1024;
+
+    private final ClientSettings settings;
+    private final Runnable drainScheduler;
+    private final CinnabarException backpressure;
+    private final OpenBatch commands = new OpenBatch(FrameType.COMMANDS);
+    private final OpenBatch reads = new OpenBatch(FrameType.READS);
+    private final long requestIdHigh;
+    private long nextRequestIdLow;
+    private List<Batch> sealed = new ArrayList<>();
+    private int inFlightCount;
+    private long inFlightBytes;
+    private boolean isDrainScheduled;
+    private boolean isClosed;
+
+    /** {@code drainScheduler} arranges one call of {@link #drain}. */
+    RequestQueue(ClientSettings settings, Runnable drainScheduler) {
+        this.settings = settings;
+        this.drainScheduler = drainScheduler;
+        this.backpressure = new CinnabarException(
+                Reason.BACKPRESSURE,
+                false,
+                null,
+                "reached maxInFlightRequests=%d or maxInFlightBytes=%d"
+                        .formatted(settings.maxInFlightRequests(), settings.maxInFlightBytes()));
+        UUID firstRequestId = UUID.randomUUID();
+        requestIdHigh = firstRequestId.getMostSignificantBits();
+        nextRequestIdLow = firstRequestId.getLeastSignificantBits();
+    }
+
+    <R> void add(
+            Operation<R> operation,
+            @Nullable UUID requestId,
+            long retentionMillis,
+            int replicaId,
+            ResultCallback<R> callback) {
+        CinnabarException failure;
+        boolean needsDrain;
+        synchronized (this) {
+            failure = checkAdmission();
+            if (failure == null) {
+                failure = append(operation, requestId, retentionMillis, replicaId, callback);
+            }
+            needsDrain = failure == null && claimDrain();
+        }
+        finishAdd(failure, needsDrain, callback);
+    }
+
+    void addAdminRequest(AdminRequest request, int replicaId, ResultCallback<ReplicaStatus> callback) {
+        ByteWriter payload = new ByteWriter();
+        request.encode(payload);
+        boolean changesState = request.action() != AdminRequest.Action.GET_STATUS;
+        addSealed(new Batch(FrameType.ADMIN, changesState, replicaId, payload.finish(), callback), callback);
+    }
+
+    /** Adds a request that the handshake of any replica answers. */
+    void addMembersRequest(ResultCallback<List<String>> callback) {
+        addSealed(new Batch(FrameType.HELLO, false, Batch.ANY_REPLICA, new byte[0], callback), callback);
+    }
+
+    /** Returns everything added since the last call. */
+    synchronized List<Batch> drain() {
+        isDrainScheduled = false;
+        seal(commands, Batch.ANY_REPLICA);
+        seal(reads, Batch.ANY_REPLICA);
+        List<Batch> batches = sealed;
+        sealed = new ArrayList<>();
+        return batches;
+    }
+
+    /** Makes room for as many new requests as have ended. */
+    synchronized void release(int requestCount, int byteCount) {
+        inFlightCount -= requestCount;
+        inFlightBytes -= byteCount;
+    }
+
+    /** Refuses all further requests. */
+    synchronized void close() {
+        isClosed = true;
+    }
+
+    private void addSealed(Batch batch, ResultCallback<?> callback) {
+        CinnabarException failure;
+        boolean needsDrain;
+        synchronized (this) {
+            failure = checkAdmission();
+            if (failure == null) {
+                sealed.add(batch);
+                inFlightCount++;
+                inFlightBytes += batch.payload.length;
+            }
+            needsDrain = failure == null && claimDrain();
+        }
+        finishAdd(failure, needsDrain, callback);
+    }
+
+    /** Runs outside the lock: waking the I/O thread is a system call, and a callback is foreign code. */
+    private void finishAdd(@Nullable CinnabarException failure, boolean needsDrain, ResultCallback<?> callback) {
+        if (failure != null) {
+            callback.onFailure(failure);
+        } else if (needsDrain) {
+            drainScheduler.run();
+        }
+    }
+
+    private @Nullable CinnabarException checkAdmission() {
+        if (isClosed) {
+            return new CinnabarException(Reason.CLOSED, false, null, "the client is closed");
+        }
+        boolean isFull =
+                inFlightCount >= settings.maxInFlightRequests() || inFlightBytes >= settings.maxInFlightBytes();
+        return isFull ? backpressure : null;
+    }
+
+    private boolean claimDrain() {
+        boolean wasScheduled = isDrainScheduled;
+        isDrainScheduled = true;
+        return !wasScheduled;
+    }
+
+    private @Nullable CinnabarException append(
+            Operation<?> operation,
+            @Nullable UUID requestId,
+            long retentionMillis,
+            int replicaId,
+            ResultCallback<?> callback) {
+        OpenBatch batch = operation.isCommand() ? commands : reads;
+        boolean isPinned = replicaId != Batch.ANY_REPLICA;
+        if (isPinned) {
+            seal(batch, Batch.ANY_REPLICA);
+        }
+        int offset = batch.envelopes.getLength();
+        long idHigh = requestId == null ? requestIdHigh : requestId.getMostSignificantBits();
+        long idLow = requestId == null ? nextRequestIdLow++ : requestId.getLeastSignificantBits();
+        try {
+            // The deadline is relative until the batch is first sent, because log time may not be known yet.
+            operation.encode(batch.envelopes, idHigh, idLow, retentionMillis);
+            int end = batch.envelopes.getLength();
+            int length = Envelope.validate(batch.envelopes.getArray(), offset, end, operation.isCommand());
+            if (offset + length != end) {
+                throw new MalformedMessageException(
+                        "envelope length=%d, but wrote %d bytes".formatted(length, end - offset));
+            }
+        } catch (RuntimeException invalid) {
+            batch.envelopes.truncate(offset);
+            return new CinnabarException(Reason.MALFORMED, false, null, String.valueOf(invalid.getMessage()));
+        }
+        batch.operations.add(operation);
+        batch.callbacks.add(callback);
+        inFlightCount++;
+        inFlightBytes += batch.envelopes.getLength() - offset;
+        int maxCount =
+                Math.min(settings.maxBatchCount(), batch == reads ? Frame.MAX_READ_COUNT : Frame.MAX_COMMAND_COUNT);
+        if (isPinned || batch.callbacks.size() >= maxCount || batch.envelopes.getLength() >= TARGET_BATCH_BYTES) {
+            seal(batch, replicaId);
+        }
+        return null;
+    }
+
+    private void seal(OpenBatch batch, int replicaId) {
+        if (batch.callbacks.isEmpty()) {
+            return;
+        }
+        sealed.add(new Batch(
+                batch.type,
+                batch == commands,
+                replicaId,
+                batch.envelopes.toByteArray(),
+                batch.operations.toArray(new Operation<?>[0]),
+                batch.callbacks.toArray(new ResultCallback<?>[0])));
+        batch.envelopes.truncate(0);
+        batch.operations.clear();
+        batch.callbacks.clear();
+    }
+
+    /** Reusable buffers for the requests of the next batch. */
+    private static final class OpenBatch {
+        final FrameType type;
+        final ByteWriter envelopes = new ByteWriter();
+        final List<Operation<?>> operations = new ArrayList<>();
+        final List<ResultCallback<?>> callbacks = new ArrayList<>();
+
+        OpenBatch(FrameType type) {
+            this.type = type;
+        }
+    }
+}

@@ -1,0 +1,364 @@
+package io.cinnabar.client;
+
+import io.cinnabar.client.CinnabarException.Reason;
+import io.cinnabar.client.Endpoint.Attempt;
+import io.cinnabar.client.Endpoint.Failure;
+import io.cinnabar.client.Endpoint.State;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.protocol.Refusal;
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.wire.FrameType;
+import io.cinnabar.protocol.wire.InvalidRequest;
+import io.cinnabar.protocol.wire.ServingState;
+import io.cinnabar.protocol.wire.Welcome;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides where each batch goes, and when it is retried or fails. It has no I/O, thread or clock of its own: events
+ * arrive with the time, and {@link #advance} follows each. Confined to the client's I/O thread.
+ *
+ * <p>Backoff belongs to endpoints, not to batches: a replica that refuses or stays silent is suspended and its batch
+ * moves on at once. A batch waits only while no replica is available.
+ */
+final class Router {
+    private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final byte[] NO_PAYLOAD = {};
+
+    private final ClientSettings settings;
+    private final Network network;
+    private final RequestQueue queue;
+    private final Membership membership;
+    private final AttemptTimeout attemptTimeout;
+    private final LogClock logClock = new LogClock();
+    private final TreeSet<Batch> unfinished = new TreeSet<>();
+
+    /** Unfinished batches without an attempt in flight, which any replica may serve. */
+    private final TreeSet<Batch> awaitingReplica = new TreeSet<>();
+
+    /** Pinned batches and requests for the members, which wait for a connection attempt to end. */
+    private final TreeSet<Batch> awaitingHandshake = new TreeSet<>();
+
+    private long nextSequence;
+
+    Router(ClientSettings settings, Network network, RequestQueue queue) {
+        this.settings = settings;
+        this.network = network;
+        this.queue = queue;
+        this.membership = new Membership(settings);
+        this.attemptTimeout = new AttemptTimeout(settings);
+    }
+
+    void submit(Batch batch, long nowNanos) {
+        batch.sequence = nextSequence++;
+        batch.expiryNanos = nowNanos + settings.requestTimeout().toNanos();
+        if (batch.isPinned() && membership.findConnected(batch.pinnedReplicaId) == null) {
+            for (Endpoint candidate : membership.listCandidates(batch.pinnedReplicaId)) {
+                if (candidate.state == State.DISCONNECTED) {
+                    connect(candidate, nowNanos);
+                }
+            }
+        }
+        start(batch, nowNanos);
+    }
+
+    /** Handles a frame from a replica. An exception means that the caller must close the connection. */
+    void handleFrame(Endpoint endpoint, FrameType type, int frameId, byte[] payload, long nowNanos) {
+        if (endpoint.state == State.CLOSING) {
+            return;
+        } else if ((type == FrameType.WELCOME) != (endpoint.state == State.CONNECTING)) {
+            throw new MalformedMessageException("unexpected frame type=%s in state=%s".formatted(type, endpoint.state));
+        }
+        switch (type) {
+            case WELCOME -> handleWelcome(endpoint, Welcome.decode(payload), nowNanos);
+            case PONG -> handleServingState(endpoint, ServingState.decode(new ByteReader(payload)), nowNanos);
+            default -> {
+                Attempt attempt = endpoint.findAttempt(frameId);
+                if (attempt != null && attempt.batch().isFinished) {
+                    endpoint.removeAttempt(attempt);
+                } else if (attempt != null) {
+                    handleResponse(endpoint, attempt, type, new ByteReader(payload), nowNanos);
+                }
+            }
+        }
+    }
+
+    void handleClosed(Endpoint endpoint, Failure failure, long nowNanos) {
+        endpoint.failure = failure;
+        endpoint.backOff(State.DISCONNECTED, nowNanos);
+        for (Attempt attempt : endpoint.removeAllAttempts()) {
+            retry(attempt.batch(), failure, nowNanos);
+        }
+        resumeAwaitingHandshake(nowNanos);
+    }
+
+    /** Runs the timers that are due, sends what can be sent, and returns when the next timer is due. */
+    long advance(long nowNanos) {
+        while (!unfinished.isEmpty() && unfinished.first().expiryNanos <= nowNanos) {
+            String detail = "no result within requestTimeoutMillis=%d; replicas=%s"
+                    .formatted(settings.requestTimeout().toMillis(), membership.describeEndpoints());
+            fail(unfinished.first(), new Failure(Reason.TIMEOUT, detail));
+        }
+        for (Endpoint endpoint : membership.getEndpoints()) {
+            checkAttemptTimeouts(endpoint, nowNanos);
+            if (endpoint.stateEndNanos <= nowNanos) {
+                handleStateEnd(endpoint, nowNanos);
+            }
+        }
+        while (!awaitingReplica.isEmpty() && trySend(awaitingReplica.first(), nowNanos)) {
+            awaitingReplica.pollFirst();
+        }
+        Failure permanentFailure = membership.findPermanentFailure();
+        while (permanentFailure != null && !(awaitingReplica.isEmpty() && awaitingHandshake.isEmpty())) {
+            fail((awaitingReplica.isEmpty() ? awaitingHandshake : awaitingReplica).first(), permanentFailure);
+        }
+        return computeNextDueNanos();
+    }
+
+    /** Fails every unfinished batch. No other call may follow. */
+    void close() {
+        while (!unfinished.isEmpty()) {
+            fail(unfinished.first(), new Failure(Reason.CLOSED, "the client is closed"));
+        }
+    }
+
+    private void start(Batch batch, long nowNanos) {
+        unfinished.add(batch);
+        if (!batch.isPinned() && batch.type != FrameType.HELLO) {
+            awaitingReplica.add(batch);
+        } else {
+            awaitingHandshake.add(batch);
+            resumeAfterHandshake(batch, nowNanos);
+        }
+    }
+
+    private void handleWelcome(Endpoint endpoint, Welcome welcome, long nowNanos) {
+        membership.recordWelcome(endpoint, welcome);
+        endpoint.failure = null;
+        if (membership.findConnected(welcome.replicaId()) != null) {
+            disconnect(endpoint, "the replica is already connected at another address");
+        } else {
+            handleServingState(endpoint, welcome.state(), nowNanos);
+        }
+        resumeAwaitingHandshake(nowNanos);
+    }
+
+    private void handleServingState(Endpoint endpoint, ServingState state, long nowNanos) {
+        if (state.isServing()) {
+            logClock.observe(state.logTime(), nowNanos);
+            endpoint.enterState(State.SERVING, Endpoint.NEVER);
+        } else {
+            ping(endpoint, nowNanos);
+        }
+    }
+
+    /** Decodes before it changes anything, so that after a malformed frame the attempt is retried. */
+    private void handleResponse(Endpoint endpoint, Attempt attempt, FrameType type, ByteReader reader, long nowNanos) {
+        Batch batch = attempt.batch();
+        if (type == FrameType.REFUSED) {
+            Refusal refusal = reader.readEnum(Refusal.values());
+            endpoint.removeAttempt(attempt);
+            batch.recordRefusal(refusal);
+            suspend(endpoint, nowNanos);
+            retry(batch, new Failure(Reason.UNAVAILABLE, endpoint.address + " refused the request"), nowNanos);
+        } else if (type == FrameType.INVALID) {
+            List<InvalidRequest> invalidRequests = decodeInvalidRequests(reader, batch.getCount());
+            endpoint.removeAttempt(attempt);
+            excludeRequests(batch, invalidRequests, nowNanos);
+        } else if (type == FrameType.STATUS && batch.type == FrameType.ADMIN) {
+            ReplicaStatus status = ReplicaStatus.decode(reader);
+            endpoint.removeAttempt(attempt);
+            finish(batch);
+            batch.completeWithValue(status);
+        } else if (type == FrameType.RESULTS && batch.type != FrameType.ADMIN) {
+            logClock.observe(reader.readLong(), nowNanos);
+            endpoint.removeAttempt(attempt);
+            endpoint.consecutiveFailureCount = 0;
+            attemptTimeout.recordLatency(nowNanos - attempt.sendNanos());
+            finish(batch);
+            batch.completeWithResults(reader);
+        } else {
+            throw new MalformedMessageException("frame type=%s does not answer type=%s".formatted(type, batch.type));
+        }
+    }
+
+    private static List<InvalidRequest> decodeInvalidRequests(ByteReader reader, int requestCount) {
+        List<InvalidRequest> requests = reader.readList(InvalidRequest::decode);
+        int minIndex = 0;
+        for (InvalidRequest request : requests) {
+            if (request.index() < minIndex || request.index() >= requestCount) {
+                throw new MalformedMessageException(
+                        "index=%d is outside %d..%d".formatted(request.index(), minIndex, requestCount - 1));
+            }
+            minIndex = request.index() + 1;
+        }
+        if (requests.isEmpty()) {
+            throw new MalformedMessageException("frame type=INVALID names no request");
+        }
+        return requests;
+    }
+
+    private void excludeRequests(Batch batch, List<InvalidRequest> invalidRequests, long nowNanos) {
+        Batch remainder = batch.excludeRequests(invalidRequests);
+        forget(batch);
+        queue.release(invalidRequests.size(), batch.payload.length - remainder.payload.length);
+        if (remainder.getCount() > 0) {
+            start(remainder, nowNanos);
+        }
+        invalidRequests.forEach(batch::failRequest);
+    }
+
+    /** Follows an attempt that ended without results. */
+    private void retry(Batch batch, Failure failure, long nowNanos) {
+        if (batch.isFinished) {
+            return;
+        }
+        if (batch.isPinned()) {
+            fail(batch, failure);
+        } else if (batch.attemptMask == 0) {
+            awaitingReplica.add(batch);
+        } else {
+            // If no replica is available, the timer of the attempt that is still in flight tries again.
+            trySend(batch, nowNanos);
+        }
+    }
+
+    /** An overdue attempt stays in flight beside its retry, because its answer may still be the first. */
+    private void checkAttemptTimeouts(Endpoint endpoint, long nowNanos) {
+        long overdueNanos = nowNanos - attemptTimeout.getNanos();
+        Attempt attempt = endpoint.findOldestAttempt();
+        for (; attempt != null && attempt.timerStartNanos() <= overdueNanos; attempt = endpoint.findOldestAttempt()) {
+            suspend(endpoint, nowNanos);
+            Batch batch = attempt.batch();
+            if (batch.isFinished) {
+                endpoint.removeAttempt(attempt);
+                continue;
+            }
+            endpoint.restartTimer(attempt, nowNanos);
+            if (!batch.isPinned() && batch.lastSendNanos <= overdueNanos) {
+                trySend(batch, nowNanos);
+            }
+        }
+    }
+
+    private void handleStateEnd(Endpoint endpoint, long nowNanos) {
+        switch (endpoint.state) {
+            case DISCONNECTED -> {
+                if (membership.findConnected(endpoint.replicaId) == null) {
+                    connect(endpoint, nowNanos);
+                } else {
+                    endpoint.backOff(State.DISCONNECTED, nowNanos);
+                }
+            }
+            case SUSPENDED -> ping(endpoint, nowNanos);
+            case CONNECTING -> disconnect(endpoint, "the handshake timed out");
+            case PINGED -> disconnect(endpoint, "the replica did not answer a ping");
+            case SERVING, CLOSING -> throw new IllegalStateException("state=%s has no timer".formatted(endpoint.state));
+        }
+    }
+
+    private long computeNextDueNanos() {
+        long dueNanos = unfinished.isEmpty() ? Endpoint.NEVER : unfinished.first().expiryNanos;
+        for (Endpoint endpoint : membership.getEndpoints()) {
+            dueNanos = Math.min(dueNanos, endpoint.stateEndNanos);
+            Attempt oldest = endpoint.findOldestAttempt();
+            if (oldest != null) {
+                dueNanos = Math.min(dueNanos, oldest.timerStartNanos() + attemptTimeout.getNanos());
+            }
+        }
+        return dueNanos;
+    }
+
+    private void resumeAwaitingHandshake(long nowNanos) {
+        for (Batch batch : List.copyOf(awaitingHandshake)) {
+            resumeAfterHandshake(batch, nowNanos);
+        }
+    }
+
+    private void resumeAfterHandshake(Batch batch, long nowNanos) {
+        if (batch.isPinned()) {
+            sendPinned(batch, nowNanos);
+        } else if (!membership.getMembers().isEmpty()) {
+            finish(batch);
+            batch.completeWithValue(membership.getMembers());
+        }
+    }
+
+    /** Sends or fails {@code batch}, unless a connection attempt that may reach its replica is under way. */
+    private void sendPinned(Batch batch, long nowNanos) {
+        Endpoint connected = membership.findConnected(batch.pinnedReplicaId);
+        if (connected != null && batch.needsDeadlines() && !logClock.isKnown()) {
+            fail(batch, new Failure(Reason.UNAVAILABLE, connected.address + " is not serving"));
+        } else if (connected != null) {
+            awaitingHandshake.remove(batch);
+            send(connected, batch, nowNanos);
+        } else {
+            Failure failure = new Failure(Reason.UNAVAILABLE, "no address for replicaId=" + batch.pinnedReplicaId);
+            for (Endpoint candidate : membership.listCandidates(batch.pinnedReplicaId)) {
+                if (candidate.state == State.CONNECTING || candidate.failure == null) {
+                    return;
+                }
+                failure = candidate.failure;
+            }
+            fail(batch, failure);
+        }
+    }
+
+    private boolean trySend(Batch batch, long nowNanos) {
+        Endpoint endpoint = membership.chooseEndpoint(batch);
+        if (endpoint != null) {
+            send(endpoint, batch, nowNanos);
+        }
+        return endpoint != null;
+    }
+
+    private void send(Endpoint endpoint, Batch batch, long nowNanos) {
+        if (batch.needsDeadlines()) {
+            batch.setDeadlines(logClock.estimateLogTime(nowNanos));
+        }
+        batch.recordAttempt(nowNanos);
+        network.send(endpoint, batch.type, endpoint.addAttempt(batch, nowNanos), batch.payload);
+    }
+
+    private void connect(Endpoint endpoint, long nowNanos) {
+        endpoint.enterState(State.CONNECTING, nowNanos + HANDSHAKE_TIMEOUT_NANOS);
+        network.connect(endpoint, membership.createHello());
+    }
+
+    private void disconnect(Endpoint endpoint, String reason) {
+        endpoint.enterState(State.CLOSING, Endpoint.NEVER);
+        network.disconnect(endpoint, reason);
+    }
+
+    private void ping(Endpoint endpoint, long nowNanos) {
+        endpoint.enterState(State.PINGED, nowNanos + PING_TIMEOUT_NANOS);
+        network.send(endpoint, FrameType.PING, 0, NO_PAYLOAD);
+    }
+
+    private static void suspend(Endpoint endpoint, long nowNanos) {
+        if (endpoint.state == State.SERVING) {
+            endpoint.backOff(State.SUSPENDED, nowNanos);
+        }
+    }
+
+    private void fail(Batch batch, Failure failure) {
+        finish(batch);
+        batch.fail(failure.reason(), failure.detail());
+    }
+
+    /** Precedes the callbacks, so that a request that they submit finds room. */
+    private void finish(Batch batch) {
+        forget(batch);
+        queue.release(batch.getCount(), batch.payload.length);
+    }
+
+    private void forget(Batch batch) {
+        batch.isFinished = true;
+        unfinished.remove(batch);
+        awaitingReplica.remove(batch);
+        awaitingHandshake.remove(batch);
+    }
+}

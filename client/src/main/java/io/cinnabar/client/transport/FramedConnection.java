@@ -1,0 +1,198 @@
+package io.cinnabar.client.transport;
+
+import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.protocol.wire.ConnectionError;
+import io.cinnabar.protocol.wire.ConnectionException;
+import io.cinnabar.protocol.wire.Frame;
+import io.cinnabar.protocol.wire.FrameType;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection that exchanges frames. All the frames written in one iteration of the event loop leave in one system
+ * call. Confined to the channel's event loop, except where stated.
+ */
+public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
+    protected static final byte[] NO_PAYLOAD = {};
+
+    private static final int MIN_OUTPUT_BUFFER_BYTES = 1024;
+    private static final int MAX_OUTPUT_BUFFER_BYTES = 64 * 1024;
+    private static final long ERROR_LINGER_MILLIS = 250;
+
+    protected final Channel channel;
+    private final FrameDecoder decoder = new FrameDecoder();
+    private final Runnable flushTask = this::flush;
+    private @Nullable ByteBuf output;
+    private boolean isFlushScheduled;
+    private boolean isClosing;
+    private @Nullable Throwable closeCause;
+    private volatile long unsentBytes;
+
+    protected FramedConnection(Channel channel) {
+        this.channel = channel;
+    }
+
+    /**
+     * Handles a frame and takes ownership of its payload. Throwing {@link ConnectionException} or
+     * {@link MalformedMessageException} sends the error to the other side and closes the connection.
+     */
+    protected abstract void handleFrame(FrameType type, int frameId, byte[] payload);
+
+    /** Called after the socket has accepted written bytes. */
+    protected void handleBytesSent() {}
+
+    /** Returns the error that closed the connection, or null if there was none. */
+    public final @Nullable Throwable getCloseCause() {
+        return closeCause;
+    }
+
+    /** Runs {@code action} after the connection has closed, in a task of its own so that no caller is re-entered. */
+    public final void whenClosed(Runnable action) {
+        channel.closeFuture().addListener(closed -> Transport.tryExecute(channel.eventLoop(), action));
+    }
+
+    /** Returns the written bytes that the socket has not accepted yet. Thread-safe. */
+    public final long getUnsentBytes() {
+        return unsentBytes;
+    }
+
+    /** Returns the memory held for an incomplete incoming frame and for unsent frames. */
+    public final long getBufferedBytes() {
+        return decoder.getBufferedBytes() + unsentBytes;
+    }
+
+    public final void writeFrame(FrameType type, int frameId, byte[] payload) {
+        writeFrame(type, frameId, payload, payload.length);
+    }
+
+    /** Copies the first {@code length} bytes of {@code payload} to the output. Does nothing on a closed connection. */
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes unsentBytes.
+    public final void writeFrame(FrameType type, int frameId, byte[] payload, int length) {
+        if (isClosing || !channel.isActive()) {
+            return;
+        }
+        int frameBytes = Frame.HEADER_BYTES + length;
+        reserveOutput(frameBytes)
+                .writeIntLE(length)
+                .writeByte(type.ordinal())
+                .writeIntLE(frameId)
+                .writeBytes(payload, 0, length);
+        unsentBytes += frameBytes;
+        if (!isFlushScheduled) {
+            isFlushScheduled = true;
+            if (!Transport.tryExecute(channel.eventLoop(), flushTask)) {
+                flush();
+            }
+        }
+    }
+
+    /** Closes the connection at once, discarding unsent frames. */
+    public final void abort(Throwable cause) {
+        beginClosing(cause);
+        // Closing through the whole pipeline would let TLS wait for the other side to accept its closing alert.
+        ChannelHandlerContext firstContext = channel.pipeline().firstContext();
+        if (firstContext != null) {
+            firstContext.close();
+        }
+    }
+
+    /** Tells the other side why, and closes the connection. */
+    protected final void refuse(ConnectionException cause) {
+        writeFrame(FrameType.ERROR, 0, cause.getError().encode());
+        beginClosing(cause);
+        // Closing a socket with unread input resets it, which can discard the error before the other side reads it.
+        channel.eventLoop().schedule(() -> abort(cause), ERROR_LINGER_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /**
+     * Raises the payload limit after the handshake.
+     *
+     * @param maxEagerBytes how much memory a frame gets on the strength of its header; beyond that, its buffer grows
+     *     with the bytes that arrive
+     */
+    protected final void setFrameLimits(int maxPayloadBytes, int maxEagerBytes) {
+        decoder.setLimits(maxPayloadBytes, maxEagerBytes);
+    }
+
+    protected static MalformedMessageException createUnexpectedFrameError(FrameType type) {
+        return new MalformedMessageException("unexpected frame type=" + type);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf input = (ByteBuf) message;
+        try {
+            while (input.isReadable() && !isClosing) {
+                byte[] payload = decoder.decodeNext(input);
+                if (payload == null) {
+                    return;
+                } else if (decoder.getType() == FrameType.ERROR) {
+                    ConnectionError error = ConnectionError.decode(payload);
+                    abort(new ConnectionException(error.code(), error.message()));
+                } else {
+                    handleFrame(decoder.getType(), decoder.getFrameId(), payload);
+                }
+            }
+        } catch (ConnectionException error) {
+            refuse(error);
+        } catch (MalformedMessageException error) {
+            refuse(new ConnectionException(ConnectionError.Code.MALFORMED, String.valueOf(error.getMessage())));
+        } finally {
+            input.release();
+        }
+    }
+
+    @Override
+    public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        abort(cause);
+    }
+
+    private void beginClosing(Throwable cause) {
+        if (!isClosing) {
+            isClosing = true;
+            closeCause = cause;
+        }
+    }
+
+    private ByteBuf reserveOutput(int frameBytes) {
+        ByteBuf buffer = output;
+        if (buffer != null && buffer.writableBytes() >= frameBytes) {
+            return buffer;
+        }
+        int capacity =
+                buffer == null ? MIN_OUTPUT_BUFFER_BYTES : Math.min(MAX_OUTPUT_BUFFER_BYTES, 4 * buffer.capacity());
+        writeOutput();
+        buffer = channel.alloc().directBuffer(Math.max(frameBytes, capacity));
+        output = buffer;
+        return buffer;
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes unsentBytes.
+    private void writeOutput() {
+        ByteBuf buffer = output;
+        if (buffer == null) {
+            return;
+        }
+        output = null;
+        int byteCount = buffer.readableBytes();
+        channel.write(buffer).addListener(write -> {
+            unsentBytes -= byteCount;
+            if (write.isSuccess()) {
+                handleBytesSent();
+            } else if (channel.isOpen()) {
+                abort(new IOException("cannot write byteCount=" + byteCount, write.cause()));
+            }
+        });
+    }
+
+    private void flush() {
+        isFlushScheduled = false;
+        writeOutput();
+        channel.flush();
+    }
+}

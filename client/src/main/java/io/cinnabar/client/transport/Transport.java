@@ -1,0 +1,116 @@
+package io.cinnabar.client.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Creates event loops and TCP sockets: with epoll where its native library is available, otherwise with NIO. */
+public final class Transport {
+    private static final boolean HAS_EPOLL = Epoll.isAvailable();
+    private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+    private static final int ACCEPT_BACKLOG = 16 * 1024;
+    private static final RecvByteBufAllocator RECEIVE_BUFFERS = new AdaptiveRecvByteBufAllocator(512, 4096, 256 * 1024);
+
+    /** Name lookups block, so they stay off the event loops. Each caller has at most one lookup per address. */
+    private static final Executor RESOLVER = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
+
+    private Transport() {}
+
+    /** Creates daemon threads, each of which starts on its first task. */
+    public static EventLoopGroup createEventLoops(String name, int threadCount) {
+        return new MultiThreadIoEventLoopGroup(
+                threadCount,
+                new DefaultThreadFactory(name, true),
+                HAS_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    }
+
+    /** Closes the channels of {@code eventLoops} and waits for its threads, unless called on one of them. */
+    public static void shutDown(EventLoopGroup eventLoops) {
+        var termination = eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS);
+        for (var eventLoop : eventLoops) {
+            if (eventLoop.inEventLoop()) {
+                return;
+            }
+        }
+        termination.awaitUninterruptibly();
+    }
+
+    /** Submits {@code task}, and returns false if {@code eventLoop} has shut down. */
+    public static boolean tryExecute(Executor eventLoop, Runnable task) {
+        try {
+            eventLoop.execute(task);
+            return true;
+        } catch (RejectedExecutionException shutDown) {
+            return false;
+        }
+    }
+
+    /** Looks up the host of {@code address} and passes the result, unresolved on failure, to a task on the loop. */
+    public static void resolve(InetSocketAddress address, EventLoop eventLoop, Consumer<InetSocketAddress> callback) {
+        String host = address.getHostString();
+        boolean isLiteral = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
+        Executor executor = isLiteral ? Runnable::run : RESOLVER;
+        executor.execute(() -> {
+            InetSocketAddress resolved = new InetSocketAddress(host, address.getPort());
+            tryExecute(eventLoop, () -> callback.accept(resolved));
+        });
+    }
+
+    /** Connects to a result of {@link #resolve}. On failure the channel is closed. */
+    public static ChannelFuture connect(InetSocketAddress address, EventLoop eventLoop, ChannelHandler handler) {
+        return new Bootstrap()
+                .group(eventLoop)
+                .channelFactory(HAS_EPOLL ? EpollSocketChannel::new : NioSocketChannel::new)
+                .disableResolver()
+                .option(ChannelOption.TCP_NODELAY, true)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .option(ChannelOption.RECVBUF_ALLOCATOR, RECEIVE_BUFFERS)
+                .handler(handler)
+                .connect(address);
+    }
+
+    /** Listens on {@code address} until the returned channel or {@code eventLoops} is closed. */
+    public static Channel listen(InetSocketAddress address, EventLoopGroup eventLoops, ChannelHandler initializer)
+            throws IOException {
+        ChannelFuture binding = new ServerBootstrap()
+                .group(eventLoops)
+                .channelFactory(HAS_EPOLL ? EpollServerSocketChannel::new : NioServerSocketChannel::new)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, RECEIVE_BUFFERS)
+                .childHandler(initializer)
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on address=%s: %s".formatted(address, binding.cause()), binding.cause());
+        }
+        return binding.channel();
+    }
+}

@@ -1,0 +1,35 @@
+package io.cinnabar.protocol.wire;
+
+import io.cinnabar.protocol.ByteReader;
+import java.util.UUID;
+
+/**
+ * Opens a client's connection.
+ *
+ * @param clusterId the cluster that the client expects, or {@link #ANY_CLUSTER}
+ * @param token empty if the client has none
+ */
+public record ClientHello(UUID clusterId, String token) {
+    public static final UUID ANY_CLUSTER = new UUID(0, 0);
+
+    public static ClientHello decode(byte[] payload) {
+        ByteReader reader = Frame.openHandshake(payload);
+        ClientHello hello = new ClientHello(new UUID(reader.readLong(), reader.readLong()), reader.readString());
+        reader.requireEnd();
+        return hello;
+    }
+
+    public byte[] encode() {
+        return Frame.beginHandshake()
+                .writeLong(clusterId.getMostSignificantBits())
+                .writeLong(clusterId.getLeastSignificantBits())
+                .writeString(token)
+                .finish();
+    }
+
+    /** Omits the token, which is a secret. */
+    @Override
+    public String toString() {
+        return "ClientHello[clusterId=" + clusterId + "]";
+    }
+}

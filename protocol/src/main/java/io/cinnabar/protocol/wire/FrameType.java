@@ -1,0 +1,36 @@
+package io.cinnabar.protocol.wire;
+
+/** What a frame's payload holds. Ordinals are sent, so constants may only be appended. */
+public enum FrameType {
+    /** A {@link ConnectionError}, after which the sender closes the connection. */
+    ERROR,
+    /** A {@link ClientHello}: the first frame of a client. */
+    HELLO,
+    /** A {@link Welcome}: the response to {@link #HELLO}. */
+    WELCOME,
+    /** Command envelopes. */
+    COMMANDS,
+    /** Read envelopes. */
+    READS,
+    /** The replica's log time as an i64, then for each request an i32 length and its result. */
+    RESULTS,
+    /** One {@code Refusal} byte that applies to the whole request frame. */
+    REFUSED,
+    /** A list of {@link InvalidRequest}. Nothing in the request frame was submitted. */
+    INVALID,
+    /** An {@code AdminRequest}. */
+    ADMIN,
+    /** A {@code ReplicaStatus}: the response to {@link #ADMIN}. */
+    STATUS,
+    /**
+     * Empty. A replica answers a client with {@link #PONG} as soon as it serves, and within a second in any case.
+     * Between replicas it is a one-way heartbeat.
+     */
+    PING,
+    /** A {@link ServingState}. */
+    PONG,
+    /** A {@link PeerHello}: the first frame in each direction between replicas. */
+    PEER_HELLO,
+    /** An opaque message between replicas. */
+    PEER_MESSAGE
+}

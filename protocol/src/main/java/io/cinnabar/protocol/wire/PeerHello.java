@@ -1,0 +1,35 @@
+package io.cinnabar.protocol.wire;
+
+import io.cinnabar.protocol.ByteReader;
+import java.util.UUID;
+
+/**
+ * Opens a connection between replicas. The dialling side sends one and the accepting side answers with its own.
+ *
+ * @param laneIndex 0 for the control connection; above 0 for a bulk connection
+ * @param processId random for each start of the sender, so that connections to its earlier process can be closed
+ */
+public record PeerHello(UUID clusterId, int senderId, int receiverId, int laneIndex, long processId) {
+    public static PeerHello decode(byte[] payload) {
+        ByteReader reader = Frame.openHandshake(payload);
+        PeerHello hello = new PeerHello(
+                new UUID(reader.readLong(), reader.readLong()),
+                reader.readUnsignedByte(),
+                reader.readUnsignedByte(),
+                reader.readUnsignedByte(),
+                reader.readLong());
+        reader.requireEnd();
+        return hello;
+    }
+
+    public byte[] encode() {
+        return Frame.beginHandshake()
+                .writeLong(clusterId.getMostSignificantBits())
+                .writeLong(clusterId.getLeastSignificantBits())
+                .writeByte(senderId)
+                .writeByte(receiverId)
+                .writeByte(laneIndex)
+                .writeLong(processId)
+                .finish();
+    }
+}
