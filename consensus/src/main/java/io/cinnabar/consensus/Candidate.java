@@ -14,6 +14,23 @@ import io.cinnabar.consensus.RaftMessage.VoteResponse;
  * </ul>
  */
 final class Candidate extends Campaigner {
+    private static final class Tally {
+        int voteCount;
+        int confirmedVoteCount;
+        int copyVoteCount;
+        int silentCount;
+        /** The silent peers that granted the pre-vote. */
+        int expectedVoteCount;
+
+        boolean isOpposed;
+
+        void addVote(VotingState voterState) {
+            voteCount++;
+            confirmedVoteCount += voterState == VotingState.CONFIRMED ? 1 : 0;
+            copyVoteCount += voterState == VotingState.UNCONFIRMED_COPY ? 1 : 0;
+        }
+    }
+
     private final PreCandidate preVote;
     private boolean isRetryScheduled;
 
@@ -29,38 +46,43 @@ final class Candidate extends Campaigner {
 
     @Override
     void countVotes() {
-        int voteCount = 1;
-        int confirmedVoteCount = context.guard.getVotingState() == VotingState.CONFIRMED ? 1 : 0;
-        int decidedCount = 1;
-        int refusalCount = 0;
-        int possibleVoteCount = 1;
+        Tally tally = new Tally();
+        tally.addVote(context.guard.getVotingState());
         for (int peerId : context.peerIds) {
             VoteResponse preGrant = preVote.getGrant(peerId);
             VoteResponse response = getResponse(peerId);
             if (response == null || response.votingState() == VotingState.PROBING) {
-                possibleVoteCount += preGrant != null ? 1 : 0;
-                continue;
-            }
-            decidedCount++;
-            if (!response.isGranted()) {
-                refusalCount += response.votingState().isVoting() ? 1 : 0;
+                tally.silentCount++;
+                tally.expectedVoteCount += preGrant != null ? 1 : 0;
+            } else if (!response.isGranted()) {
+                tally.isOpposed |= response.votingState().isVoting();
             } else if (preGrant != null && preGrant.restartEpoch() == response.restartEpoch()) {
-                voteCount++;
-                possibleVoteCount++;
-                confirmedVoteCount += response.votingState() == VotingState.CONFIRMED ? 1 : 0;
+                tally.addVote(response.votingState());
             }
         }
-
-        boolean isUnopposed = voteCount >= context.quorumSize
-                && refusalCount == 0
-                && (decidedCount == context.replicaCount || getMillisSinceQuorum() >= context.settings.graceMillis());
-        if (confirmedVoteCount >= context.quorumSize || isUnopposed) {
+        if (isElected(tally)) {
             becomeLeader();
-        } else if (!isRetryScheduled
-                && (possibleVoteCount < context.quorumSize || (refusalCount > 0 && possibleVoteCount == voteCount))) {
+        } else if (!isRetryScheduled && isLost(tally)) {
             isRetryScheduled = true;
             shortenTimeout(context.addJitter(context.settings.graceMillis()));
         }
+    }
+
+    private boolean isElected(Tally tally) {
+        if (tally.confirmedVoteCount >= context.quorumSize) {
+            return true;
+        }
+        if (tally.isOpposed || tally.voteCount < context.quorumSize) {
+            return false;
+        }
+        return tally.silentCount == 0
+                || (tally.voteCount - tally.copyVoteCount >= context.quorumSize
+                        && getMillisSinceQuorum() >= context.settings.graceMillis());
+    }
+
+    private boolean isLost(Tally tally) {
+        int usableVoteCount = tally.isOpposed ? tally.confirmedVoteCount : tally.voteCount;
+        return usableVoteCount + tally.expectedVoteCount < context.quorumSize;
     }
 
     private void becomeLeader() {

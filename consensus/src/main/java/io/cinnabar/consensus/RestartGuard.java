@@ -58,17 +58,16 @@ final class RestartGuard {
     }
 
     VotingState getVotingState() {
-        if (isStale()) {
+        if (metadata.getDiskState() == DiskState.STALE) {
             return VotingState.STALE;
+        }
+        if (metadata.getDiskState() == DiskState.COPY) {
+            return answerCount == context.replicaCount ? VotingState.UNCONFIRMED_COPY : VotingState.STALE;
         }
         if (!isProbeComplete) {
             return VotingState.PROBING;
         }
         return isConfirmed ? VotingState.CONFIRMED : VotingState.UNCONFIRMED;
-    }
-
-    private boolean isStale() {
-        return metadata.getDiskState() == DiskState.STALE || metadata.getDiskState() == DiskState.COPY;
     }
 
     /** Returns the id under which this replica acknowledges. It changes whenever earlier acknowledgements are void. */
@@ -138,15 +137,10 @@ final class RestartGuard {
     }
 
     private void evaluateProbe() {
-        boolean hasAllAnswers = answerCount == context.replicaCount;
         if (answerCount >= context.quorumSize && graceDeadlineMillis == NEVER) {
             graceDeadlineMillis = context.getNowMillis() + context.settings.graceMillis();
         }
-        isProbeComplete = hasAllAnswers || context.getNowMillis() >= graceDeadlineMillis;
-        if (hasAllAnswers && metadata.getDiskState() == DiskState.COPY) {
-            LOGGER.info("Replica {} votes again: no peer has seen a later state than its copy", context.replicaId);
-            metadata.setDiskState(DiskState.INTACT);
-        }
+        isProbeComplete = answerCount == context.replicaCount || context.getNowMillis() >= graceDeadlineMillis;
     }
 
     /** Reports that this replica durably holds the leader's log through the join index of its incarnation. */
@@ -160,7 +154,10 @@ final class RestartGuard {
     void confirm() {
         isConfirmed = true;
         if (metadata.getDiskState() != DiskState.INTACT) {
-            LOGGER.info("Replica {} has caught up and votes again, term={}", context.replicaId, metadata.getTerm());
+            LOGGER.info(
+                    "Replica {} has caught up and trusts its disk again, term={}",
+                    context.replicaId,
+                    metadata.getTerm());
             restoreCounter();
             metadata.setDiskState(DiskState.INTACT);
         }
@@ -192,7 +189,7 @@ final class RestartGuard {
     }
 
     private void setStale(DiskState diskState, String reason) {
-        LOGGER.warn("Replica {} does not vote until it has caught up: {}", context.replicaId, reason);
+        LOGGER.warn("Replica {} does not trust its disk until it has caught up: {}", context.replicaId, reason);
         metadata.setDiskState(diskState);
     }
 

@@ -9,9 +9,11 @@ public enum VotingState {
     /** Counts in quorums, but its vote decides an election only if no reachable peer refuses the candidate. */
     UNCONFIRMED,
     /** Has caught up with a leader since it started. */
-    CONFIRMED;
+    CONFIRMED,
+    /** Like {@link #UNCONFIRMED}, for a copied disk: its vote decides an election only if every replica answers. */
+    UNCONFIRMED_COPY;
 
     public boolean isVoting() {
-        return this == UNCONFIRMED || this == CONFIRMED;
+        return this != PROBING && this != STALE;
     }
 }

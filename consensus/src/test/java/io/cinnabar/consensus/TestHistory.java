@@ -1,0 +1,85 @@
+package io.cinnabar.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.storage.LogEntry;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What the cluster has committed and who has led, with Raft's safety properties as checks. */
+final class TestHistory {
+    private record EntryId(long index, long term) {}
+
+    private final int quorumSize;
+    private final List<LogEntry> committed = new ArrayList<>();
+    private final Map<Long, Raft> leaderByTerm = new HashMap<>();
+    private final Map<EntryId, Integer> syncedReplicaMasks = new HashMap<>();
+    private long commitTerm;
+
+    TestHistory(int replicaCount) {
+        quorumSize = replicaCount / 2 + 1;
+    }
+
+    long getCommitIndex() {
+        return committed.size();
+    }
+
+    LogEntry getEntry(long index) {
+        return committed.get((int) index - 1);
+    }
+
+    List<LogEntry> getEntries(long afterIndex, long throughIndex) {
+        return List.copyOf(committed.subList((int) afterIndex, (int) throughIndex));
+    }
+
+    int getElectionCount() {
+        return leaderByTerm.size();
+    }
+
+    void recordSync(int replicaId, LogEntry entry) {
+        syncedReplicaMasks.merge(new EntryId(entry.index(), entry.term()), 1 << replicaId, (a, b) -> a | b);
+    }
+
+    /** Checks that a term has one leader, and that it holds all entries committed in earlier terms. */
+    void checkLeader(TestReplica replica) {
+        Raft raft = replica.raft;
+        if (raft.getRole() != Role.LEADER || leaderByTerm.get(raft.getTerm()) == raft) {
+            return;
+        }
+        assertThat(leaderByTerm.put(raft.getTerm(), raft))
+                .as("another leader of term=%d", raft.getTerm())
+                .isNull();
+        assertThat(raft.getVotingState()).isEqualTo(VotingState.CONFIRMED);
+        if (raft.getTerm() > commitTerm && getCommitIndex() >= raft.getFirstCachedIndex()) {
+            assertThat(isSameEntry(raft.getEntry(getCommitIndex()), committed.getLast()))
+                    .as("leader %d holds the committed index=%d", replica.id, getCommitIndex())
+                    .isTrue();
+        }
+    }
+
+    /** Checks that all replicas commit the same entry, and only after a majority has synced it. */
+    void checkCommitted(LogEntry entry, long currentTerm) {
+        if (entry.index() <= getCommitIndex()) {
+            assertThat(isSameEntry(entry, getEntry(entry.index())))
+                    .as("replicas agree on index=%d", entry.index())
+                    .isTrue();
+            return;
+        }
+        int syncedMask = syncedReplicaMasks.getOrDefault(new EntryId(entry.index(), entry.term()), 0);
+        assertThat(Integer.bitCount(syncedMask))
+                .as("replicas that synced index=%d", entry.index())
+                .isGreaterThanOrEqualTo(quorumSize);
+        committed.add(entry);
+        commitTerm = Math.max(commitTerm, currentTerm);
+    }
+
+    private static boolean isSameEntry(LogEntry actual, LogEntry expected) {
+        return actual != null
+                && actual.term() == expected.term()
+                && actual.logTime() == expected.logTime()
+                && Arrays.equals(actual.payload(), expected.payload());
+    }
+}

@@ -1,0 +1,142 @@
+package io.cinnabar.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.storage.LogEntry;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A {@link Raft} with a disk whose writes take time and are lost in a crash. */
+final class TestReplica implements RaftOutput {
+    static final long READ_FAILED = -1;
+
+    private record Write(long dueMillis, Runnable action) {}
+
+    final int id;
+    final Map<Long, Long> readResults = new HashMap<>();
+    TestDisk disk = new TestDisk();
+    Raft raft;
+    long appliedIndex;
+    long wallOffsetMillis;
+    int syncMillis = 1;
+    boolean isPaused;
+
+    private final TestCluster cluster;
+    private final ArrayDeque<Write> logWrites = new ArrayDeque<>();
+    private final ArrayDeque<Write> metadataWrites = new ArrayDeque<>();
+    private final Map<Long, Long> commitIndexAtRead = new HashMap<>();
+    private long lastReadId;
+
+    TestReplica(TestCluster cluster, int id, int replicaCount) {
+        this.cluster = cluster;
+        this.id = id;
+        disk.metadata = RaftMetadata.createFormatted(replicaCount);
+    }
+
+    boolean isRunning() {
+        return raft != null && !isPaused;
+    }
+
+    boolean isConfirmed() {
+        return raft != null && raft.getVotingState() == VotingState.CONFIRMED && raft.isMetadataDurable();
+    }
+
+    void start() {
+        RestartState state = disk.createRestartState();
+        raft = new Raft(cluster.settings, id, cluster.replicas.size(), cluster.random.nextLong(), state, this, id);
+        appliedIndex = state.baseIndex();
+        if (appliedIndex > 0) {
+            assertThat(state.baseTerm())
+                    .isEqualTo(cluster.history.getEntry(appliedIndex).term());
+        }
+    }
+
+    void losePower() {
+        raft = null;
+        isPaused = false;
+        logWrites.clear();
+        metadataWrites.clear();
+        commitIndexAtRead.clear();
+    }
+
+    long requestRead() {
+        commitIndexAtRead.put(++lastReadId, cluster.history.getCommitIndex());
+        raft.requestReadIndex(lastReadId);
+        return lastReadId;
+    }
+
+    int getPendingReadCount() {
+        return commitIndexAtRead.size();
+    }
+
+    void completeWrites() {
+        for (ArrayDeque<Write> writes : List.of(logWrites, metadataWrites)) {
+            while (!writes.isEmpty() && writes.getFirst().dueMillis() <= cluster.nowMillis) {
+                writes.removeFirst().action().run();
+            }
+        }
+    }
+
+    void flushAndApply() {
+        raft.flush();
+        cluster.history.checkLeader(this);
+        for (; appliedIndex < raft.getCommitIndex(); appliedIndex++) {
+            LogEntry cached = raft.getEntry(appliedIndex + 1);
+            cluster.history.checkCommitted(cached != null ? cached : disk.getEntry(appliedIndex + 1), raft.getTerm());
+        }
+        raft.releaseEntries(appliedIndex);
+    }
+
+    private void scheduleWrite(ArrayDeque<Write> writes, Runnable action) {
+        writes.add(new Write(cluster.nowMillis + 1 + cluster.random.nextInt(syncMillis), action));
+    }
+
+    @Override
+    public void send(int to, RaftMessage message) {
+        assertThat(message.term() <= RaftMetadata.decode(disk.metadata, cluster.replicas.size()).term)
+                .as("the term of a message is durable")
+                .isTrue();
+        cluster.send(id, to, message);
+    }
+
+    @Override
+    public void appendToLog(long sequence, List<LogEntry> entries, long commitIndex) {
+        for (LogEntry entry : entries) {
+            scheduleWrite(logWrites, () -> {
+                disk.append(entry, commitIndex);
+                cluster.history.recordSync(id, entry);
+            });
+        }
+        logWrites.add(new Write(0, () -> raft.onLogSynced(sequence)));
+    }
+
+    @Override
+    public void resetLog(long sequence, long index, long term) {
+        scheduleWrite(logWrites, () -> {
+            disk.resetLog(index, term);
+            raft.onLogSynced(sequence);
+        });
+    }
+
+    @Override
+    public void saveMetadata(long sequence, byte[] metadata) {
+        scheduleWrite(metadataWrites, () -> {
+            disk.writeMetadata(metadata);
+            raft.onMetadataSynced(sequence);
+        });
+    }
+
+    @Override
+    public void onReadIndex(long readId, long index) {
+        assertThat(index).as("read index of replica %d", id).isGreaterThanOrEqualTo(commitIndexAtRead.remove(readId));
+        readResults.put(readId, index);
+    }
+
+    @Override
+    public void onReadIndexFailed(long readId) {
+        assertThat(commitIndexAtRead.remove(readId)).isNotNull();
+        readResults.put(readId, READ_FAILED);
+    }
+}
