@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -140,6 +141,7 @@ class LogCrashTests {
                 fixture.runTasks();
                 assertThat(fixture.log.getQueuedBytes()).isZero();
                 assertThat(fixture.log.getLastReadableIndex()).isEqualTo(commitIndex);
+                verifyAllSectorsAreValid();
                 return true;
             } catch (SimulatedCrashException e) {
                 return false;
@@ -167,6 +169,18 @@ class LogCrashTests {
             stateIndexesBySequence.clear();
             commitIndex = opened.committedIndex();
             term++;
+        }
+
+        /** An invalid sector in a recycled file would make a later torn write look like damage. */
+        private void verifyAllSectorsAreValid() {
+            for (int number : LogFile.listNumbers(fixture.fileSystem)) {
+                try (LogFile file = LogFile.open(fixture.fileSystem, number)) {
+                    Sectors sectors = file.read(0, file.getSectorCount());
+                    assertThat(IntStream.range(0, file.getSectorCount()).allMatch(sectors::isValid))
+                            .as("seed=%d, file number=%d", seed, number)
+                            .isTrue();
+                }
+            }
         }
 
         private void runStep() {
