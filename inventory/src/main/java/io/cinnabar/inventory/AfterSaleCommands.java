@@ -1,0 +1,80 @@
+package io.cinnabar.inventory;
+
+import io.cinnabar.inventory.state.BookingDraft;
+import io.cinnabar.inventory.state.CoachOccupancy;
+import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Rejection.Cause;
+import org.jspecify.annotations.Nullable;
+
+/** Cancel, exchange and erase. Each returns the cause of its rejection, or null if it took effect. */
+final class AfterSaleCommands {
+    private final Workspace workspace;
+    private final Request request;
+    private final BookingDraft booking;
+    private final LineAllocator allocator;
+
+    AfterSaleCommands(Workspace workspace, LineAllocator allocator) {
+        this.workspace = workspace;
+        this.allocator = allocator;
+        request = workspace.request;
+        booking = workspace.booking;
+    }
+
+    @Nullable
+    Cause cancelLines() {
+        Cause cause = readBookingWithSelectedLines();
+        if (cause == null) {
+            workspace.removeLines(getSelectedLineMask());
+            workspace.writer.write();
+        }
+        return cause;
+    }
+
+    @Nullable
+    Cause exchangeLines() {
+        Cause cause = readBookingWithSelectedLines();
+        if (cause != null) {
+            return cause;
+        }
+        if (allocator.readDuplicate()) {
+            return Cause.DUPLICATE_BOOKING;
+        }
+        int replacedLineMask = getSelectedLineMask();
+        boolean replacesDetails = request.flag;
+        workspace.removeLines(replacedLineMask);
+        cause = allocator.addLines(replacesDetails ? request.tailLength : booking.getDetailsLength());
+        if (cause != null) {
+            for (int remaining = replacedLineMask; remaining != 0; remaining &= remaining - 1) {
+                workspace.departures.occupySeats(booking.getFirstLine(remaining), CoachOccupancy.SOLD);
+            }
+        } else if (replacesDetails) {
+            workspace.writer.writeWithDetails(request.array, request.tailOffset, request.tailLength);
+        } else {
+            workspace.writer.write();
+        }
+        return cause;
+    }
+
+    @Nullable
+    Cause eraseDetails() {
+        Cause cause = workspace.readBookingForUpdate(BookingStatus.PURCHASED);
+        if (cause == null) {
+            workspace.writer.writeWithDetails(request.array, 0, 0);
+        }
+        // Also after a rejection: the details of a cancelled or exchanged booking may remain as garbage.
+        for (int keyIndex = 0; keyIndex < request.keyCount; keyIndex++) {
+            workspace.departures.select(keyIndex);
+            workspace.departures.getBookings(booking.getPart()).compactDetails();
+        }
+        return cause;
+    }
+
+    private @Nullable Cause readBookingWithSelectedLines() {
+        Cause cause = workspace.readBookingForUpdate(BookingStatus.PURCHASED);
+        return cause == null && (request.lineMask & ~booking.getLineMask()) != 0 ? Cause.LINE_NOT_FOUND : cause;
+    }
+
+    private int getSelectedLineMask() {
+        return request.lineMask == 0 ? booking.getLineMask() : request.lineMask;
+    }
+}

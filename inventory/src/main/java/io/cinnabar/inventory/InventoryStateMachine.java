@@ -1,0 +1,107 @@
+package io.cinnabar.inventory;
+
+import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.StateMachine;
+import io.cinnabar.engine.deduplication.DeduplicatingStateMachine;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.ResultCode;
+import io.cinnabar.protocol.inventory.Opcode;
+import io.cinnabar.protocol.inventory.Parts;
+import io.cinnabar.protocol.inventory.Rejection.Cause;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The seat inventory: one segment per departure, with the {@link Parts}. An instance has only scratch space, and is
+ * confined to one thread. Selling, cancelling and counting free seats allocate nothing.
+ */
+public final class InventoryStateMachine implements StateMachine {
+    private final Workspace workspace = new Workspace();
+    private final RequestValidator validator = new RequestValidator(workspace.request);
+    private final ResultEncoder encoder = new ResultEncoder(workspace);
+    private final LineAllocator allocator = new LineAllocator(workspace);
+    private final SellCommands sell = new SellCommands(workspace, allocator);
+    private final AfterSaleCommands afterSale = new AfterSaleCommands(workspace, allocator);
+    private final DepartureCommands operate = new DepartureCommands(workspace);
+    private final Queries queries = new Queries(workspace, encoder);
+
+    private InventoryStateMachine() {}
+
+    /** Creates an instance that deduplicates requests, so each of its results starts with a {@link ResultCode}. */
+    public static StateMachine create() {
+        return new DeduplicatingStateMachine(new InventoryStateMachine());
+    }
+
+    @Override
+    public int getPartCount() {
+        return Parts.PART_COUNT;
+    }
+
+    @Override
+    public long getDetailsPartMask() {
+        return Parts.BOOKING_PARTS_MASK;
+    }
+
+    @Override
+    public void validate(byte[] array, int offset, boolean isCommand) {
+        workspace.request.parse(array, offset, isCommand);
+        validator.validate();
+    }
+
+    @Override
+    public boolean isAdministrative(byte[] array, int offset) {
+        return Opcode.read(new ByteReader(array, Envelope.getCommandBodyOffset(array, offset), 1))
+                .isAdministrative();
+    }
+
+    @Override
+    public void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
+        workspace.begin(array, offset, true, context);
+        execute(result);
+    }
+
+    @Override
+    public void executeRead(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
+        workspace.begin(array, offset, false, context);
+        execute(result);
+    }
+
+    @Override
+    public void sweep(ExecutionContext context) {
+        workspace.departures.reset(context);
+        workspace.departures.select(0);
+        workspace.departures.sweep();
+    }
+
+    private void execute(ByteWriter result) {
+        Cause cause = switch (workspace.request.opcode) {
+            case HOLD, BUY -> writeReceiptUnlessRejected(sell.createBooking(), result);
+            case PURCHASE -> writeReceiptUnlessRejected(sell.purchaseHold(), result);
+            case EXTEND -> writeReceiptUnlessRejected(sell.extendHold(), result);
+            case RELEASE -> writeReceiptUnlessRejected(sell.releaseHold(), result);
+            case CANCEL -> writeReceiptUnlessRejected(afterSale.cancelLines(), result);
+            case EXCHANGE -> writeReceiptUnlessRejected(afterSale.exchangeLines(), result);
+            case ERASE_DETAILS -> writeReceiptUnlessRejected(afterSale.eraseDetails(), result);
+            case LOAD_DEPARTURE -> operate.loadDeparture(result);
+            case SET_SALES_OPEN -> operate.setSalesOpen(result);
+            case SET_SEATS_BLOCKED -> operate.setSeatsBlocked(result);
+            case RETIRE_DEPARTURE -> operate.retireDeparture(result);
+            case GET_BOOKING -> queries.readBooking(result);
+            case GET_AVAILABILITY -> queries.readAvailability(result);
+            case GET_SEAT_MAP -> queries.readSeatMap(result);
+            case GET_MANIFEST -> queries.readManifest(result);
+            case GET_DEPARTURE -> queries.readDeparture(result);
+        };
+        if (cause != null) {
+            encoder.writeRejection(result, cause);
+        }
+    }
+
+    private @Nullable Cause writeReceiptUnlessRejected(@Nullable Cause cause, ByteWriter result) {
+        if (cause == null) {
+            encoder.writeReceipt(result);
+        }
+        return cause;
+    }
+}

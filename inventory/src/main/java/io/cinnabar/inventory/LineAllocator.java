@@ -1,0 +1,124 @@
+package io.cinnabar.inventory;
+
+import io.cinnabar.engine.table.RecordTable;
+import io.cinnabar.inventory.state.BookingDraft;
+import io.cinnabar.inventory.state.CoachOccupancy;
+import io.cinnabar.inventory.state.DepartureCursor;
+import io.cinnabar.inventory.state.DepartureHeader;
+import io.cinnabar.inventory.state.Line;
+import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.Rejection.Cause;
+import org.jspecify.annotations.Nullable;
+
+/** Adds a request's lines to the booking draft and occupies their seats: all of them, or none. */
+final class LineAllocator {
+    private final Workspace workspace;
+    private final Request request;
+    private final DepartureCursor departures;
+    private final BookingDraft booking;
+    private final SeatSearch seatSearch;
+
+    LineAllocator(Workspace workspace) {
+        this.workspace = workspace;
+        request = workspace.request;
+        departures = workspace.departures;
+        booking = workspace.booking;
+        seatSearch = new SeatSearch(departures);
+    }
+
+    /** If a departure that is new to the booking already has its id, reads that booking into the draft. */
+    boolean readDuplicate() {
+        for (int index = 0; index < request.lineCount; index++) {
+            int keyIndex = request.lines[index].line.keyIndex;
+            int record = (booking.getShareMask() & (1 << keyIndex)) != 0
+                    ? RecordTable.NOT_FOUND
+                    : workspace.reader.findShare(keyIndex);
+            if (record != RecordTable.NOT_FOUND) {
+                workspace.reader.readShare(keyIndex, booking.getPart(), record);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns null on success; otherwise the draft and all seats are as before. */
+    @Nullable
+    Cause addLines(int detailsLength) {
+        int keyMask = booking.getKeyMask() | request.getLineKeyMask();
+        if (exceedsLimits(keyMask)) {
+            return Cause.BOOKING_TOO_LARGE;
+        }
+        if (!workspace.writer.makeRoomForShares(keyMask)
+                || !workspace.writer.hasRoomForDetails(keyMask, detailsLength)) {
+            return Cause.STORAGE_FULL;
+        }
+        for (int index = 0; index < request.lineCount; index++) {
+            Cause cause = checkLine(request.lines[index]);
+            if (cause != null) {
+                for (int earlierIndex = 0; earlierIndex < index; earlierIndex++) {
+                    departures.freeSeats(request.lines[earlierIndex].line, booking.getExpiryTime());
+                }
+                workspace.rejectedLineIndex = index;
+                return cause;
+            }
+            departures.occupySeats(request.lines[index].line, booking.getExpiryTime());
+        }
+        for (int index = 0; index < request.lineCount; index++) {
+            request.lines[index].lineNumber = booking.addLine(request.lines[index].line);
+        }
+        return null;
+    }
+
+    private boolean exceedsLimits(int keyMask) {
+        for (int remaining = keyMask; remaining != 0; remaining &= remaining - 1) {
+            int keyIndex = Integer.numberOfTrailingZeros(remaining);
+            if (booking.countSeats(keyIndex) + request.countSeats(keyIndex) > Limits.MAX_BOOKED_SEATS_PER_DEPARTURE) {
+                return true;
+            }
+        }
+        return Integer.bitCount(keyMask) > Limits.MAX_DEPARTURES_PER_BOOKING
+                || Integer.bitCount(booking.getLineMask()) + request.lineCount > Limits.MAX_LINES_PER_BOOKING;
+    }
+
+    /** Returns why the line cannot be sold, or null once its seats are known and free. */
+    private @Nullable Cause checkLine(Request.RequestedLine requested) {
+        Line line = requested.line;
+        DepartureHeader header = departures.select(line.keyIndex);
+        if (!header.exists()) {
+            return Cause.DEPARTURE_NOT_FOUND;
+        }
+        if (!header.matchesHash(requested.definitionHash)) {
+            return Cause.DEFINITION_CHANGED;
+        }
+        if (!header.isSalesOpen()) {
+            return Cause.SALES_CLOSED;
+        }
+        Cause cause = header.checkStops(line.fromStop, line.toStop);
+        if (cause != null) {
+            return cause;
+        }
+        if (!requested.isBestAvailable) {
+            return checkNamedSeats(header, line);
+        }
+        if (requested.classIndex >= header.getClassCount()) {
+            return Cause.CLASS_NOT_FOUND;
+        }
+        return seatSearch.findSeats(line, requested.classIndex) ? null : Cause.SOLD_OUT;
+    }
+
+    private @Nullable Cause checkNamedSeats(DepartureHeader header, Line line) {
+        for (int index = 0; index < line.seatCount; index++) {
+            if (!header.hasSeat(line.seats[index])) {
+                return Cause.SEAT_NOT_FOUND;
+            }
+        }
+        for (int index = 0; index < line.seatCount; index++) {
+            CoachOccupancy coach = departures.getCoachForWrite(Line.getCoachIndex(line.seats[index]));
+            int seatIndex = Line.getSeatIndex(line.seats[index]);
+            if (coach.isBlocked(seatIndex) || coach.isOccupied(seatIndex, line.fromStop, line.toStop)) {
+                return Cause.SEAT_UNAVAILABLE;
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,163 @@
+package io.cinnabar.inventory;
+
+import io.cinnabar.engine.table.RecordTable;
+import io.cinnabar.inventory.state.CoachOccupancy;
+import io.cinnabar.inventory.state.DepartureCursor;
+import io.cinnabar.inventory.state.DepartureHeader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.Rejection.Cause;
+import io.cinnabar.protocol.inventory.SeatMap;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/** The reads. Each writes its own result, or returns why it is rejected. None changes the state. */
+final class Queries {
+    private record ManifestEntry(BookingId id, int part, int record) {}
+
+    private final Workspace workspace;
+    private final Request request;
+    private final DepartureCursor departures;
+    private final ResultEncoder encoder;
+    private final int[] freeSeatCounts = new int[Limits.MAX_COACHES];
+
+    Queries(Workspace workspace, ResultEncoder encoder) {
+        this.workspace = workspace;
+        this.encoder = encoder;
+        request = workspace.request;
+        departures = workspace.departures;
+    }
+
+    @Nullable
+    Cause readBooking(ByteWriter result) {
+        Cause cause = workspace.readBooking();
+        if (cause == null) {
+            encoder.writeBooking(result.writeBoolean(true), true);
+        }
+        return cause;
+    }
+
+    @Nullable
+    Cause readAvailability(ByteWriter result) {
+        for (int index = 0; index < request.tailLength; index += 3) {
+            DepartureHeader header = departures.select(request.getTailByte(index));
+            int fromStop = request.getTailByte(index + 1);
+            int toStop = request.getTailByte(index + 2);
+            Cause cause = header.exists() ? header.checkStops(fromStop, toStop) : Cause.DEPARTURE_NOT_FOUND;
+            if (cause == null) {
+                writeFreeSeatCounts(result, header, fromStop, toStop);
+            } else {
+                encoder.writeRejection(result, cause);
+            }
+        }
+        return null;
+    }
+
+    @Nullable
+    Cause readSeatMap(ByteWriter result) {
+        DepartureHeader header = departures.select(0);
+        int fromStop = request.getTailByte(0);
+        int toStop = request.getTailByte(1);
+        if (!header.exists()) {
+            return Cause.DEPARTURE_NOT_FOUND;
+        }
+        if (toStop >= header.getStopCount()) {
+            return Cause.STOP_NOT_FOUND;
+        }
+        result.writeBoolean(true).writeInt(header.getDefinitionHash()).writeByte(header.getCoachCount());
+        for (int coachIndex = 0; coachIndex < header.getCoachCount(); coachIndex++) {
+            int seatCount = header.getSeatCount(coachIndex);
+            writeSeatStates(
+                    result.writeShort(seatCount), departures.getCoachForRead(coachIndex), seatCount, fromStop, toStop);
+        }
+        return null;
+    }
+
+    @Nullable
+    Cause readManifest(ByteWriter result) {
+        if (!departures.select(0).exists()) {
+            return Cause.DEPARTURE_NOT_FOUND;
+        }
+        // The extra entry shows whether another page follows.
+        List<ManifestEntry> entries = findLowestEntries(request.maxBookingCount + 1);
+        int countOffset = result.writeBoolean(true).reserve(Short.BYTES);
+        int count = 0;
+        while (count < Math.min(entries.size(), request.maxBookingCount)
+                && result.getLength() - countOffset < Limits.MANIFEST_PAGE_BYTES) {
+            ManifestEntry entry = entries.get(count++);
+            workspace.reader.readShare(0, entry.part(), entry.record());
+            encoder.writeBooking(result, request.flag);
+        }
+        Bytes.putShort(result.getArray(), countOffset, count);
+        result.writeBoolean(count < entries.size());
+        return null;
+    }
+
+    @Nullable
+    Cause readDeparture(ByteWriter result) {
+        DepartureHeader header = departures.select(0);
+        if (!header.exists()) {
+            return Cause.DEPARTURE_NOT_FOUND;
+        }
+        header.writeDefinition(writeDepartureStatus(result, header));
+        return null;
+    }
+
+    private void writeFreeSeatCounts(ByteWriter result, DepartureHeader header, int fromStop, int toStop) {
+        int classCount = header.getClassCount();
+        Arrays.fill(freeSeatCounts, 0, classCount, 0);
+        for (int coachIndex = 0; coachIndex < header.getCoachCount(); coachIndex++) {
+            freeSeatCounts[header.getClassIndex(coachIndex)] +=
+                    departures.getCoachForRead(coachIndex).countFreeSeats(fromStop, toStop);
+        }
+        writeDepartureStatus(result, header).writeByte(classCount);
+        for (int classIndex = 0; classIndex < classCount; classIndex++) {
+            result.writeShort(freeSeatCounts[classIndex]);
+        }
+    }
+
+    private static ByteWriter writeDepartureStatus(ByteWriter result, DepartureHeader header) {
+        return result.writeBoolean(true).writeInt(header.getDefinitionHash()).writeBoolean(header.isSalesOpen());
+    }
+
+    private static void writeSeatStates(
+            ByteWriter result, CoachOccupancy coach, int seatCount, int fromStop, int toStop) {
+        int statesOffset = result.getLength();
+        for (int seatIndex = 0; seatIndex < seatCount; seatIndex++) {
+            SeatMap.State unoccupiedState = coach.isBlocked(seatIndex) ? SeatMap.State.BLOCKED : SeatMap.State.FREE;
+            result.writeEnum(coach.isOccupied(seatIndex, fromStop, toStop) ? SeatMap.State.HELD : unoccupiedState);
+        }
+        coach.ignoreHolds();
+        for (int seatIndex = 0; seatIndex < seatCount; seatIndex++) {
+            if (coach.isOccupied(seatIndex, fromStop, toStop)) {
+                result.getArray()[statesOffset + seatIndex] = (byte) SeatMap.State.SOLD.ordinal();
+            }
+        }
+    }
+
+    /** Returns up to {@code maxCount} live bookings after the cursor, in order of id. */
+    private List<ManifestEntry> findLowestEntries(int maxCount) {
+        Comparator<ManifestEntry> byId = Comparator.comparing(ManifestEntry::id);
+        PriorityQueue<ManifestEntry> lowest = new PriorityQueue<>(byId.reversed());
+        BookingId cursor = new BookingId(request.idHigh, request.idLow);
+        workspace.forEachLiveShare((part, record) -> {
+            RecordTable records = departures.getBookings(part).getRecords();
+            BookingId id = new BookingId(records.getIdHigh(record), records.getIdLow(record));
+            boolean isAfterCursor = !request.hasCursor || id.compareTo(cursor) > 0;
+            if (isAfterCursor
+                    && (lowest.size() < maxCount
+                            || id.compareTo(lowest.element().id()) < 0)) {
+                lowest.add(new ManifestEntry(id, part, record));
+                if (lowest.size() > maxCount) {
+                    lowest.remove();
+                }
+            }
+        });
+        return lowest.stream().sorted(byId).toList();
+    }
+}

@@ -1,0 +1,280 @@
+package io.cinnabar.inventory;
+
+import io.cinnabar.inventory.state.Line;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.protocol.Varints;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DefinitionCodec;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.Opcode;
+import java.util.Arrays;
+
+/**
+ * The reusable, parsed form of one command or read. Validation and execution share this parser, so they cannot disagree
+ * about what a request means. A field is meaningful only for the opcodes that encode it.
+ */
+final class Request {
+    /** An exchange declares the departures that the booking has and those that it gets. */
+    private static final int MAX_BOOKING_KEY_COUNT = 2 * Limits.MAX_DEPARTURES_PER_BOOKING;
+
+    private static final int KEY_INDEX_MASK = 0x3F;
+    private static final int MAX_PACKED_SEAT = Limits.MAX_SEATS_PER_DEPARTURE - 1;
+
+    /** A line to sell. The seats of a best-available line are filled in when they are found. */
+    static final class RequestedLine {
+        final Line line = new Line();
+        boolean isBestAvailable;
+        int classIndex;
+        int definitionHash;
+
+        /** Assigned when the line is added to its booking. */
+        int lineNumber;
+    }
+
+    private final ByteReader reader = new ByteReader(new byte[0]);
+
+    byte[] array = new byte[0];
+    int offset;
+    int keyCount;
+    Opcode opcode = Opcode.HOLD;
+
+    /** The booking id, or the cursor of a manifest. */
+    long idHigh;
+
+    long idLow;
+
+    /** The number of leading keys that come from the booking's reference. */
+    int referenceKeyCount;
+
+    int expectedVersion;
+    int holdMillis;
+
+    /** The line numbers to cancel or replace; 0 for all. */
+    int lineMask;
+
+    final RequestedLine[] lines = new RequestedLine[Limits.MAX_LINES_PER_BOOKING];
+    int lineCount;
+
+    /** Whether sales open, seats are blocked, an exchange has details, or a manifest includes details. */
+    boolean flag;
+
+    boolean hasCursor;
+    int definitionHash;
+    int maxBookingCount;
+
+    /** The end of the envelope: details, a definition, seats to block or leg ranges. */
+    int tailOffset;
+
+    int tailLength;
+
+    /** The number of seats or leg ranges in the tail. */
+    int elementCount;
+
+    Request() {
+        Arrays.setAll(lines, index -> new RequestedLine());
+    }
+
+    /** Throws {@link MalformedMessageException} if the body is invalid by itself, whatever the part masks. */
+    void parse(byte[] newArray, int newOffset, boolean isCommand) {
+        array = newArray;
+        offset = newOffset;
+        keyCount = Envelope.getKeyCount(array, offset);
+        referenceKeyCount = keyCount;
+        lineCount = 0;
+        int bodyOffset =
+                isCommand ? Envelope.getCommandBodyOffset(array, offset) : Envelope.getReadBodyOffset(array, offset);
+        reader.wrap(array, bodyOffset, offset + Envelope.getLength(array, offset) - bodyOffset);
+        opcode = Opcode.read(reader);
+        if (opcode.isCommand() != isCommand) {
+            throw new MalformedMessageException("opcode=%s is invalid with isCommand=%s".formatted(opcode, isCommand));
+        }
+        switch (opcode) {
+            case HOLD, BUY -> parseNewBooking();
+            case PURCHASE, EXTEND, RELEASE, CANCEL, EXCHANGE, ERASE_DETAILS -> parseBookingUpdate();
+            case GET_BOOKING -> readBookingId();
+            case LOAD_DEPARTURE -> readTail(reader.getRemaining());
+            case SET_SALES_OPEN -> flag = reader.readBoolean();
+            case SET_SEATS_BLOCKED -> parseBlockedSeats();
+            case GET_AVAILABILITY -> parseRanges();
+            case GET_SEAT_MAP -> {
+                readTail(2);
+                checkStops(getTailByte(0), getTailByte(1));
+            }
+            case GET_MANIFEST -> parseManifest();
+            case RETIRE_DEPARTURE, GET_DEPARTURE -> {}
+        }
+        reader.requireEnd();
+    }
+
+    long getPartMask(int keyIndex) {
+        return Envelope.getPartMask(array, offset, keyIndex);
+    }
+
+    int getTailByte(int index) {
+        return Byte.toUnsignedInt(array[tailOffset + index]);
+    }
+
+    char getTailSeat(int index) {
+        return (char) Bytes.getUnsignedShort(array, tailOffset + index * Character.BYTES);
+    }
+
+    DepartureDefinition decodeDefinition() {
+        return DefinitionCodec.decode(new ByteReader(array, tailOffset, tailLength));
+    }
+
+    /** Returns whether the tail consists of exactly the bytes of {@code expected}. */
+    boolean hasTail(byte[] expected) {
+        return Arrays.equals(array, tailOffset, tailOffset + tailLength, expected, 0, expected.length);
+    }
+
+    /** Returns a bit per key index that has a requested line. */
+    int getLineKeyMask() {
+        int keyMask = 0;
+        for (int index = 0; index < lineCount; index++) {
+            keyMask |= 1 << lines[index].line.keyIndex;
+        }
+        return keyMask;
+    }
+
+    int countSeats(int keyIndex) {
+        int seatCount = 0;
+        for (int index = 0; index < lineCount; index++) {
+            seatCount += lines[index].line.keyIndex == keyIndex ? lines[index].line.seatCount : 0;
+        }
+        return seatCount;
+    }
+
+    static int checkRange(String name, int value, int min, int max) {
+        if (value < min || value > max) {
+            throw new MalformedMessageException("%s=%d is outside %d..%d".formatted(name, value, min, max));
+        }
+        return value;
+    }
+
+    private void parseNewBooking() {
+        readBookingId();
+        readLines();
+        if (opcode == Opcode.HOLD) {
+            readHoldMillis();
+            readTail(0);
+        } else {
+            readDetails();
+        }
+    }
+
+    private void parseBookingUpdate() {
+        readBookingId();
+        expectedVersion = Varints.readInRange(reader, "expectedVersion", Command.ANY_VERSION, Integer.MAX_VALUE);
+        switch (opcode) {
+            case PURCHASE -> readDetails();
+            case EXTEND -> readHoldMillis();
+            case CANCEL -> readLineMask();
+            case EXCHANGE -> {
+                readLineMask();
+                referenceKeyCount = readByte("referenceKeyCount", 1, keyCount);
+                readLines();
+                flag = reader.readBoolean();
+                if (flag) {
+                    readDetails();
+                }
+            }
+            default -> {} // The other updates have no further fields.
+        }
+    }
+
+    private void parseBlockedSeats() {
+        definitionHash = reader.readInt();
+        flag = reader.readBoolean();
+        elementCount = Varints.readInRange(reader, "seatCount", 1, Limits.MAX_SEATS_PER_DEPARTURE);
+        readTail(elementCount * Character.BYTES);
+        for (int index = 0; index < elementCount; index++) {
+            checkRange("seat", getTailSeat(index), 0, MAX_PACKED_SEAT);
+        }
+    }
+
+    /** Each range is three bytes: key index, fromStop and toStop. */
+    private void parseRanges() {
+        elementCount = readByte("rangeCount", 1, Limits.MAX_AVAILABILITY_RANGES);
+        readTail(3 * elementCount);
+        for (int index = 0; index < tailLength; index += 3) {
+            checkRange("keyIndex", getTailByte(index), 0, keyCount - 1);
+            checkStops(getTailByte(index + 1), getTailByte(index + 2));
+        }
+    }
+
+    private void parseManifest() {
+        maxBookingCount = Varints.readInRange(reader, "maxBookingCount", 1, Limits.MAX_MANIFEST_PAGE_BOOKINGS);
+        flag = reader.readBoolean();
+        hasCursor = reader.readBoolean();
+        if (hasCursor) {
+            readBookingId();
+        }
+    }
+
+    private void readBookingId() {
+        checkRange("keyCount", keyCount, 1, MAX_BOOKING_KEY_COUNT);
+        idHigh = reader.readLong();
+        idLow = reader.readLong();
+    }
+
+    private void readHoldMillis() {
+        holdMillis = Varints.readInRange(reader, "holdMillis", 1, Limits.MAX_HOLD_MILLIS);
+    }
+
+    private void readLineMask() {
+        long mask = Varints.read(reader);
+        if (mask >>> Limits.MAX_LINES_PER_BOOKING != 0) {
+            throw new MalformedMessageException("lineMask=%x has a line number above 31".formatted(mask));
+        }
+        lineMask = (int) mask;
+    }
+
+    private void readDetails() {
+        readTail(checkRange("details length", reader.getRemaining(), 0, Limits.MAX_DETAILS_BYTES));
+    }
+
+    private void readTail(int length) {
+        tailOffset = reader.skip(length);
+        tailLength = length;
+    }
+
+    private void readLines() {
+        lineCount = readByte("lineCount", 1, Limits.MAX_LINES_PER_BOOKING);
+        for (int index = 0; index < lineCount; index++) {
+            readLine(lines[index]);
+        }
+    }
+
+    private void readLine(RequestedLine requested) {
+        Line line = requested.line;
+        int flags = reader.readUnsignedByte();
+        line.keyIndex = checkRange("keyIndex", flags & KEY_INDEX_MASK, 0, keyCount - 1);
+        requested.isBestAvailable = (flags & LineRequest.BEST_AVAILABLE_FLAG) != 0;
+        requested.definitionHash =
+                (flags & LineRequest.DEFINITION_HASH_FLAG) != 0 ? reader.readInt() : DepartureDefinition.ANY_HASH;
+        line.fromStop = reader.readUnsignedByte();
+        line.toStop = reader.readUnsignedByte();
+        checkStops(line.fromStop, line.toStop);
+        line.seatCount = readByte("seatCount", 1, Limits.MAX_BOOKED_SEATS_PER_DEPARTURE);
+        if (requested.isBestAvailable) {
+            requested.classIndex = readByte("classIndex", 0, Limits.MAX_COACHES - 1);
+            return;
+        }
+        for (int index = 0; index < line.seatCount; index++) {
+            line.seats[index] = (char) checkRange("seat", reader.readUnsignedShort(), 0, MAX_PACKED_SEAT);
+        }
+    }
+
+    private int readByte(String name, int min, int max) {
+        return checkRange(name, reader.readUnsignedByte(), min, max);
+    }
+
+    private static void checkStops(int fromStop, int toStop) {
+        checkRange("toStop", toStop, fromStop + 1, Limits.MAX_STOPS - 1);
+    }
+}

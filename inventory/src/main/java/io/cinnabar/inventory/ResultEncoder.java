@@ -1,0 +1,96 @@
+package io.cinnabar.inventory;
+
+import io.cinnabar.inventory.state.BookingDraft;
+import io.cinnabar.inventory.state.DepartureHeader;
+import io.cinnabar.inventory.state.Line;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Varints;
+import io.cinnabar.protocol.inventory.Booking;
+import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Receipt;
+import io.cinnabar.protocol.inventory.Rejection;
+import io.cinnabar.protocol.inventory.Rejection.Cause;
+
+/** Encodes the results that describe the booking draft, as {@link Receipt}, {@link Rejection} and {@link Booking}. */
+final class ResultEncoder {
+    private final Workspace workspace;
+    private final Request request;
+    private final BookingDraft booking;
+
+    ResultEncoder(Workspace workspace) {
+        this.workspace = workspace;
+        request = workspace.request;
+        booking = workspace.booking;
+    }
+
+    void writeRejection(ByteWriter result, Cause cause) {
+        result.writeBoolean(false).writeEnum(cause).writeByte(workspace.rejectedLineIndex);
+        if (cause.hasCurrentBooking()) {
+            booking.writeReference(result);
+            Varints.write(result, booking.getVersion());
+        }
+    }
+
+    void writeReceipt(ByteWriter result) {
+        result.writeBoolean(true);
+        if (booking.getLineMask() == 0) {
+            result.writeEnum(booking.isHeld() ? BookingStatus.RELEASED : BookingStatus.CANCELLED);
+            Varints.write(result, booking.getVersion());
+            return;
+        }
+        writeStatus(result);
+        for (int keyIndex = 0; keyIndex < request.keyCount; keyIndex++) {
+            Varints.write(result, Integer.toUnsignedLong(booking.getCoachMask(keyIndex)));
+        }
+        for (int index = 0; index < request.lineCount; index++) {
+            Request.RequestedLine requested = request.lines[index];
+            result.writeByte(requested.lineNumber);
+            if (requested.isBestAvailable) {
+                writeSeats(result, requested.line);
+            }
+        }
+    }
+
+    void writeBooking(ByteWriter result, boolean includeDetails) {
+        booking.writeReference(result);
+        writeStatus(result);
+        result.writeByte(Integer.bitCount(booking.getShareMask()));
+        for (int remaining = booking.getShareMask(); remaining != 0; remaining &= remaining - 1) {
+            writeShare(result, Integer.numberOfTrailingZeros(remaining));
+        }
+        if (includeDetails) {
+            workspace.reader.readDetails(result);
+        } else {
+            result.writeInt(0);
+        }
+    }
+
+    private void writeStatus(ByteWriter result) {
+        result.writeEnum(booking.isHeld() ? BookingStatus.HELD : BookingStatus.PURCHASED);
+        Varints.write(result, booking.getVersion());
+        if (booking.isHeld()) {
+            Varints.write(result, booking.getExpiryTime());
+        }
+    }
+
+    private void writeShare(ByteWriter result, int keyIndex) {
+        DepartureHeader header = workspace.departures.select(keyIndex);
+        int lineMask = booking.getLineMask(keyIndex);
+        header.writeId(result);
+        result.writeInt(header.getDefinitionHash()).writeByte(Integer.bitCount(lineMask));
+        for (int remaining = lineMask; remaining != 0; remaining &= remaining - 1) {
+            Line line = booking.getFirstLine(remaining);
+            result.writeByte(Integer.numberOfTrailingZeros(remaining))
+                    .writeByte(line.fromStop)
+                    .writeByte(line.toStop)
+                    .writeByte(line.seatCount);
+            writeSeats(result, line);
+        }
+    }
+
+    private static void writeSeats(ByteWriter result, Line line) {
+        for (int index = 0; index < line.seatCount; index++) {
+            result.writeShort(line.seats[index]);
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package io.cinnabar.inventory;
+
+import io.cinnabar.inventory.state.CoachOccupancy;
+import io.cinnabar.inventory.state.DepartureCursor;
+import io.cinnabar.inventory.state.DepartureHeader;
+import io.cinnabar.inventory.state.Line;
+import io.cinnabar.protocol.inventory.Limits;
+
+/**
+ * Chooses the best available seats of a class. It prefers, in this order: adjacent seats, seats in one coach, and any
+ * seats; within each, the lowest coach and seat indexes.
+ */
+final class SeatSearch {
+    private static final int WORDS_PER_COACH = Limits.MAX_SEATS_PER_COACH / Long.SIZE;
+
+    private final DepartureCursor departures;
+
+    /** The free seats of the coaches that were examined; bit {@code i} is packed seat {@code i}. */
+    private final long[] freeSeats = new long[Limits.MAX_COACHES * WORDS_PER_COACH];
+
+    SeatSearch(DepartureCursor departures) {
+        this.departures = departures;
+    }
+
+    /** Fills in the line's seats, in ascending order. Returns false if the class has too few free seats. */
+    boolean findSeats(Line line, int classIndex) {
+        DepartureHeader header = departures.select(line.keyIndex);
+        int nonFullCoachMask = 0;
+        int sufficientCoachMask = 0;
+        int totalFreeCount = 0;
+        for (int coachIndex = 0; coachIndex < header.getCoachCount(); coachIndex++) {
+            int freeCount = header.getClassIndex(coachIndex) == classIndex ? readFreeSeats(coachIndex, line) : 0;
+            if (freeCount >= line.seatCount) {
+                if (takeAdjacentSeats(coachIndex, line)) {
+                    return true;
+                }
+                sufficientCoachMask |= 1 << coachIndex;
+            }
+            nonFullCoachMask |= freeCount > 0 ? 1 << coachIndex : 0;
+            totalFreeCount += freeCount;
+        }
+        if (totalFreeCount < line.seatCount) {
+            return false;
+        }
+        takeLowestSeats(sufficientCoachMask != 0 ? sufficientCoachMask : nonFullCoachMask, line);
+        return true;
+    }
+
+    private int readFreeSeats(int coachIndex, Line line) {
+        CoachOccupancy coach = departures.getCoachForRead(coachIndex);
+        int freeCount = 0;
+        for (int wordIndex = 0; wordIndex < WORDS_PER_COACH; wordIndex++) {
+            long word =
+                    wordIndex < coach.getWordCount() ? coach.getFreeSeats(wordIndex, line.fromStop, line.toStop) : 0;
+            freeSeats[coachIndex * WORDS_PER_COACH + wordIndex] = word;
+            freeCount += Long.bitCount(word);
+        }
+        return freeCount;
+    }
+
+    private boolean takeAdjacentSeats(int coachIndex, Line line) {
+        for (int wordIndex = 0; wordIndex < WORDS_PER_COACH; wordIndex++) {
+            int index = coachIndex * WORDS_PER_COACH + wordIndex;
+            long word = freeSeats[index];
+            long nextWord = wordIndex + 1 < WORDS_PER_COACH ? freeSeats[index + 1] : 0;
+            long runStarts = word;
+            for (int shift = 1; shift < line.seatCount && runStarts != 0; shift++) {
+                runStarts &= word >>> shift | nextWord << (Long.SIZE - shift);
+            }
+            if (runStarts != 0) {
+                int firstSeat = index * Long.SIZE + Long.numberOfTrailingZeros(runStarts);
+                for (int position = 0; position < line.seatCount; position++) {
+                    line.seats[position] = (char) (firstSeat + position);
+                }
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void takeLowestSeats(int coachMask, Line line) {
+        int takenCount = 0;
+        for (int remaining = coachMask; takenCount < line.seatCount; remaining &= remaining - 1) {
+            int firstIndex = Integer.numberOfTrailingZeros(remaining) * WORDS_PER_COACH;
+            for (int index = firstIndex; index < firstIndex + WORDS_PER_COACH; index++) {
+                for (long word = freeSeats[index]; word != 0 && takenCount < line.seatCount; word &= word - 1) {
+                    line.seats[takenCount++] = (char) (index * Long.SIZE + Long.numberOfTrailingZeros(word));
+                }
+            }
+        }
+    }
+}

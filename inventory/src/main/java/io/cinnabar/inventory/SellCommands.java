@@ -1,0 +1,102 @@
+package io.cinnabar.inventory;
+
+import io.cinnabar.inventory.state.BookingDraft;
+import io.cinnabar.inventory.state.CoachOccupancy;
+import io.cinnabar.inventory.state.DepartureCursor;
+import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Opcode;
+import io.cinnabar.protocol.inventory.Rejection.Cause;
+import org.jspecify.annotations.Nullable;
+
+/** Hold, buy, purchase, extend and release. Each returns the cause of its rejection, or null if it took effect. */
+final class SellCommands {
+    private final Workspace workspace;
+    private final Request request;
+    private final DepartureCursor departures;
+    private final BookingDraft booking;
+    private final LineAllocator allocator;
+
+    SellCommands(Workspace workspace, LineAllocator allocator) {
+        this.workspace = workspace;
+        this.allocator = allocator;
+        request = workspace.request;
+        departures = workspace.departures;
+        booking = workspace.booking;
+    }
+
+    /** Executes a hold or a buy. */
+    @Nullable
+    Cause createBooking() {
+        booking.reset(request.idHigh, request.idLow);
+        if (allocator.readDuplicate()) {
+            return Cause.DUPLICATE_BOOKING;
+        }
+        if (request.opcode == Opcode.HOLD) {
+            if (departures.getLogTime() >= CoachOccupancy.MAX_EXPIRY_TIME) {
+                return Cause.HOLD_EXPIRED;
+            }
+            booking.setHeld(computeExpiryTime(), request.holdMillis);
+        }
+        Cause cause = allocator.addLines(request.tailLength);
+        if (cause == null) {
+            workspace.writer.writeWithDetails(request.array, request.tailOffset, request.tailLength);
+        }
+        return cause;
+    }
+
+    @Nullable
+    Cause purchaseHold() {
+        Cause cause = readCompleteHold();
+        if (cause != null) {
+            return cause;
+        }
+        if (!workspace.writer.hasRoomForDetails(booking.getShareMask(), request.tailLength)) {
+            return Cause.STORAGE_FULL;
+        }
+        changeSeatExpiry(CoachOccupancy.SOLD);
+        booking.setPurchased();
+        workspace.writer.writeWithDetails(request.array, request.tailOffset, request.tailLength);
+        return null;
+    }
+
+    @Nullable
+    Cause extendHold() {
+        Cause cause = readCompleteHold();
+        if (cause != null) {
+            return cause;
+        }
+        long expiryTime = computeExpiryTime();
+        if (expiryTime > booking.getExpiryTime()) {
+            changeSeatExpiry(expiryTime);
+            booking.setHeld(expiryTime, request.holdMillis);
+        }
+        workspace.writer.write();
+        return null;
+    }
+
+    @Nullable
+    Cause releaseHold() {
+        Cause cause = workspace.readBookingForUpdate(BookingStatus.HELD);
+        if (cause == null) {
+            workspace.removeLines(booking.getLineMask());
+            workspace.writer.write();
+        }
+        return cause;
+    }
+
+    /** A hold is atomic, so one that has lost a departure can only be released. */
+    private @Nullable Cause readCompleteHold() {
+        Cause cause = workspace.readBookingForUpdate(BookingStatus.HELD);
+        return cause == null && booking.hasRetiredDeparture() ? Cause.DEPARTURE_NOT_FOUND : cause;
+    }
+
+    private long computeExpiryTime() {
+        return Math.min(departures.getLogTime() + request.holdMillis, CoachOccupancy.MAX_EXPIRY_TIME);
+    }
+
+    private void changeSeatExpiry(long expiryTime) {
+        for (int remaining = booking.getLineMask(); remaining != 0; remaining &= remaining - 1) {
+            departures.changeExpiry(booking.getFirstLine(remaining), booking.getExpiryTime(), expiryTime);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package io.cinnabar.inventory;
+
+import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.table.RecordTable;
+import io.cinnabar.inventory.state.BookingDraft;
+import io.cinnabar.inventory.state.BookingReader;
+import io.cinnabar.inventory.state.BookingTable;
+import io.cinnabar.inventory.state.BookingWriter;
+import io.cinnabar.inventory.state.DepartureCursor;
+import io.cinnabar.inventory.state.Line;
+import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.Parts;
+import io.cinnabar.protocol.inventory.Rejection;
+import io.cinnabar.protocol.inventory.Rejection.Cause;
+import org.jspecify.annotations.Nullable;
+
+/** The flyweights and scratch space that the operations of one state machine instance share. */
+final class Workspace {
+    /** Receives the booking part and the record of a share. */
+    @FunctionalInterface
+    interface ShareConsumer {
+        void accept(int part, int record);
+    }
+
+    final Request request = new Request();
+    final DepartureCursor departures = new DepartureCursor();
+    final BookingDraft booking = new BookingDraft();
+    final BookingReader reader = new BookingReader(departures, booking);
+    final BookingWriter writer = new BookingWriter(departures, booking, reader);
+
+    /** The index of the requested line that caused the rejection. */
+    int rejectedLineIndex;
+
+    void begin(byte[] array, int offset, boolean isCommand, ExecutionContext context) {
+        request.parse(array, offset, isCommand);
+        departures.reset(context);
+        rejectedLineIndex = Rejection.NO_LINE;
+    }
+
+    /** Reads the live booking that the request refers to, or returns why it cannot. */
+    @Nullable
+    Cause readBooking() {
+        booking.reset(request.idHigh, request.idLow);
+        for (int keyIndex = 0; keyIndex < request.referenceKeyCount; keyIndex++) {
+            int record = reader.findShare(keyIndex);
+            if (record != RecordTable.NOT_FOUND) {
+                reader.readShare(keyIndex, booking.getPart(), record);
+                if (booking.isHeld() && departures.getLogTime() >= booking.getExpiryTime()) {
+                    return Cause.HOLD_EXPIRED;
+                }
+                return reader.readOtherShares(request.array, request.offset) ? null : Cause.STALE_REFERENCE;
+            }
+        }
+        return Cause.BOOKING_NOT_FOUND;
+    }
+
+    /** Reads the booking for a command that needs it in {@code requiredStatus}, or returns why it cannot change it. */
+    @Nullable
+    Cause readBookingForUpdate(BookingStatus requiredStatus) {
+        Cause cause = readBooking();
+        if (cause != null) {
+            return cause;
+        }
+        for (int remaining = booking.getLineMask(); remaining != 0; remaining &= remaining - 1) {
+            Line line = booking.getFirstLine(remaining);
+            if ((line.getCoachMask() & ~Parts.toCoachMask(request.getPartMask(line.keyIndex))) != 0) {
+                return Cause.STALE_REFERENCE;
+            }
+        }
+        if (request.expectedVersion != Command.ANY_VERSION && request.expectedVersion != booking.getVersion()) {
+            return Cause.VERSION_MISMATCH;
+        }
+        if (booking.isHeld() == (requiredStatus == BookingStatus.HELD)) {
+            return null;
+        }
+        return booking.isHeld() ? Cause.NOT_PURCHASED : Cause.ALREADY_PURCHASED;
+    }
+
+    /** Visits the purchased bookings and unexpired holds of the selected departure. */
+    void forEachLiveShare(ShareConsumer consumer) {
+        for (int part = Parts.FIRST_BOOKING_PART; part < Parts.FIRST_COACH_PART; part++) {
+            BookingTable table = departures.getBookings(part);
+            RecordTable records = table.getRecords();
+            for (int record = records.findFirst(); record != RecordTable.NOT_FOUND; record = records.findNext(record)) {
+                if (table.isLive(record, departures.getLogTime())) {
+                    consumer.accept(part, record);
+                }
+            }
+        }
+    }
+
+    /** Frees the seats of the draft's lines in {@code lineMask}, and removes those lines. */
+    void removeLines(int lineMask) {
+        for (int remaining = lineMask; remaining != 0; remaining &= remaining - 1) {
+            departures.freeSeats(booking.getFirstLine(remaining), booking.getExpiryTime());
+        }
+        booking.removeLines(lineMask);
+    }
+}

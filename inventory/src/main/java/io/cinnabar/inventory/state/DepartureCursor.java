@@ -1,0 +1,165 @@
+package io.cinnabar.inventory.state;
+
+import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.SegmentAccess;
+import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.Parts;
+import java.util.Objects;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Access to the declared departures, one at a time. The header, coach and booking table that it returns are shared:
+ * each is valid until the next call that returns one of its type, or until another departure is selected.
+ */
+public final class DepartureCursor {
+    private static final int NONE = -1;
+
+    private final DepartureHeader header = new DepartureHeader();
+    private final CoachOccupancy coach = new CoachOccupancy();
+    private final BookingTable bookings = new BookingTable();
+    private @Nullable ExecutionContext context;
+    private @Nullable SegmentAccess segment;
+    private long logTime;
+    private int selectedKeyIndex;
+    private int writableCoachIndex;
+    private int wrappedBookingPart;
+
+    /** Starts a command, read or sweep. */
+    public void reset(ExecutionContext newContext) {
+        context = newContext;
+        logTime = newContext.getLogTime();
+        selectedKeyIndex = NONE;
+    }
+
+    public long getLogTime() {
+        return logTime;
+    }
+
+    public DepartureHeader select(int keyIndex) {
+        if (keyIndex != selectedKeyIndex) {
+            segment = Objects.requireNonNull(context).getSegment(keyIndex);
+            header.wrap(segment, logTime);
+            selectedKeyIndex = keyIndex;
+            writableCoachIndex = NONE;
+            wrappedBookingPart = NONE;
+        }
+        return header;
+    }
+
+    public CoachOccupancy getCoachForRead(int coachIndex) {
+        coach.wrapForRead(getSegment(), header, coachIndex, logTime);
+        writableCoachIndex = NONE;
+        return coach;
+    }
+
+    public CoachOccupancy getCoachForWrite(int coachIndex) {
+        if (coachIndex != writableCoachIndex) {
+            coach.wrapForWrite(getSegment(), header, coachIndex, logTime);
+            writableCoachIndex = coachIndex;
+        }
+        return coach;
+    }
+
+    public BookingTable getBookings(int part) {
+        if (part != wrappedBookingPart) {
+            bookings.wrap(getSegment(), part, logTime);
+            wrappedBookingPart = part;
+        }
+        return bookings;
+    }
+
+    /** Marks the line's seats as held until {@code expiryTime}, or as {@link CoachOccupancy#SOLD}. */
+    public void occupySeats(Line line, long expiryTime) {
+        setOccupied(line, true);
+        changeExpiry(line, CoachOccupancy.SOLD, expiryTime);
+    }
+
+    /** Undoes {@link #occupySeats}, for a line that has not expired. */
+    public void freeSeats(Line line, long expiryTime) {
+        changeExpiry(line, expiryTime, CoachOccupancy.SOLD);
+        setOccupied(line, false);
+    }
+
+    /** Changes when the line's occupied seats become free; either time may be {@link CoachOccupancy#SOLD}. */
+    public void changeExpiry(Line line, long oldExpiryTime, long newExpiryTime) {
+        if (oldExpiryTime == newExpiryTime) {
+            return;
+        }
+        select(line.keyIndex);
+        for (int index = 0; index < line.seatCount; index++) {
+            CoachOccupancy occupancy = getCoachForWrite(Line.getCoachIndex(line.seats[index]));
+            int seatIndex = Line.getSeatIndex(line.seats[index]);
+            if (oldExpiryTime != CoachOccupancy.SOLD) {
+                occupancy.removeHold(seatIndex, line.fromStop, line.toStop, oldExpiryTime);
+            }
+            if (newExpiryTime != CoachOccupancy.SOLD) {
+                occupancy.addHold(seatIndex, line.fromStop, line.toStop, newExpiryTime);
+            }
+        }
+    }
+
+    public void setSalesSwitch(boolean open) {
+        header.setSalesSwitch(getSegment(), open);
+    }
+
+    /** Replaces the header, and all coaches by free ones. The booking parts stay as they are. */
+    public void writeDefinition(DepartureDefinition definition, boolean salesOpen) {
+        clearCoaches();
+        header.write(getSegment(), definition, salesOpen);
+        for (int coachIndex = 0; coachIndex < header.getCoachCount(); coachIndex++) {
+            coach.create(getSegment(), header, coachIndex);
+        }
+    }
+
+    /** Frees every part of the inventory in the selected segment. */
+    public void clear() {
+        if (!header.isStored()) {
+            return;
+        }
+        clearCoaches();
+        for (int part = Parts.FIRST_BOOKING_PART; part < Parts.FIRST_COACH_PART; part++) {
+            getBookings(part).clear();
+        }
+        getSegment().resizePart(Envelope.HEADER_PART, 0, new UnsafeBuffer(0, 0));
+        header.wrap(getSegment(), logTime);
+    }
+
+    /** Reclaims the space of whatever has expired or retired in the selected segment. */
+    public void sweep() {
+        if (!header.exists()) {
+            clear();
+            return;
+        }
+        writableCoachIndex = NONE;
+        for (int coachIndex = 0; coachIndex < header.getCoachCount(); coachIndex++) {
+            coach.sweep(getSegment(), header, coachIndex, logTime);
+        }
+        for (int part = Parts.FIRST_BOOKING_PART; part < Parts.FIRST_COACH_PART; part++) {
+            getBookings(part).getRecords().sweep();
+        }
+    }
+
+    private void setOccupied(Line line, boolean occupied) {
+        select(line.keyIndex);
+        for (int index = 0; index < line.seatCount; index++) {
+            char seat = line.seats[index];
+            getCoachForWrite(Line.getCoachIndex(seat))
+                    .setOccupied(Line.getSeatIndex(seat), line.fromStop, line.toStop, occupied);
+        }
+    }
+
+    private void clearCoaches() {
+        writableCoachIndex = NONE;
+        UnsafeBuffer view = new UnsafeBuffer(0, 0);
+        int coachCount = header.isStored() ? header.getCoachCount() : 0;
+        for (int coachIndex = 0; coachIndex < coachCount; coachIndex++) {
+            getSegment().resizePart(Parts.FIRST_COACH_PART + coachIndex, 0, view);
+        }
+    }
+
+    SegmentAccess getSegment() {
+        return Objects.requireNonNull(segment);
+    }
+}
