@@ -5,6 +5,8 @@ import io.cinnabar.storage.file.DamagedFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +57,11 @@ public final class Checkpoint implements AutoCloseable {
         return manifest.segments().findRow(key);
     }
 
+    /** Returns the index of the first segment with a greater key, or the segment count. */
+    public int findFirstSegmentAfter(long key) {
+        return manifest.segments().findFirstRowAfter(key);
+    }
+
     public long getKey(int segmentIndex) {
         return manifest.segments().get(segmentIndex, Manifest.SEGMENT_KEY);
     }
@@ -93,6 +100,54 @@ public final class Checkpoint implements AutoCloseable {
     public @Nullable DetailsVersion findPrefix(long key, DetailsVersion version) {
         int row = manifest.findPrefix(findSegment(key), version);
         return row < 0 ? null : manifest.getDetailsVersion(row, version.part());
+    }
+
+    /** Returns the total length of the segment's details. */
+    public long getDetailsBytes(int segmentIndex) {
+        int firstRow = manifest.segments().getLowInt(segmentIndex, Manifest.SEGMENT_FIRST_DETAILS);
+        long detailsBytes = 0;
+        for (int i = Long.bitCount(manifest.getPartMask(segmentIndex)) - 1; i >= 0; i--) {
+            detailsBytes += manifest.getDetailsLength(firstRow + i);
+        }
+        return detailsBytes;
+    }
+
+    /** Divides {@code segmentIndexes} into groups whose heads start in the same block of one write, in linear time. */
+    public List<int[]> groupByHeadLocation(int[] segmentIndexes) {
+        Long2ObjectHashMap<IntArrayList> groupsByBlock = new Long2ObjectHashMap<>();
+        List<IntArrayList> groups = new ArrayList<>();
+        for (int segmentIndex : segmentIndexes) {
+            long location = manifest.heads().get(segmentIndex, Manifest.EXTENT_LOCATION);
+            long block = location - Location.getOffset(location) % settings.ioBytes();
+            IntArrayList group = groupsByBlock.get(block);
+            if (group == null) {
+                group = new IntArrayList();
+                groupsByBlock.put(block, group);
+                groups.add(group);
+            }
+            group.addInt(segmentIndex);
+        }
+        List<int[]> result = new ArrayList<>(groups.size());
+        for (IntArrayList group : groups) {
+            result.add(group.toIntArray());
+        }
+        return result;
+    }
+
+    /**
+     * Reports a segment whose bytes pass their checksums but not their hashes, so that the next checkpoint replaces its
+     * files. Returns the exception to throw, which names the location of the head.
+     */
+    public DamagedFileException reportDamage(int segmentIndex, String reason) {
+        for (DetailsVersion version : listDetails(segmentIndex)) {
+            int detailsRow = manifest.findDetails(segmentIndex, version.part());
+            for (int row = manifest.getFirstExtent(detailsRow); row < manifest.getExtentEnd(detailsRow); row++) {
+                getFile(manifest.extents().get(row, Manifest.EXTENT_LOCATION)).markDamaged();
+            }
+        }
+        long location = manifest.heads().get(segmentIndex, Manifest.EXTENT_LOCATION);
+        String message = "segment key=%x: %s".formatted(getKey(segmentIndex), reason);
+        return getFile(location).reportDamage(Location.getOffset(location), message);
     }
 
     /** Returns the exception for content that passes its checksums but contradicts the manifest. */

@@ -6,6 +6,7 @@ import static io.cinnabar.storage.checkpoint.Manifest.EXTENT_LOCATION;
 import io.cinnabar.storage.file.DamagedFileException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -34,15 +35,6 @@ public final class CheckpointReader {
     public CheckpointReader(Checkpoint checkpoint) {
         this.checkpoint = checkpoint;
         this.manifest = checkpoint.getManifest();
-    }
-
-    /** Returns the distinct {@code segmentIndexes} in the order of their heads on disk. Does no I/O. */
-    public int[] sortByHeadLocation(int[] segmentIndexes) {
-        int[] sortedIndexes = sortPositions(manifest.heads(), segmentIndexes);
-        for (int i = 0; i < sortedIndexes.length; i++) {
-            sortedIndexes[i] = segmentIndexes[sortedIndexes[i]];
-        }
-        return sortedIndexes;
     }
 
     public byte[] readHead(int segmentIndex) {
@@ -84,6 +76,14 @@ public final class CheckpointReader {
             int targetOffset = range.targetOffset() + start - range.offset();
             System.arraycopy(array, offset + start - extentStart, target, targetOffset, end - start);
         });
+    }
+
+    /** Reads every extent, only to verify it. */
+    void verifyChecksums() {
+        for (Table extents : List.of(manifest.heads(), manifest.extents())) {
+            int[] rows = IntStream.range(0, extents.getRowCount()).toArray();
+            readExtents(extents, rows, (position, array, offset, length) -> {});
+        }
     }
 
     private void addPieces(DetailsRange range, int rangeIndex, Table pieces) {

@@ -20,6 +20,9 @@ public final class CheckpointStore implements AutoCloseable {
     static final String MANIFEST_NAME = "checkpoint.manifest";
     static final String PROGRESS_NAME = "checkpoint.progress";
 
+    /** An empty file, whose presence makes {@link #open} verify every extent. */
+    static final String SUSPECT_NAME = "checkpoint.suspect";
+
     private static final String TEMPORARY_NAME = "checkpoint.tmp";
 
     private final FileSystem fileSystem;
@@ -35,6 +38,9 @@ public final class CheckpointStore implements AutoCloseable {
     private @Nullable Checkpoint progress;
     private @Nullable DamagedFileException damage;
 
+    /** The files of a damaged checkpoint, which are kept until it is discarded or replaced. */
+    private List<DataFile> quarantinedFiles = List.of();
+
     private CheckpointStore(FileSystem fileSystem, StoreSettings settings, DataFiles dataFiles) {
         this.fileSystem = fileSystem;
         this.settings = settings;
@@ -44,7 +50,7 @@ public final class CheckpointStore implements AutoCloseable {
 
     /**
      * Reads the manifest, with blocking I/O, and removes the files of interrupted writers in the background. A store
-     * whose manifest is damaged or names a missing file opens empty, and reports it by {@link #getDamage}.
+     * whose manifest or {@linkplain #markSuspect suspect data} is damaged, or that lacks a file, opens empty, and reports it by {@link #getDamage}.
      *
      * @throws StorageException if the directory is unreadable or the format version is unknown
      */
@@ -109,11 +115,23 @@ public final class CheckpointStore implements AutoCloseable {
         synchronized (manifestLock) {
             fileSystem.delete(PROGRESS_NAME);
             fileSystem.delete(MANIFEST_NAME);
+            fileSystem.delete(SUSPECT_NAME);
             fileSystem.syncDirectory();
             synchronized (this) {
                 writers.forEach(CheckpointWriter::abort);
                 setCurrent(createEmpty());
             }
+        }
+    }
+
+    /**
+     * Makes the next {@link #open} verify all bytes, with blocking I/O. A reader whose failure may stop the process
+     * calls it first, so that the next process repairs the damage instead of failing in the same read.
+     */
+    public void markSuspect() {
+        synchronized (manifestLock) {
+            fileSystem.create(SUSPECT_NAME).close();
+            fileSystem.syncDirectory();
         }
     }
 
@@ -125,6 +143,10 @@ public final class CheckpointStore implements AutoCloseable {
 
     boolean publishCheckpoint(CheckpointWriter writer, Manifest manifest) {
         synchronized (manifestLock) {
+            // The log before the stored point may be gone.
+            if (manifest.point().index() < getPoint().index()) {
+                return false;
+            }
             Checkpoint checkpoint = replaceManifest(writer, MANIFEST_NAME, manifest);
             if (checkpoint != null) {
                 setCurrent(checkpoint);
@@ -173,38 +195,53 @@ public final class CheckpointStore implements AutoCloseable {
     }
 
     private synchronized void load(List<String> names, Set<Long> fileIds) {
+        boolean isSuspect = names.contains(SUSPECT_NAME);
         if (names.contains(MANIFEST_NAME)) {
-            try {
-                current = readCheckpoint(MANIFEST_NAME, fileIds);
-            } catch (DamagedFileException e) {
-                damage = e;
-            }
+            loadCurrent(fileIds, isSuspect);
         }
-        boolean isProgressDamaged = false;
-        if (names.contains(PROGRESS_NAME)) {
-            try {
-                progress = readCheckpoint(PROGRESS_NAME, fileIds);
-            } catch (DamagedFileException e) {
-                isProgressDamaged = true;
-            }
-        }
-        if (isProgressDamaged) {
-            // It only saves time. It must be gone before a new file reuses the id of one that it lists.
+        if (names.contains(PROGRESS_NAME) && (isSuspect || !tryLoadProgress(fileIds))) {
             fileSystem.delete(PROGRESS_NAME);
-            fileSystem.syncDirectory();
+        }
+        if (isSuspect && damage == null) {
+            fileSystem.delete(SUSPECT_NAME);
         }
         if (names.contains(TEMPORARY_NAME)) {
             fileSystem.delete(TEMPORARY_NAME);
         }
+        // After a kill, the rename of a manifest may be visible but not durable, and the old one needs its files.
+        fileSystem.syncDirectory();
         List<DataFile> files = new ArrayList<>();
         for (long id : fileIds) {
             files.add(dataFiles.retain(id, 0));
         }
-        if (!files.isEmpty()) {
-            // After a kill, the rename of a manifest may be visible but not durable, and the old one needs its files.
-            fileSystem.syncDirectory();
+        if (damage == null) {
+            dataFiles.release(files);
+        } else {
+            quarantinedFiles = files;
+            current.close();
+            current = createEmpty();
         }
-        dataFiles.release(files);
+    }
+
+    private synchronized void loadCurrent(Set<Long> fileIds, boolean isSuspect) {
+        try {
+            current = readCheckpoint(MANIFEST_NAME, fileIds);
+            if (isSuspect) {
+                new CheckpointReader(current).verifyChecksums();
+            }
+        } catch (DamagedFileException e) {
+            damage = e;
+        }
+    }
+
+    /** Saved progress only saves time, so its damage is not reported. */
+    private synchronized boolean tryLoadProgress(Set<Long> fileIds) {
+        try {
+            progress = readCheckpoint(PROGRESS_NAME, fileIds);
+            return true;
+        } catch (DamagedFileException e) {
+            return false;
+        }
     }
 
     private Checkpoint readCheckpoint(String name, Set<Long> fileIds) {
@@ -225,6 +262,8 @@ public final class CheckpointStore implements AutoCloseable {
         current.close();
         current = checkpoint;
         damage = null;
+        dataFiles.release(quarantinedFiles);
+        quarantinedFiles = List.of();
         setProgress(null);
     }
 

@@ -144,7 +144,7 @@ public final class CheckpointWriter {
     /**
      * Durably makes this the store's checkpoint. Blocks on I/O. Every put must have returned.
      *
-     * @return false if {@link #abort} or {@link CheckpointStore#discard} came first
+     * @return false if {@link #abort} or {@link CheckpointStore#discard} came first, or the store has a later point
      * @throws StorageException if this or any earlier call failed
      */
     public boolean commit(LogPoint point, long digest) {

@@ -65,6 +65,10 @@ final class DataFile {
         return isDamaged;
     }
 
+    void markDamaged() {
+        isDamaged = true;
+    }
+
     void encodeHeader(byte[] target) {
         Bytes.putInt(target, 0, MAGIC);
         Bytes.putInt(target, Integer.BYTES, ManifestFile.VERSION);

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what a checkpoint that has the whole state at hand writes: what the base lacks, and what must move so that
@@ -55,6 +56,16 @@ public final class RewritePlan {
             return true;
         }
         return changedHeadSurplus.addAndGet(-storedLength) > 0 || isReplaced(manifest.heads(), segmentIndex);
+    }
+
+    /** Returns the size of the chunks in which a long range is best put. */
+    public int getMaxExtentBytes() {
+        return settings.ioBytes();
+    }
+
+    /** Is {@link Checkpoint#findPrefix} of the base. */
+    public @Nullable DetailsVersion findPrefix(long key, DetailsVersion version) {
+        return base.findPrefix(key, version);
     }
 
     /** Returns the ranges of the details to put, in ascending order. */

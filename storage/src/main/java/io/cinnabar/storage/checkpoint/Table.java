@@ -72,20 +72,22 @@ final class Table {
 
     /** Returns the row whose first column is {@code value}, or -1. That column must be in ascending order. */
     int findRow(long value) {
+        int row = findFirstRowAfter(value) - 1;
+        return row >= 0 && words[row * columnCount] == value ? row : -1;
+    }
+
+    /** Returns the number of rows whose first column is at most {@code value}. */
+    int findFirstRowAfter(long value) {
         int low = 0;
-        int high = rowCount - 1;
-        while (low <= high) {
+        int high = rowCount;
+        while (low < high) {
             int middle = (low + high) >>> 1;
-            long middleValue = words[middle * columnCount];
-            if (middleValue == value) {
-                return middle;
-            }
-            if (middleValue < value) {
+            if (words[middle * columnCount] <= value) {
                 low = middle + 1;
             } else {
-                high = middle - 1;
+                high = middle;
             }
         }
-        return -1;
+        return low;
     }
 }

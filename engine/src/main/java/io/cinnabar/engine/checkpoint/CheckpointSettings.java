@@ -1,0 +1,69 @@
+package io.cinnabar.engine.checkpoint;
+
+import java.time.Duration;
+
+/**
+ * The pacing of checkpoints, loading and scrubbing.
+ *
+ * @param stepBytes the I/O of one background task
+ * @param writeBytesPerSecond the rate of a checkpoint that is not urgent
+ * @param startDelay the wait before a checkpoint that is not urgent
+ * @param maxDuration a checkpoint is urgent while it would otherwise take longer
+ * @param maxRetainedPercent a checkpoint is urgent while its snapshot's copies exceed this share of the state
+ * @param urgentWriteTaskCount the concurrent tasks of an urgent checkpoint; any other has one
+ * @param headTaskCount the concurrent tasks that load heads
+ * @param detailsTaskCount the concurrent tasks that load details in the background
+ * @param scrubInterval the wait before each scrub of the stored checkpoint
+ */
+public record CheckpointSettings(
+        int stepBytes,
+        long writeBytesPerSecond,
+        Duration startDelay,
+        Duration maxDuration,
+        int maxRetainedPercent,
+        int urgentWriteTaskCount,
+        int headTaskCount,
+        int detailsTaskCount,
+        long scrubBytesPerSecond,
+        Duration scrubInterval) {
+    public static final CheckpointSettings DEFAULT = new CheckpointSettings(
+            1 << 20, 128 << 20, Duration.ZERO, Duration.ofSeconds(30), 15, 2, 8, 4, 16 << 20, Duration.ofMinutes(10));
+
+    /** For simulations and tests, in which a state of a few kilobytes must still take several steps. */
+    public static final CheckpointSettings TINY = new CheckpointSettings(
+            2048, 1 << 20, Duration.ZERO, Duration.ofMillis(200), 15, 2, 3, 2, 256 << 10, Duration.ofSeconds(1));
+
+    /** The difference between the start delays of replicas with consecutive ids, as a fraction of maxDuration. */
+    private static final int STAGGER_DIVISOR = 100;
+
+    public CheckpointSettings {
+        requirePositive("stepBytes", stepBytes);
+        requirePositive("writeBytesPerSecond", writeBytesPerSecond);
+        requirePositive("maxDuration", maxDuration.toNanos());
+        requirePositive("urgentWriteTaskCount", urgentWriteTaskCount);
+        requirePositive("headTaskCount", headTaskCount);
+        requirePositive("detailsTaskCount", detailsTaskCount);
+        requirePositive("scrubBytesPerSecond", scrubBytesPerSecond);
+    }
+
+    /** Returns these settings with a start delay by replica id, so that replicas do not start writing at once. */
+    public CheckpointSettings staggerForReplica(int replicaId) {
+        return new CheckpointSettings(
+                stepBytes,
+                writeBytesPerSecond,
+                maxDuration.dividedBy(STAGGER_DIVISOR).multipliedBy(replicaId - 1L),
+                maxDuration,
+                maxRetainedPercent,
+                urgentWriteTaskCount,
+                headTaskCount,
+                detailsTaskCount,
+                scrubBytesPerSecond,
+                scrubInterval);
+    }
+
+    private static void requirePositive(String name, long value) {
+        if (value <= 0) {
+            throw new IllegalArgumentException("%s=%d must be positive".formatted(name, value));
+        }
+    }
+}
