@@ -30,6 +30,11 @@ public record ReplicaAddress(String host, int port) {
         return new InetSocketAddress(host, port + 1);
     }
 
+    /** Returns the peer address without looking up the host, for a caller that does so at each connection. */
+    public InetSocketAddress getPeerAddress() {
+        return InetSocketAddress.createUnresolved(host, port + 1);
+    }
+
     public InetSocketAddress resolveHttpAddress() {
         return new InetSocketAddress(host, port + 2);
     }

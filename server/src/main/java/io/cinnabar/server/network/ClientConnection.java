@@ -1,0 +1,262 @@
+package io.cinnabar.server.network;
+
+import io.cinnabar.client.transport.FramedConnection;
+import io.cinnabar.client.transport.Transport;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Refusal;
+import io.cinnabar.protocol.admin.AdminRequest;
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.wire.ClientHello;
+import io.cinnabar.protocol.wire.ConnectionError.Code;
+import io.cinnabar.protocol.wire.ConnectionException;
+import io.cinnabar.protocol.wire.Frame;
+import io.cinnabar.protocol.wire.FrameType;
+import io.cinnabar.protocol.wire.InvalidRequest;
+import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.protocol.wire.ServingState;
+import io.cinnabar.protocol.wire.Welcome;
+import io.cinnabar.server.replica.RequestBatch;
+import io.cinnabar.server.security.Authenticator;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The replica's side of one client connection. It stops reading while too much is unanswered or unsent, so TCP slows
+ * down a greedy or slow client and no other. Confined to the channel's event loop, except for {@link Response}.
+ */
+final class ClientConnection extends FramedConnection {
+    private static final int MAX_EAGER_BYTES = 64 * 1024;
+    private static final int PAUSE_UNSENT_BYTES = 4 * 1024 * 1024;
+
+    /** Pausing does not bound the results of reads already in flight, which can be large; above this they are refused. */
+    private static final int REFUSE_READS_UNSENT_BYTES = 32 * 1024 * 1024;
+
+    private static final int TYPICAL_RESULT_BYTES = 40;
+
+    /** The outcome of the handshake, and the authenticator that gave it. */
+    private record Session(String token, Role role, Authenticator authenticator) {}
+
+    private final ClientListener.Context context;
+    private final ConnectionSupervisor supervisor;
+    private final RequestValidator validator;
+    private final boolean exceedsConnectionLimit;
+    private final long acceptNanos = System.nanoTime();
+    private @Nullable Session session;
+    private int inFlightCount;
+    private int inFlightBytes;
+    private long lastProgressNanos = acceptNanos;
+    private boolean hasSentSinceCheck;
+    private boolean isReading = true;
+
+    ClientConnection(
+            Channel channel,
+            ClientListener.Context context,
+            ConnectionSupervisor supervisor,
+            RequestValidator validator,
+            boolean exceedsConnectionLimit) {
+        super(channel);
+        this.context = context;
+        this.supervisor = supervisor;
+        this.validator = validator;
+        this.exceedsConnectionLimit = exceedsConnectionLimit;
+    }
+
+    @Override
+    protected void handleFrame(FrameType type, int frameId, byte[] payload) {
+        Session current = session;
+        if ((current == null) != (type == FrameType.HELLO)) {
+            throw createUnexpectedFrameError(type);
+        } else if (current == null) {
+            handleHello(ClientHello.decode(payload));
+            return;
+        }
+        switch (type) {
+            case COMMANDS, READS -> handleRequests(frameId, type == FrameType.COMMANDS, payload, current.role());
+            case ADMIN -> handleAdminRequest(frameId, payload, current.role());
+            case PING -> supervisor.answerPing(this);
+            default -> throw createUnexpectedFrameError(type);
+        }
+        updateReading();
+    }
+
+    @Override
+    protected void handleBytesSent() {
+        hasSentSinceCheck = true;
+        updateReading();
+    }
+
+    void sendPong() {
+        writeFrame(FrameType.PONG, 0, getServingState().encode(new ByteWriter()).finish());
+    }
+
+    /** Closes the connection if it has timed out or its token is no longer accepted. */
+    void checkHealth(long nowNanos) {
+        if (hasSentSinceCheck || getUnsentBytes() == 0) {
+            hasSentSinceCheck = false;
+            lastProgressNanos = nowNanos;
+        }
+        Session current = session;
+        if (nowNanos - lastProgressNanos > context.settings().stallTimeout().toNanos()) {
+            abort(new IOException("the client stopped reading"));
+        } else if (current == null
+                && nowNanos - acceptNanos
+                        > context.settings().handshakeTimeout().toNanos()) {
+            abort(new IOException("the handshake timed out"));
+        } else if (current != null
+                && current.authenticator() != context.security().getAuthenticator()) {
+            try {
+                session = authenticate(current.token());
+            } catch (ConnectionException revoked) {
+                refuse(revoked);
+            }
+        }
+    }
+
+    /** Logs only a defect of the replica: a client must not be able to fill the log. */
+    void logUnexpectedFailure() {
+        Throwable cause = getCloseCause();
+        if (cause != null
+                && !(cause instanceof IOException
+                        || cause instanceof ConnectionException
+                        || cause instanceof DecoderException)) {
+            LoggerFactory.getLogger(ClientConnection.class).error("closed client={}", channel.remoteAddress(), cause);
+        }
+    }
+
+    private void handleHello(ClientHello hello) {
+        if (exceedsConnectionLimit) {
+            throw new ConnectionException(
+                    Code.TOO_MANY_CONNECTIONS,
+                    "reached maxConnectionCount=" + context.settings().maxConnectionCount());
+        }
+        if (!hello.clusterId().equals(ClientHello.ANY_CLUSTER)
+                && !hello.clusterId().equals(context.clusterId())) {
+            throw new ConnectionException(
+                    Code.WRONG_CLUSTER,
+                    "expected clusterId=%s, but clusterId=%s".formatted(hello.clusterId(), context.clusterId()));
+        }
+        Session established = authenticate(hello.token());
+        session = established;
+        setFrameLimits(Frame.MAX_REQUEST_BYTES, MAX_EAGER_BYTES);
+        Welcome welcome = new Welcome(
+                context.clusterId(), context.replicaId(), established.role(), getServingState(), context.members());
+        writeFrame(FrameType.WELCOME, 0, welcome.encode());
+    }
+
+    private Session authenticate(String token) {
+        Authenticator authenticator = context.security().getAuthenticator();
+        Role role = authenticator.findRole(token);
+        if (role == null) {
+            throw new ConnectionException(
+                    Code.UNAUTHENTICATED, token.isEmpty() ? "a token is required" : "the token is unknown or revoked");
+        }
+        return new Session(token, role, authenticator);
+    }
+
+    private void handleRequests(int frameId, boolean isCommand, byte[] envelopes, Role role) {
+        int count = RequestValidator.countEnvelopes(envelopes, isCommand);
+        List<InvalidRequest> invalidRequests = validator.findInvalidRequests(envelopes, isCommand, role);
+        if (invalidRequests.isEmpty()) {
+            Response response = beginResponse(frameId, isCommand, count, envelopes.length);
+            context.handler().submit(new RequestBatch(isCommand, envelopes, count, response));
+        } else {
+            sendInvalid(frameId, invalidRequests);
+        }
+    }
+
+    private void handleAdminRequest(int frameId, byte[] payload, Role role) {
+        ByteReader reader = new ByteReader(payload);
+        AdminRequest request = AdminRequest.decode(reader);
+        reader.requireEnd();
+        if (request.action() != AdminRequest.Action.GET_STATUS && role != Role.ADMIN) {
+            sendInvalid(frameId, List.of(RequestValidator.createForbidden(0, role, Role.ADMIN)));
+        } else if (request.argument() > context.members().size()) {
+            String message = "replicaId=%d is outside 0..%d"
+                    .formatted(request.argument(), context.members().size());
+            sendInvalid(frameId, List.of(new InvalidRequest(0, Refusal.MALFORMED, message)));
+        } else {
+            context.handler().administer(request, beginResponse(frameId, false, 1, payload.length)::onStatus);
+        }
+    }
+
+    private void sendInvalid(int frameId, List<InvalidRequest> requests) {
+        writeFrame(
+                FrameType.INVALID,
+                frameId,
+                new ByteWriter().writeList(requests, InvalidRequest::encode).finish());
+    }
+
+    private Response beginResponse(int frameId, boolean isCommand, int count, int byteCount) {
+        inFlightCount += count;
+        inFlightBytes += byteCount;
+        return new Response(frameId, isCommand, count, byteCount);
+    }
+
+    private void updateReading() {
+        boolean shouldRead = inFlightCount < Frame.MAX_IN_FLIGHT_COUNT
+                && inFlightBytes < Frame.MAX_IN_FLIGHT_BYTES
+                && getUnsentBytes() < PAUSE_UNSENT_BYTES;
+        if (shouldRead != isReading) {
+            isReading = shouldRead;
+            channel.config().setAutoRead(shouldRead);
+        }
+    }
+
+    /** Reads the log time second, so that it is current whenever the replica is reported to serve. */
+    private ServingState getServingState() {
+        return new ServingState(context.handler().isServing(), context.handler().getLogTime());
+    }
+
+    /** Encodes the answer to one frame on the handler's thread, and writes it on the event loop. */
+    private final class Response implements RequestBatch.Callback {
+        private final int frameId;
+        private final boolean isCommand;
+        private final int count;
+        private final int byteCount;
+
+        Response(int frameId, boolean isCommand, int count, int byteCount) {
+            this.frameId = frameId;
+            this.isCommand = isCommand;
+            this.count = count;
+            this.byteCount = byteCount;
+        }
+
+        @Override
+        public void onResults(RequestBatch.Results results) {
+            ByteWriter payload = new ByteWriter(Long.BYTES + count * TYPICAL_RESULT_BYTES);
+            results.copyTo(payload.writeLong(context.handler().getLogTime()));
+            post(FrameType.RESULTS, payload);
+        }
+
+        @Override
+        public void onRefused(Refusal refusal) {
+            post(FrameType.REFUSED, new ByteWriter(1).writeEnum(refusal));
+        }
+
+        void onStatus(ReplicaStatus status) {
+            ByteWriter payload = new ByteWriter();
+            status.encode(payload);
+            post(FrameType.STATUS, payload);
+        }
+
+        private void post(FrameType type, ByteWriter payload) {
+            Transport.tryExecute(channel.eventLoop(), () -> write(type, payload));
+        }
+
+        private void write(FrameType type, ByteWriter payload) {
+            if (type == FrameType.RESULTS && !isCommand && getUnsentBytes() > REFUSE_READS_UNSENT_BYTES) {
+                onRefused(Refusal.OVERLOADED);
+                return;
+            }
+            writeFrame(type, frameId, payload.getArray(), payload.getLength());
+            inFlightCount -= count;
+            inFlightBytes -= byteCount;
+            updateReading();
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package io.cinnabar.server.network;
+
+import io.cinnabar.client.transport.Transport;
+import io.cinnabar.engine.StateMachine;
+import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.server.config.ReplicaAddress;
+import io.cinnabar.server.replica.RequestHandler;
+import io.cinnabar.server.security.ServerSecurity;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/** Accepts the connections of the binary client protocol, and passes their valid requests to a handler. */
+public final class ClientListener implements AutoCloseable {
+    /** What all connections share. */
+    record Context(
+            UUID clusterId,
+            int replicaId,
+            List<String> members,
+            ServerSecurity security,
+            RequestHandler handler,
+            ClientListenerSettings settings,
+            AtomicInteger connectionCount,
+            AtomicLong bufferedBytes) {}
+
+    private final Context context;
+    private final EventLoopGroup eventLoops;
+
+    private ClientListener(Context context) {
+        this.context = context;
+        this.eventLoops =
+                Transport.createEventLoops("client-io", context.settings().threadCount());
+    }
+
+    /**
+     * Listens on the client port of {@code replicaId}.
+     *
+     * @param stateMachines makes an instance for each I/O thread, which only validates
+     */
+    public static ClientListener start(
+            ClusterConfiguration configuration,
+            int replicaId,
+            ServerSecurity security,
+            RequestHandler handler,
+            Supplier<? extends StateMachine> stateMachines,
+            ClientListenerSettings settings)
+            throws IOException {
+        List<String> members =
+                configuration.addresses().stream().map(ReplicaAddress::toString).toList();
+        ClientListener listener = new ClientListener(new Context(
+                configuration.clusterId(),
+                replicaId,
+                members,
+                security,
+                handler,
+                settings,
+                new AtomicInteger(),
+                new AtomicLong()));
+        try {
+            listener.listen(configuration.getAddress(replicaId), stateMachines);
+        } catch (IOException | RuntimeException failure) {
+            listener.close();
+            throw failure;
+        }
+        return listener;
+    }
+
+    public int getConnectionCount() {
+        return context.connectionCount().get();
+    }
+
+    /** Sends the responses that the handler has already given, as far as the sockets accept them, and closes. */
+    @Override
+    public void close() {
+        Transport.shutDown(eventLoops);
+    }
+
+    private void listen(ReplicaAddress address, Supplier<? extends StateMachine> stateMachines) throws IOException {
+        Map<EventExecutor, ConnectionSupervisor> supervisors = new HashMap<>();
+        for (EventExecutor eventLoop : eventLoops) {
+            supervisors.put(
+                    eventLoop, new ConnectionSupervisor(context, eventLoop, new RequestValidator(stateMachines.get())));
+        }
+        Transport.listen(address.resolveClientAddress(), eventLoops, new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                Objects.requireNonNull(supervisors.get(channel.eventLoop())).addConnection(channel);
+            }
+        });
+    }
+}

@@ -1,0 +1,120 @@
+package io.cinnabar.server.network;
+
+import io.netty.channel.Channel;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Watches the client connections of one event loop with two timers, however many there are: one enforces timeouts,
+ * revocations and the memory limit, and the other answers pings. Confined to that event loop.
+ */
+final class ConnectionSupervisor {
+    private static final long SWEEP_INTERVAL_MILLIS = 100;
+    private static final long SERVING_POLL_INTERVAL_MILLIS = 2;
+    private static final long MAX_PONG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Connections beyond the limit stay long enough to be told why, but only this many. */
+    private static final int MAX_EXCESS_CONNECTION_COUNT = 1024;
+
+    private final ClientListener.Context context;
+    private final EventExecutor eventLoop;
+    private final RequestValidator validator;
+    private final Set<ClientConnection> connections = new LinkedHashSet<>();
+    private final Set<ClientConnection> awaitingPong = new LinkedHashSet<>();
+    private long reportedBufferedBytes;
+    private boolean isSweepScheduled;
+    private boolean isPollScheduled;
+
+    ConnectionSupervisor(ClientListener.Context context, EventExecutor eventLoop, RequestValidator validator) {
+        this.context = context;
+        this.eventLoop = eventLoop;
+        this.validator = validator;
+    }
+
+    void addConnection(Channel channel) {
+        int excessCount =
+                context.connectionCount().incrementAndGet() - context.settings().maxConnectionCount();
+        channel.closeFuture().addListener(closed -> context.connectionCount().decrementAndGet());
+        if (excessCount > MAX_EXCESS_CONNECTION_COUNT) {
+            channel.close();
+            return;
+        }
+        ClientConnection connection = new ClientConnection(channel, context, this, validator, excessCount > 0);
+        context.security().secureClientChannel(channel);
+        channel.pipeline().addLast(connection);
+        connections.add(connection);
+        connection.whenClosed(() -> {
+            connections.remove(connection);
+            awaitingPong.remove(connection);
+            connection.logUnexpectedFailure();
+        });
+        scheduleSweep();
+    }
+
+    /** Delays the answer until the replica serves, so that clients return at once without polling. */
+    void answerPing(ClientConnection connection) {
+        if (context.handler().isServing()) {
+            connection.sendPong();
+            return;
+        }
+        awaitingPong.add(connection);
+        if (!isPollScheduled) {
+            isPollScheduled = true;
+            pollServing(System.nanoTime());
+        }
+    }
+
+    private void pollServing(long startNanos) {
+        if (context.handler().isServing() || System.nanoTime() - startNanos >= MAX_PONG_DELAY_NANOS) {
+            awaitingPong.forEach(ClientConnection::sendPong);
+            awaitingPong.clear();
+            isPollScheduled = false;
+        } else {
+            eventLoop.schedule(() -> pollServing(startNanos), SERVING_POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void scheduleSweep() {
+        if (!isSweepScheduled) {
+            isSweepScheduled = true;
+            eventLoop.schedule(this::sweepConnections, SWEEP_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void sweepConnections() {
+        isSweepScheduled = false;
+        if (!connections.isEmpty()) {
+            scheduleSweep();
+        }
+        long nowNanos = System.nanoTime();
+        long bufferedBytes = 0;
+        for (ClientConnection connection : connections) {
+            connection.checkHealth(nowNanos);
+            bufferedBytes += connection.getBufferedBytes();
+        }
+        long totalBytes = context.bufferedBytes().addAndGet(bufferedBytes - reportedBufferedBytes);
+        reportedBufferedBytes = bufferedBytes;
+        if (totalBytes > context.settings().maxBufferedBytes()) {
+            closeLargestConnections(bufferedBytes);
+        }
+    }
+
+    /** Brings this event loop down to its share of the limit. */
+    private void closeLargestConnections(long bufferedBytes) {
+        long maxBytes = context.settings().maxBufferedBytes();
+        long excessBytes = bufferedBytes - maxBytes / context.settings().threadCount();
+        List<ClientConnection> bySize = new ArrayList<>(connections);
+        bySize.sort(Comparator.comparingLong(ClientConnection::getBufferedBytes));
+        while (excessBytes > 0 && !bySize.isEmpty()) {
+            ClientConnection largest = bySize.removeLast();
+            excessBytes -= largest.getBufferedBytes();
+            largest.abort(new IOException("client connections exceed maxBufferedBytes=" + maxBytes));
+        }
+    }
+}

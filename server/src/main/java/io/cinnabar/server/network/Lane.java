@@ -1,0 +1,211 @@
+package io.cinnabar.server.network;
+
+import io.cinnabar.client.transport.Backoff;
+import io.cinnabar.client.transport.Transport;
+import io.cinnabar.protocol.wire.FrameType;
+import io.cinnabar.server.replica.PeerTransport;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One stream of messages to and from a peer. Whichever side has no connection dials, so a restarted replica never waits
+ * for a peer's backoff. If both dial at once, both connections stay: each side sends on its newer one and receives on
+ * either, which needs no agreement. Confined to {@link #eventLoop}, except where stated.
+ */
+final class Lane {
+    static final int CONTROL_INDEX = 0;
+
+    private static final Backoff DIAL_BACKOFF =
+            new Backoff(TimeUnit.MILLISECONDS.toNanos(5), TimeUnit.MILLISECONDS.toNanos(250));
+
+    final Peer peer;
+    final int index;
+    final EventLoop eventLoop;
+    private final NettyPeerTransport transport;
+
+    /** At most one dialled and one accepted connection; the newer one is last. */
+    private final List<PeerConnection> connections = new ArrayList<>();
+
+    /** Lanes connect moments apart. Messages for this one wait here while another is up, until a dial fails. */
+    private final List<byte[]> awaitingConnection = new ArrayList<>();
+
+    /** The bytes of accepted messages that no connection has taken yet. */
+    private final AtomicLong queuedBytes = new AtomicLong();
+
+    private volatile @Nullable PeerConnection sender;
+    private boolean isDialPending;
+    private int dialFailureCount;
+    private String lastDialError = "";
+
+    Lane(NettyPeerTransport transport, Peer peer, int index, EventLoop eventLoop) {
+        this.transport = transport;
+        this.peer = peer;
+        this.index = index;
+        this.eventLoop = eventLoop;
+    }
+
+    /** Thread-safe. */
+    void start() {
+        eventLoop.execute(this::scheduleDial);
+    }
+
+    /** Thread-safe. */
+    boolean isConnected() {
+        return sender != null;
+    }
+
+    /** Thread-safe. Drops the message if the peer is disconnected or the queue is full. */
+    void send(byte[] message) {
+        if (message.length > PeerTransport.MAX_MESSAGE_BYTES) {
+            throw new IllegalArgumentException(
+                    "message length=%d exceeds %d".formatted(message.length, PeerTransport.MAX_MESSAGE_BYTES));
+        }
+        PeerConnection connection = sender;
+        if (connection == null && !peer.hasConnectedLane()) {
+            return;
+        }
+        long unsentBytes = connection == null ? 0 : connection.getUnsentBytes();
+        if (queuedBytes.addAndGet(message.length) + unsentBytes
+                        > transport.getSettings().maxQueuedBytes()
+                || !Transport.tryExecute(eventLoop, () -> write(message))) {
+            queuedBytes.addAndGet(-message.length);
+        }
+    }
+
+    /** Thread-safe. */
+    void handlePeerRestart() {
+        Transport.tryExecute(eventLoop, this::closeConnectionsToOldProcess);
+    }
+
+    /** Adopts a connection whose handshake is complete. */
+    void addConnection(PeerConnection connection) {
+        peer.recordProcessId(connection.getPeerProcessId());
+        closeConnectionsToOldProcess();
+        if (connection.isDialled()) {
+            isDialPending = false;
+        }
+        dialFailureCount = 0;
+        lastDialError = "";
+        List<PeerConnection> older = List.copyOf(connections);
+        connections.add(connection);
+        updateSender();
+        for (PeerConnection other : older) {
+            if (other.isDialled() == connection.isDialled()) {
+                closeConnection(other, "a newer connection replaced this one");
+            }
+        }
+    }
+
+    void removeConnection(PeerConnection connection) {
+        if (connections.remove(connection)) {
+            updateSender();
+            scheduleDial();
+        }
+    }
+
+    void deliver(byte[] message) {
+        if (index == CONTROL_INDEX) {
+            transport.getListener().onControlMessage(peer.id, message);
+        } else {
+            transport.getListener().onBulkMessage(peer.id, message);
+        }
+    }
+
+    void handleDialFailure(@Nullable Throwable cause) {
+        isDialPending = false;
+        dialFailureCount++;
+        awaitingConnection.forEach(message -> queuedBytes.addAndGet(-message.length));
+        awaitingConnection.clear();
+        // A peer that is down is normal. Anything else is likely a wrong address or certificate, and is logged once.
+        if (index == CONTROL_INDEX && cause != null && !(cause instanceof ConnectException)) {
+            String error = cause.toString();
+            if (!error.equals(lastDialError) && !transport.isClosed()) {
+                lastDialError = error;
+                LoggerFactory.getLogger(Lane.class)
+                        .warn("cannot connect to replicaId={} at address={}: {}", peer.id, peer.dialAddress, error);
+            }
+        }
+        scheduleDial();
+    }
+
+    private void write(byte[] message) {
+        PeerConnection connection = sender;
+        if (connection == null) {
+            awaitingConnection.add(message);
+            return;
+        }
+        connection.writeFrame(FrameType.PEER_MESSAGE, 0, message);
+        queuedBytes.addAndGet(-message.length);
+    }
+
+    private void closeConnectionsToOldProcess() {
+        for (PeerConnection connection : List.copyOf(connections)) {
+            if (connection.getPeerProcessId() != peer.getProcessId()) {
+                closeConnection(connection, "the peer restarted");
+            }
+        }
+    }
+
+    private void closeConnection(PeerConnection connection, String reason) {
+        connection.abort(new IOException(reason));
+        removeConnection(connection);
+    }
+
+    private void updateSender() {
+        PeerConnection newest = connections.isEmpty() ? null : connections.getLast();
+        if (newest == sender) {
+            return;
+        }
+        sender = newest;
+        if (newest != null) {
+            awaitingConnection.forEach(this::write);
+            awaitingConnection.clear();
+        }
+        if (index == CONTROL_INDEX && !transport.isClosed()) {
+            if (newest != null) {
+                transport.getListener().onConnected(peer.id);
+            } else {
+                transport.getListener().onDisconnected(peer.id);
+            }
+        }
+    }
+
+    private void scheduleDial() {
+        if (sender == null && !isDialPending && !transport.isClosed()) {
+            isDialPending = true;
+            eventLoop.schedule(
+                    () -> Transport.resolve(peer.dialAddress, eventLoop, this::dial),
+                    DIAL_BACKOFF.drawDelayNanos(dialFailureCount),
+                    TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void dial(InetSocketAddress address) {
+        if (sender != null || transport.isClosed()) {
+            isDialPending = false;
+            return;
+        }
+        ChannelFuture connecting = Transport.connect(address, eventLoop, new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                PeerConnection.attach(channel, transport, Lane.this);
+            }
+        });
+        connecting.addListener(ignored -> {
+            if (!connecting.isSuccess()) {
+                Transport.tryExecute(eventLoop, () -> handleDialFailure(connecting.cause()));
+            }
+        });
+    }
+}

@@ -1,0 +1,143 @@
+package io.cinnabar.server.network;
+
+import io.cinnabar.client.transport.Transport;
+import io.cinnabar.protocol.wire.ConnectionError.Code;
+import io.cinnabar.protocol.wire.ConnectionException;
+import io.cinnabar.protocol.wire.PeerHello;
+import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.server.replica.PeerListener;
+import io.cinnabar.server.replica.PeerTransport;
+import io.cinnabar.server.security.ServerSecurity;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connects a replica to each peer by one control lane and {@link #BULK_LANE_COUNT} bulk lanes. Control lanes have
+ * threads of their own, so that neither the bytes nor the encryption of a state transfer delays a commit.
+ */
+public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
+    /** Part of the protocol: both sides must have the same lanes. */
+    public static final int BULK_LANE_COUNT = 4;
+
+    private final ClusterConfiguration configuration;
+    private final int replicaId;
+    private final ServerSecurity security;
+    private final PeerSettings settings;
+    private final EventLoopGroup controlLoops;
+    private final EventLoopGroup bulkLoops;
+    private final Map<Integer, Peer> peers = new HashMap<>();
+    private final long processId = ThreadLocalRandom.current().nextLong() ^ System.currentTimeMillis();
+    private volatile @Nullable PeerListener listener;
+    private volatile boolean isClosed;
+
+    /** Creates a transport that drops every message until {@link #start}. */
+    public NettyPeerTransport(
+            ClusterConfiguration configuration, int replicaId, ServerSecurity security, PeerSettings settings) {
+        for (InetSocketAddress address : settings.dialAddresses().values()) {
+            if (!security.isTlsEnabled() && !ServerSecurity.isLoopback(address.getHostString())) {
+                throw new IllegalArgumentException(
+                        "dialAddress=%s is not on loopback, so it needs TLS".formatted(address));
+            }
+        }
+        this.configuration = configuration;
+        this.replicaId = replicaId;
+        this.security = security;
+        this.settings = settings;
+        this.controlLoops = Transport.createEventLoops("peer-control", settings.controlThreadCount());
+        this.bulkLoops = Transport.createEventLoops("peer-bulk", settings.bulkThreadCount());
+        for (int peerId = 1; peerId <= configuration.getReplicaCount(); peerId++) {
+            if (peerId != replicaId) {
+                InetSocketAddress address = settings.dialAddresses()
+                        .getOrDefault(peerId, configuration.getAddress(peerId).getPeerAddress());
+                peers.put(peerId, new Peer(this, peerId, address, controlLoops, bulkLoops));
+            }
+        }
+    }
+
+    /** Listens on this replica's peer port, and dials every peer. */
+    public void start(PeerListener peerListener) throws IOException {
+        listener = peerListener;
+        Transport.listen(
+                configuration.getAddress(replicaId).resolvePeerAddress(), bulkLoops, new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        PeerConnection.attach(channel, NettyPeerTransport.this, null);
+                    }
+                });
+        peers.values().forEach(Peer::start);
+    }
+
+    @Override
+    public void sendControl(int peerId, byte[] message) {
+        getPeer(peerId).getLane(Lane.CONTROL_INDEX).send(message);
+    }
+
+    @Override
+    public void sendBulk(int peerId, int streamIndex, byte[] message) {
+        getPeer(peerId).getLane(1 + Math.floorMod(streamIndex, BULK_LANE_COUNT)).send(message);
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        Transport.shutDown(bulkLoops);
+        Transport.shutDown(controlLoops);
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    PeerListener getListener() {
+        return Objects.requireNonNull(listener, "the transport is not started");
+    }
+
+    PeerSettings getSettings() {
+        return settings;
+    }
+
+    ServerSecurity getSecurity() {
+        return security;
+    }
+
+    PeerHello createHello(Lane lane) {
+        return new PeerHello(configuration.clusterId(), replicaId, lane.peer.id, lane.index, processId);
+    }
+
+    /** Returns the lane that {@code hello} opens, after checking that it comes from that peer and is meant for us. */
+    Lane checkHello(PeerHello hello, Channel channel) {
+        if (!hello.clusterId().equals(configuration.clusterId())) {
+            throw new ConnectionException(
+                    Code.WRONG_CLUSTER,
+                    "a replica of clusterId=%s reached one of clusterId=%s"
+                            .formatted(hello.clusterId(), configuration.clusterId()));
+        }
+        Peer peer = peers.get(hello.senderId());
+        if (peer == null || hello.receiverId() != replicaId || hello.laneIndex() > BULK_LANE_COUNT) {
+            throw new ConnectionException(
+                    Code.MALFORMED,
+                    "replicaId=%d cannot accept senderId=%d, receiverId=%d, laneIndex=%d"
+                            .formatted(replicaId, hello.senderId(), hello.receiverId(), hello.laneIndex()));
+        }
+        if (!security.isReplica(channel, peer.id)) {
+            throw new ConnectionException(Code.UNAUTHENTICATED, "the certificate is not that of replicaId=" + peer.id);
+        }
+        return peer.getLane(hello.laneIndex());
+    }
+
+    private Peer getPeer(int peerId) {
+        Peer peer = peers.get(peerId);
+        if (peer == null) {
+            throw new IllegalArgumentException("peerId=%d is not in peers=%s".formatted(peerId, peers.keySet()));
+        }
+        return peer;
+    }
+}

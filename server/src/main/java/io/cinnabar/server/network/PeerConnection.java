@@ -1,0 +1,151 @@
+package io.cinnabar.server.network;
+
+import io.cinnabar.client.transport.FramedConnection;
+import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.protocol.wire.FrameType;
+import io.cinnabar.protocol.wire.PeerHello;
+import io.cinnabar.server.replica.PeerTransport;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import java.io.IOException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One TCP connection of a {@link Lane}: its handshake and heartbeats. Confined to the channel's event loop. */
+final class PeerConnection extends FramedConnection {
+    private static final int TICKS_PER_SILENCE_TIMEOUT = 6;
+
+    private final NettyPeerTransport transport;
+
+    /** The lane that dialled; null for an accepted connection. */
+    private final @Nullable Lane dialler;
+
+    /** Null until the handshake is complete. */
+    private @Nullable Lane lane;
+
+    private @Nullable Future<?> ticker;
+    private boolean hasReceivedHello;
+    private long peerProcessId;
+
+    /** Counts ticks and not time, so that a process that was paused does not take its own pause for silence. */
+    private int silentTickCount;
+
+    private PeerConnection(Channel channel, NettyPeerTransport transport, @Nullable Lane dialler) {
+        super(channel);
+        this.transport = transport;
+        this.dialler = dialler;
+    }
+
+    static void attach(Channel channel, NettyPeerTransport transport, @Nullable Lane dialler) {
+        transport.getSecurity().securePeerChannel(channel, dialler != null);
+        channel.pipeline().addLast(new PeerConnection(channel, transport, dialler));
+    }
+
+    boolean isDialled() {
+        return dialler != null;
+    }
+
+    long getPeerProcessId() {
+        return peerProcessId;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        startTicker();
+        if (dialler != null) {
+            writeFrame(FrameType.PEER_HELLO, 0, transport.createHello(dialler).encode());
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        stopTicker();
+        if (lane != null) {
+            lane.removeConnection(this);
+        } else if (dialler != null) {
+            dialler.handleDialFailure(getCloseCause());
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (lane != null) {
+            silentTickCount = 0;
+        }
+        super.channelRead(context, message);
+    }
+
+    @Override
+    protected void handleFrame(FrameType type, int frameId, byte[] payload) {
+        if (lane != null && type == FrameType.PEER_MESSAGE) {
+            lane.deliver(payload);
+        } else if (!hasReceivedHello && type == FrameType.PEER_HELLO) {
+            hasReceivedHello = true;
+            handleHello(PeerHello.decode(payload));
+        } else if (lane == null || type != FrameType.PING) {
+            throw createUnexpectedFrameError(type);
+        }
+    }
+
+    private void handleHello(PeerHello hello) {
+        Lane target = transport.checkHello(hello, channel);
+        peerProcessId = hello.processId();
+        if (dialler == null) {
+            moveToEventLoopOf(target);
+        } else if (dialler == target) {
+            joinLane(target);
+        } else {
+            throw new MalformedMessageException("expected replicaId=%d, laneIndex=%d, but replicaId=%d, laneIndex=%d"
+                    .formatted(dialler.peer.id, dialler.index, hello.senderId(), hello.laneIndex()));
+        }
+    }
+
+    /** The dialler sends nothing more until it has our answer, so the channel is idle while it changes threads. */
+    private void moveToEventLoopOf(Lane target) {
+        stopTicker();
+        channel.deregister()
+                .addListener(deregistration -> target.eventLoop
+                        .register(channel)
+                        .addListener(registration -> {
+                            if (registration.isSuccess() && channel.isActive() && getCloseCause() == null) {
+                                startTicker();
+                                writeFrame(
+                                        FrameType.PEER_HELLO,
+                                        0,
+                                        transport.createHello(target).encode());
+                                joinLane(target);
+                            } else if (registration.isSuccess()) {
+                                abort(new IOException("the connection failed during its handshake"));
+                            }
+                        }));
+    }
+
+    private void joinLane(Lane target) {
+        lane = target;
+        silentTickCount = 0;
+        setFrameLimits(PeerTransport.MAX_MESSAGE_BYTES, PeerTransport.MAX_MESSAGE_BYTES);
+        target.addConnection(this);
+    }
+
+    private void startTicker() {
+        long intervalNanos = transport.getSettings().silenceTimeout().toNanos() / TICKS_PER_SILENCE_TIMEOUT;
+        ticker = channel.eventLoop()
+                .scheduleWithFixedDelay(this::tick, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
+    }
+
+    private void stopTicker() {
+        if (ticker != null) {
+            ticker.cancel(false);
+        }
+    }
+
+    private void tick() {
+        if (++silentTickCount > TICKS_PER_SILENCE_TIMEOUT) {
+            abort(new IOException("nothing received for silenceTimeout="
+                    + transport.getSettings().silenceTimeout()));
+        } else if (lane != null && getUnsentBytes() == 0) {
+            writeFrame(FrameType.PING, 0, NO_PAYLOAD);
+        }
+    }
+}

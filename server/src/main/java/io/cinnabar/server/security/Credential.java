@@ -1,0 +1,68 @@
+package io.cinnabar.server.security;
+
+import java.io.ByteArrayInputStream;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.InvalidKeySpecException;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.UUID;
+import javax.security.auth.x500.X500Principal;
+
+/**
+ * An EC private key and its certificate. They are parsed with the JDK alone, because Netty's PEM reader would load
+ * Bouncy Castle into every starting replica.
+ */
+record Credential(PrivateKey key, X509Certificate certificate) {
+    private static final String KEY_LABEL = "PRIVATE KEY";
+    private static final String CERTIFICATE_LABEL = "CERTIFICATE";
+    private static final int PEM_LINE_LENGTH = 64;
+
+    /** Returns the subject that makes a certificate that of one replica of one cluster, at whatever address. */
+    static X500Principal createReplicaSubject(UUID clusterId, int replicaId) {
+        return new X500Principal("CN=replica-" + replicaId + ", O=" + clusterId);
+    }
+
+    static Credential parse(String pem) throws GeneralSecurityException {
+        PrivateKey key =
+                KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(decodePem(pem, KEY_LABEL)));
+        return new Credential(key, parseCertificate(pem));
+    }
+
+    static X509Certificate parseCertificate(String pem) throws GeneralSecurityException {
+        return (X509Certificate) CertificateFactory.getInstance("X.509")
+                .generateCertificate(new ByteArrayInputStream(decodePem(pem, CERTIFICATE_LABEL)));
+    }
+
+    String encode() throws GeneralSecurityException {
+        return encodePem(key.getEncoded(), KEY_LABEL) + encodeCertificate();
+    }
+
+    String encodeCertificate() throws GeneralSecurityException {
+        return encodePem(certificate.getEncoded(), CERTIFICATE_LABEL);
+    }
+
+    /** Omits the key, which is a secret. */
+    @Override
+    public String toString() {
+        return "Credential[" + certificate.getSubjectX500Principal() + "]";
+    }
+
+    private static String encodePem(byte[] der, String label) {
+        String body = Base64.getMimeEncoder(PEM_LINE_LENGTH, new byte[] {'\n'}).encodeToString(der);
+        return "-----BEGIN %s-----\n%s\n-----END %s-----\n".formatted(label, body, label);
+    }
+
+    private static byte[] decodePem(String pem, String label) throws InvalidKeySpecException {
+        String header = "-----BEGIN " + label + "-----";
+        int start = pem.indexOf(header);
+        int end = pem.indexOf("-----END " + label + "-----", start);
+        if (start < 0 || end < 0) {
+            throw new InvalidKeySpecException("expected a PEM block with label='%s'".formatted(label));
+        }
+        return Base64.getMimeDecoder().decode(pem.substring(start + header.length(), end));
+    }
+}

@@ -1,0 +1,157 @@
+package io.cinnabar.server.security;
+
+import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.server.config.ReplicaAddress;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/**
+ * Creates and changes the credentials in a cluster directory. A running replica follows its own security directory;
+ * for one on another machine, the operator copies the changed files there. Every file has mode 0600.
+ *
+ * <pre>
+ * client.properties         addresses and cluster id; with TLS, the token named "admin"
+ * client-NAME.properties    the same for every other token
+ * ca.pem                    the CA certificate, for clients
+ * authority/                the CA key and the list of tokens; no replica needs them
+ * replica-N/security/       the CA certificate, the replica's key and certificate, and the tokens' hashes
+ * </pre>
+ */
+public final class CredentialIssuer {
+    public static final String CLIENT_PROPERTIES = "client.properties";
+
+    private static final String ADMIN_TOKEN_NAME = "admin";
+    private static final int TOKEN_BYTES = 32;
+
+    private final Path clusterDirectory;
+    private final Path authorityDirectory;
+    private final ClusterConfiguration configuration;
+
+    public CredentialIssuer(Path clusterDirectory, ClusterConfiguration configuration) {
+        this.clusterDirectory = clusterDirectory;
+        this.authorityDirectory = clusterDirectory.resolve("authority");
+        this.configuration = configuration;
+    }
+
+    /** Writes what a new cluster needs: with TLS if {@code forceTls} or if any address is not on loopback. */
+    public static void format(Path clusterDirectory, ClusterConfiguration configuration, boolean forceTls)
+            throws IOException {
+        CredentialIssuer issuer = new CredentialIssuer(clusterDirectory, configuration);
+        if (forceTls
+                || !configuration.addresses().stream().map(ReplicaAddress::host).allMatch(ServerSecurity::isLoopback)) {
+            issuer.enableTls();
+        } else {
+            SecurityFiles.writeFile(clusterDirectory.resolve(CLIENT_PROPERTIES), issuer.formatClientProperties());
+        }
+    }
+
+    public static Path resolveSecurityDirectory(Path clusterDirectory, int replicaId) {
+        return clusterDirectory.resolve("replica-" + replicaId).resolve("security");
+    }
+
+    /** Generates the CA, a certificate for each replica, and a token for each role, named after it. */
+    public void enableTls() throws IOException {
+        Path authorityFile = authorityDirectory.resolve(SecurityFiles.AUTHORITY_CREDENTIAL);
+        if (Files.exists(authorityFile)) {
+            throw new FileAlreadyExistsException(authorityFile.toString(), null, "the cluster already has a CA");
+        }
+        try {
+            Credential authority =
+                    CertificateAuthority.generate(configuration.clusterId()).credential();
+            SecurityFiles.writeFile(authorityFile, authority.encode());
+            SecurityFiles.writeFile(
+                    clusterDirectory.resolve(SecurityFiles.CA_CERTIFICATE), authority.encodeCertificate());
+        } catch (GeneralSecurityException failure) {
+            throw new IOException("cannot generate the CA: " + failure.getMessage(), failure);
+        }
+        writeTokens(List.of());
+        for (int replicaId = 1; replicaId <= configuration.getReplicaCount(); replicaId++) {
+            issueCertificate(replicaId);
+        }
+        for (Role role : Role.values()) {
+            issueToken(role.name().toLowerCase(Locale.ROOT), role);
+        }
+    }
+
+    /** Writes the replica's whole security directory, with a new key and certificate, and returns the directory. */
+    public Path issueCertificate(int replicaId) throws IOException {
+        String host = configuration.getAddress(replicaId).host();
+        Path directory = resolveSecurityDirectory(clusterDirectory, replicaId);
+        Path authorityFile = authorityDirectory.resolve(SecurityFiles.AUTHORITY_CREDENTIAL);
+        try {
+            Credential authority = Credential.parse(Files.readString(authorityFile));
+            Credential replica = new CertificateAuthority(authority)
+                    .issueCertificate(Credential.createReplicaSubject(configuration.clusterId(), replicaId), host);
+            SecurityFiles.writeFile(directory.resolve(SecurityFiles.CA_CERTIFICATE), authority.encodeCertificate());
+            SecurityFiles.writeFile(directory.resolve(SecurityFiles.TOKENS), TokenEntry.formatFile(listTokens()));
+            SecurityFiles.writeFile(directory.resolve(SecurityFiles.REPLICA_CREDENTIAL), replica.encode());
+        } catch (GeneralSecurityException failure) {
+            throw new IOException("cannot sign with %s: %s".formatted(authorityFile, failure.getMessage()), failure);
+        }
+        return directory;
+    }
+
+    public List<TokenEntry> listTokens() throws IOException {
+        return TokenEntry.parseFile(Files.readString(authorityDirectory.resolve(SecurityFiles.TOKENS)));
+    }
+
+    /** Adds a token and returns its client properties file, which is the only place that holds the token itself. */
+    public Path issueToken(String name, Role role) throws IOException {
+        List<TokenEntry> entries = new ArrayList<>(listTokens());
+        if (entries.stream().anyMatch(entry -> entry.name().equals(name))) {
+            throw new IllegalArgumentException("a token with name='%s' already exists".formatted(name));
+        }
+        byte[] secret = new byte[TOKEN_BYTES];
+        new SecureRandom().nextBytes(secret);
+        String token = Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
+        entries.add(new TokenEntry(name, role, TokenEntry.hashToken(token)));
+        Path file = resolveClientProperties(name);
+        SecurityFiles.writeFile(
+                file,
+                formatClientProperties()
+                        + "certificate-authority=%s\ntoken=%s\n".formatted(SecurityFiles.CA_CERTIFICATE, token));
+        writeTokens(entries);
+        return file;
+    }
+
+    /** Removes a token. Each replica closes the connections that use it once it has the new tokens file. */
+    public void revokeToken(String name) throws IOException {
+        List<TokenEntry> entries = new ArrayList<>(listTokens());
+        if (!entries.removeIf(entry -> entry.name().equals(name))) {
+            throw new IllegalArgumentException("no token has name='%s'".formatted(name));
+        }
+        writeTokens(entries);
+        Files.deleteIfExists(resolveClientProperties(name));
+    }
+
+    private Path resolveClientProperties(String tokenName) {
+        return clusterDirectory.resolve(
+                tokenName.equals(ADMIN_TOKEN_NAME) ? CLIENT_PROPERTIES : "client-%s.properties".formatted(tokenName));
+    }
+
+    private String formatClientProperties() {
+        String addresses =
+                configuration.addresses().stream().map(ReplicaAddress::toString).collect(Collectors.joining(","));
+        return "addresses=%s\ncluster-id=%s\n".formatted(addresses, configuration.clusterId());
+    }
+
+    /** Writes the authority's copy last, so that an interrupted change can be repeated. */
+    private void writeTokens(List<TokenEntry> entries) throws IOException {
+        String content = TokenEntry.formatFile(entries);
+        for (int replicaId = 1; replicaId <= configuration.getReplicaCount(); replicaId++) {
+            SecurityFiles.writeFile(
+                    resolveSecurityDirectory(clusterDirectory, replicaId).resolve(SecurityFiles.TOKENS), content);
+        }
+        SecurityFiles.writeFile(authorityDirectory.resolve(SecurityFiles.TOKENS), content);
+    }
+}

@@ -1,0 +1,33 @@
+package io.cinnabar.server.security;
+
+import io.cinnabar.protocol.wire.Role;
+import io.netty.channel.Channel;
+
+/** Trusts every process on this machine. It refers to no TLS class, which keeps them out of the start-up time. */
+final class LoopbackSecurity implements ServerSecurity {
+    private final Authenticator authenticator = token -> Role.ADMIN;
+
+    @Override
+    public boolean isTlsEnabled() {
+        return false;
+    }
+
+    @Override
+    public Authenticator getAuthenticator() {
+        return authenticator;
+    }
+
+    @Override
+    public void secureClientChannel(Channel channel) {}
+
+    @Override
+    public void securePeerChannel(Channel channel, boolean isDialled) {}
+
+    @Override
+    public boolean isReplica(Channel channel, int replicaId) {
+        return true;
+    }
+
+    @Override
+    public void close() {}
+}

@@ -1,0 +1,62 @@
+package io.cinnabar.server.security;
+
+import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.server.config.ReplicaAddress;
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/** Secures the connections of one replica, with its current credentials. Thread-safe. */
+public sealed interface ServerSecurity extends AutoCloseable permits LoopbackSecurity, TlsSecurity {
+    /**
+     * Uses TLS if {@code directory} holds a replica certificate, and then follows changes to its files.
+     *
+     * @throws IOException if the files are invalid, or if there is no certificate and an address is not on loopback
+     */
+    static ServerSecurity load(Path directory, ClusterConfiguration configuration, int replicaId) throws IOException {
+        Path credential = directory.resolve(SecurityFiles.REPLICA_CREDENTIAL);
+        // The other files count too, so that losing one file cannot turn authentication off.
+        if (Files.exists(credential)
+                || Files.exists(directory.resolve(SecurityFiles.CA_CERTIFICATE))
+                || Files.exists(directory.resolve(SecurityFiles.TOKENS))) {
+            return TlsSecurity.start(directory, configuration.clusterId(), replicaId);
+        }
+        for (ReplicaAddress address : configuration.addresses()) {
+            if (!isLoopback(address.host())) {
+                throw new IOException("address=%s is not on loopback and so needs TLS, but %s does not exist"
+                        .formatted(address, credential));
+            }
+        }
+        return new LoopbackSecurity();
+    }
+
+    /** Returns false also for a name that does not resolve. */
+    static boolean isLoopback(String host) {
+        try {
+            return Arrays.stream(InetAddress.getAllByName(host)).allMatch(InetAddress::isLoopbackAddress);
+        } catch (UnknownHostException unresolved) {
+            return false;
+        }
+    }
+
+    boolean isTlsEnabled();
+
+    /** Returns the same object until the tokens change. */
+    Authenticator getAuthenticator();
+
+    /** Adds TLS, if enabled, to an accepted connection of the binary protocol or of HTTP. Call it first. */
+    void secureClientChannel(Channel channel);
+
+    /** Adds mutual TLS, if enabled, to a connection between replicas. Call it first. */
+    void securePeerChannel(Channel channel, boolean isDialled);
+
+    /** Returns whether the other side of a peer connection has proved to be {@code replicaId}, as far as required. */
+    boolean isReplica(Channel channel, int replicaId);
+
+    @Override
+    void close();
+}

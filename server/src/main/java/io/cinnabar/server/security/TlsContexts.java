@@ -1,0 +1,44 @@
+package io.cinnabar.server.security;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLException;
+import javax.security.auth.x500.X500Principal;
+
+/** The TLS 1.3 contexts of one certificate. Netty uses BoringSSL where it loads, and the JDK elsewhere. */
+record TlsContexts(SslContext forClients, SslContext forAcceptedPeers, SslContext forDialledPeers) {
+    private static final String PROTOCOL = "TLSv1.3";
+
+    /** Checks first that peers would accept {@code credential} as {@code expectedSubject}. */
+    static TlsContexts create(Credential credential, X509Certificate authority, X500Principal expectedSubject)
+            throws GeneralSecurityException, SSLException {
+        X509Certificate certificate = credential.certificate();
+        if (!certificate.getSubjectX500Principal().equals(expectedSubject)) {
+            throw new CertificateException("expected subject='%s', but subject='%s'"
+                    .formatted(expectedSubject, certificate.getSubjectX500Principal()));
+        }
+        certificate.checkValidity();
+        certificate.verify(authority.getPublicKey());
+        return new TlsContexts(
+                SslContextBuilder.forServer(credential.key(), certificate)
+                        .protocols(PROTOCOL)
+                        .trustManager(authority)
+                        .build(),
+                SslContextBuilder.forServer(credential.key(), certificate)
+                        .protocols(PROTOCOL)
+                        .trustManager(authority)
+                        .clientAuth(ClientAuth.REQUIRE)
+                        .build(),
+                SslContextBuilder.forClient()
+                        .keyManager(credential.key(), certificate)
+                        .protocols(PROTOCOL)
+                        .trustManager(authority)
+                        // The subject identifies a replica, so that it can move to another host.
+                        .endpointIdentificationAlgorithm(null)
+                        .build());
+    }
+}
