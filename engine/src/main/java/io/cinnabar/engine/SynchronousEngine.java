@@ -102,7 +102,9 @@ public final class SynchronousEngine implements AutoCloseable {
             context.begin(table.getSegmentsById(), logTime, RequestContext.toGeneration(index, 0), true);
             context.declare(table.getKey(id), id, Envelope.ALL_PARTS);
             context.setFirstWriteListener(() -> snapshots.preserve(id, table.getSegment(id), epoch));
-            stateMachine.sweep(context);
+            if (!table.getSegment(id).isEmpty()) {
+                stateMachine.sweep(context);
+            }
             if (table.getSegment(id).isEmpty()) {
                 table.remove(id);
             }

@@ -134,6 +134,10 @@ public final class Details {
                 Objects.checkFromIndexSize(detailsOffset, byteCount, prefixLength);
                 SegmentMemory.copyIn(array, offset, address + detailsOffset, byteCount);
             });
+            if (isResident()) {
+                // Another thread was faster, so the source may have given up its files and written nothing.
+                return;
+            }
             DetailsRecords.checkHash(0, prefixLength, DetailsRecords.hashMemory(0, address, prefixLength), prefixHash);
             isPublished = publishPrefix(address);
         } finally {

@@ -1,0 +1,23 @@
+package io.cinnabar.engine;
+
+import io.cinnabar.protocol.ByteWriter;
+
+/** The results of one batch, by request index. Immutable and thread-safe, so a network thread can do the copying. */
+public interface BatchResults {
+    int getCount();
+
+    /** Returns how many bytes {@link #copyTo} appends for the range. */
+    int getEncodedLength(int firstIndex, int count);
+
+    /** Appends each result of the range as {@code [i32 length][bytes]}. A skipped read has length 0. */
+    void copyTo(int firstIndex, int count, ByteWriter target);
+
+    /** Returns a copy of one result, without its length. */
+    byte[] getResult(int index);
+
+    /**
+     * Returns whether a read of the range was skipped because the batch had reached
+     * {@link EngineSettings#maxReadResultBytes}. Commands are never skipped, and neither is a batch's only read.
+     */
+    boolean hasSkipped(int firstIndex, int count);
+}

@@ -1,0 +1,91 @@
+package io.cinnabar.engine;
+
+/**
+ * Tuning of an {@link Engine}. None of it affects replies or state.
+ *
+ * @param workerCount how many of the worker executors to use
+ * @param quantum the most steps, each about one request, that a worker task takes before it resubmits itself
+ * @param spinCount how often a worker that expects work from another one polls before its task ends; 0 in simulations
+ * @param requestsPerWorker one more worker is used for each this many requests in flight
+ * @param windowBytes bounds the entries in flight, and separately the reads, with their scheduling records
+ * @param loadingWindowBytes replaces {@code windowBytes} while segments are pending, so that requests overtake
+ * @param maxBatchCount bounds the batches since the oldest incomplete one; a power of two, at least 8
+ * @param maxReadResultBytes once a batch of reads has produced this much, its remaining reads are skipped
+ */
+public record EngineSettings(
+        SchedulerKind scheduler,
+        int workerCount,
+        int quantum,
+        int spinCount,
+        int requestsPerWorker,
+        long windowBytes,
+        long loadingWindowBytes,
+        int maxBatchCount,
+        int maxReadResultBytes) {
+    public static final int MAX_WORKER_COUNT = 127;
+
+    public static final EngineSettings DEFAULT =
+            new EngineSettings(SchedulerKind.EARLY, 8, 4096, 500, 256, 4L << 20, 128L << 20, 1 << 16, 8 << 20);
+
+    /** For simulations: small allocations, every worker in use, and an interleaving point after each step. */
+    public static final EngineSettings TINY =
+            new EngineSettings(SchedulerKind.EARLY, 3, 1, 0, 1, 16L << 10, 256L << 10, 256, 1 << 20);
+
+    public EngineSettings {
+        requireRange("workerCount", workerCount, 1, MAX_WORKER_COUNT);
+        requireRange("quantum", quantum, 1, Integer.MAX_VALUE);
+        requireRange("spinCount", spinCount, 0, Integer.MAX_VALUE);
+        requireRange("requestsPerWorker", requestsPerWorker, 1, Integer.MAX_VALUE);
+        requireRange("windowBytes", windowBytes, 1, loadingWindowBytes);
+        requireRange("maxBatchCount", maxBatchCount, 8, Integer.MAX_VALUE);
+        requireRange("maxReadResultBytes", maxReadResultBytes, 1, 1 << 30);
+        if (Integer.bitCount(maxBatchCount) != 1) {
+            throw new IllegalArgumentException("maxBatchCount=%d is not a power of two".formatted(maxBatchCount));
+        }
+    }
+
+    public EngineSettings withScheduler(SchedulerKind newScheduler, int newWorkerCount) {
+        return new EngineSettings(
+                newScheduler,
+                newWorkerCount,
+                quantum,
+                spinCount,
+                requestsPerWorker,
+                windowBytes,
+                loadingWindowBytes,
+                maxBatchCount,
+                maxReadResultBytes);
+    }
+
+    public EngineSettings withPacing(int newQuantum, int newSpinCount, int newRequestsPerWorker) {
+        return new EngineSettings(
+                scheduler,
+                workerCount,
+                newQuantum,
+                newSpinCount,
+                newRequestsPerWorker,
+                windowBytes,
+                loadingWindowBytes,
+                maxBatchCount,
+                maxReadResultBytes);
+    }
+
+    public EngineSettings withWindow(long newWindowBytes, long newLoadingWindowBytes, int newMaxBatchCount) {
+        return new EngineSettings(
+                scheduler,
+                workerCount,
+                quantum,
+                spinCount,
+                requestsPerWorker,
+                newWindowBytes,
+                newLoadingWindowBytes,
+                newMaxBatchCount,
+                maxReadResultBytes);
+    }
+
+    private static void requireRange(String name, long value, long min, long max) {
+        if (value < min || value > max) {
+            throw new IllegalArgumentException("%s=%d is outside %d..%d".formatted(name, value, min, max));
+        }
+    }
+}

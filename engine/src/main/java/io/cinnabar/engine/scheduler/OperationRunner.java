@@ -1,0 +1,127 @@
+package io.cinnabar.engine.scheduler;
+
+import io.cinnabar.engine.StateMachine;
+import io.cinnabar.engine.segment.RequestContext;
+import io.cinnabar.engine.segment.Segment;
+import io.cinnabar.engine.snapshot.SnapshotRegistry;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Envelope;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Executes operations on one worker's state machine, and counts their accesses as complete. Confined to it. */
+final class OperationRunner {
+    private final int workerIndex;
+    private final StateMachine stateMachine;
+    private final SnapshotRegistry snapshots;
+    private final Consumer<Batch> completionHandler;
+    private final RequestContext context;
+    private final ByteWriter result = new ByteWriter();
+    private @Nullable Batch countedBatch;
+    private int completedAccessCount;
+
+    OperationRunner(WorkerEnvironment environment, int workerIndex) {
+        this.workerIndex = workerIndex;
+        this.stateMachine = environment.stateMachines().get();
+        this.snapshots = environment.snapshots();
+        this.completionHandler = environment.completionHandler();
+        this.context = new RequestContext(environment.memory());
+    }
+
+    static Segment getSegment(Batch batch, int access) {
+        return Objects.requireNonNull(batch.segmentsById[batch.getSegmentId(access)]);
+    }
+
+    void execute(Batch batch, int operation) {
+        if (batch != countedBatch) {
+            // The previous batch must not wait for this operation, which may be slow.
+            flushCompletions();
+        }
+        switch (batch.kind) {
+            case COMMANDS, READS -> executeRequest(batch, operation);
+            case SWEEP -> sweep(batch, operation);
+            case HANDOFF -> {}
+        }
+    }
+
+    /** Counts accesses as complete. The batch learns it at the next change of batch or {@link #flush}. */
+    void completeAccesses(Batch batch, int count) {
+        if (batch != countedBatch) {
+            flushCompletions();
+            countedBatch = batch;
+        }
+        completedAccessCount += count;
+    }
+
+    void flush() {
+        context.publishByteCounts();
+        flushCompletions();
+    }
+
+    private void flushCompletions() {
+        Batch batch = countedBatch;
+        if (batch != null) {
+            countedBatch = null;
+            if (batch.completeAccesses(completedAccessCount)) {
+                completionHandler.accept(batch);
+            }
+            completedAccessCount = 0;
+        }
+    }
+
+    private void executeRequest(Batch batch, int operation) {
+        ResultCollector results = batch.results;
+        if (results != null && results.isFull()) {
+            return;
+        }
+        byte[] array = batch.array;
+        int offset = batch.getEnvelopeOffset(operation);
+        int requestIndex = batch.getRequestIndex(operation);
+        boolean isCommand = batch.kind == Batch.Kind.COMMANDS;
+        context.begin(
+                batch.segmentsById,
+                batch.logTime,
+                RequestContext.toGeneration(batch.entryIndex, requestIndex),
+                isCommand);
+        int keyCount = batch.getKeyCount(operation);
+        for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+            int access = operation + keyIndex;
+            if (batch.hasFlag(access, Batch.PRESERVING)) {
+                preserve(batch, access);
+            }
+            context.declare(
+                    Envelope.getSegmentKey(array, offset, keyIndex),
+                    batch.getSegmentId(access),
+                    Envelope.getPartMask(array, offset, keyIndex));
+        }
+        result.truncate(0);
+        if (isCommand) {
+            stateMachine.executeCommand(array, offset, context, result);
+        } else {
+            stateMachine.executeRead(array, offset, context, result);
+        }
+        if (results != null) {
+            results.add(workerIndex, requestIndex, result);
+        }
+    }
+
+    private void sweep(Batch batch, int access) {
+        Segment segment = getSegment(batch, access);
+        // Replicas differ in which empty segments they keep, so the state machine never sees one.
+        if (segment.isEmpty()) {
+            return;
+        }
+        context.begin(batch.segmentsById, batch.logTime, RequestContext.toGeneration(batch.entryIndex, 0), true);
+        context.declare(segment.getKey(), batch.getSegmentId(access), Envelope.ALL_PARTS);
+        if (batch.snapshotEpoch != SnapshotRegistry.NO_EPOCH) {
+            // Most sweeps change nothing, and so need no copy.
+            context.setFirstWriteListener(() -> preserve(batch, access));
+        }
+        stateMachine.sweep(context);
+    }
+
+    private void preserve(Batch batch, int access) {
+        snapshots.preserve(batch.getSegmentId(access), getSegment(batch, access), batch.snapshotEpoch);
+    }
+}
