@@ -6,7 +6,8 @@ import io.cinnabar.storage.file.FileSystem;
  * The sizes of a {@link Log}. They may change between runs.
  *
  * @param minFileBytes the size of new files while the log is small; later they are as large as the whole log
- * @param maxFileBytes the largest size of a new file; bulk appends extend a file to four times this size
+ * @param maxFileBytes the largest size of a new file; while no spare file is ready, the last file is extended
+ *     up to twice this size
  * @param retentionBytes the size up to which entries below the checkpoint are kept for peers
  */
 public record LogSettings(int minFileBytes, int maxFileBytes, long retentionBytes) {
@@ -34,11 +35,6 @@ public record LogSettings(int minFileBytes, int maxFileBytes, long retentionByte
     }
 
     int getMaxExtendedFileBytes() {
-        return 4 * maxFileBytes;
-    }
-
-    /** Returns the backlog from which extending a file is cheaper than writing a preallocated one twice. */
-    int getBulkBytes() {
-        return Math.max(FileSystem.BLOCK_BYTES, maxFileBytes / 64);
+        return 2 * maxFileBytes;
     }
 }

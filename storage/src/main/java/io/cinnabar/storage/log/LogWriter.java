@@ -101,16 +101,14 @@ final class LogWriter {
     private int appendEntries(AppendEntry first) {
         LogFile file = getLastFile();
         int requiredSectors = countSectors(first.entry().getEncodedLength());
-        int extendedSectorCount = Math.max(file.getSectorCount(), settings.getMaxExtendedFileBytes() / SECTOR_BYTES);
-        boolean isBulk = queue.getQueuedBytes() >= settings.getBulkBytes();
-        int limitSector = isBulk ? extendedSectorCount : file.getSectorCount();
+        int limitSector = file.getSectorCount();
         boolean hasEntries = file.getEndSector() > LogFile.FIRST_DATA_SECTOR;
         if (hasEntries && (file.isDamaged() || file.getEndSector() + requiredSectors > limitSector)) {
             if (tryBeginFile(first.entry().index(), LogFileHeader.NO_RESET)) {
                 return appendEntries(first);
             }
             // Extending the file is slower than overwriting a spare, but faster than waiting for one.
-            limitSector = extendedSectorCount;
+            limitSector = Math.max(limitSector, settings.getMaxExtendedFileBytes() / SECTOR_BYTES);
             if (file.getEndSector() + requiredSectors > limitSector) {
                 return 0;
             }
