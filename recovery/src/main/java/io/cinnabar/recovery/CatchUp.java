@@ -1,0 +1,344 @@
+package io.cinnabar.recovery;
+
+import io.cinnabar.engine.segment.DamagedSegmentException;
+import io.cinnabar.recovery.fetch.FetchScheduler;
+import io.cinnabar.recovery.fetch.SourceSet;
+import io.cinnabar.recovery.plan.Gap;
+import io.cinnabar.recovery.plan.PeerProbe;
+import io.cinnabar.recovery.plan.Route;
+import io.cinnabar.recovery.plan.RoutePlanner;
+import io.cinnabar.recovery.replay.LogPuller;
+import io.cinnabar.recovery.transfer.Transfer;
+import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.checkpoint.Checkpoint;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides where the replica's state comes from. Confined to the core thread.
+ *
+ * <pre>
+ * FOLLOWING    -> PLANNING                   the leader's tail is out of reach, a peer is ahead, or a repair is needed
+ * PLANNING     -> FOLLOWING | REPLAYING | TRANSFERRING
+ * TRANSFERRING -> REPLAYING | PLANNING       committed, or failed
+ * REPLAYING    -> FOLLOWING | PLANNING       caught up, or no peer supplies the next entry
+ * </pre>
+ */
+final class CatchUp implements Transfer.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
+
+    /** After this many consecutive failed transfers, a possible replay is preferred whatever it costs. */
+    private static final int MAX_TRANSFER_FAILURES = 2;
+
+    private final RecoveryContext context;
+    private final RecoveryHost host;
+    private final LocalState.Factory stateFactory;
+    private final SourceSet sources;
+    private final PeerProbe probe;
+    private final FetchScheduler scheduler;
+    private final RejoinReport report;
+    private final RoutePlanner planner;
+    private final Runnable stateLossListener;
+    private Mode mode = Mode.PLANNING;
+    private @Nullable LocalState state;
+    private @Nullable LogPuller puller;
+    private @Nullable Transfer transfer;
+
+    /** Whether {@link #state} is complete without help from peers, or will be once it has loaded. */
+    private boolean isStateUsable;
+
+    private boolean isRepairNeeded;
+    private boolean isRepairDeferred;
+    private boolean isCheckpointTrusted = true;
+    private boolean isReplayStalled;
+    private int transferFailureCount;
+    private long nextSessionId;
+    private long earliestPlanNanos;
+    private long lastLeaderNanos;
+    private long routeStartNanos;
+    private long routeBytes;
+    private double entryBytes;
+
+    private enum Mode {
+        FOLLOWING,
+        PLANNING,
+        REPLAYING,
+        TRANSFERRING
+    }
+
+    /** @param stateLossListener runs when the current state may no longer be served to peers */
+    CatchUp(
+            LocalState.Factory stateFactory,
+            SourceSet sources,
+            PeerProbe probe,
+            FetchScheduler scheduler,
+            RejoinReport report,
+            Runnable stateLossListener) {
+        this.context = stateFactory.context();
+        this.host = context.host();
+        this.stateFactory = stateFactory;
+        this.sources = sources;
+        this.probe = probe;
+        this.scheduler = scheduler;
+        this.report = report;
+        this.stateLossListener = stateLossListener;
+        planner = new RoutePlanner(context.settings().route());
+        nextSessionId = context.nonce();
+    }
+
+    void start() {
+        if (stateFactory.store().getDamage() != null) {
+            requestRepair();
+        } else {
+            startPlanning(0);
+        }
+    }
+
+    /** Returns the engine's state, which may be incomplete or abandoned unless {@link #isStateUsable}. */
+    @Nullable
+    LocalState getState() {
+        return state;
+    }
+
+    boolean isStateUsable() {
+        return isStateUsable;
+    }
+
+    @Nullable
+    Transfer getTransfer() {
+        return transfer;
+    }
+
+    boolean needsPeers() {
+        return mode != Mode.FOLLOWING;
+    }
+
+    boolean isPulling() {
+        return mode == Mode.REPLAYING || mode == Mode.TRANSFERRING;
+    }
+
+    /** Returns the first entry that peers should keep for this replica. */
+    long getNeededIndex() {
+        if (puller != null) {
+            return puller.getNextIndex();
+        }
+        return 1 + (transfer != null ? sources.getHighestCommitIndex() : host.getCommitIndex());
+    }
+
+    void requestRepair() {
+        if (transfer != null && !transfer.cancel()) {
+            isRepairDeferred = true;
+            return;
+        }
+        isRepairNeeded = true;
+        isCheckpointTrusted = false;
+        abandonState();
+        host.setCatchingUp(true);
+        startPlanning(0);
+    }
+
+    void tick() {
+        long nowNanos = context.getNanos();
+        if (mode != Mode.FOLLOWING || host.getLeaderId() != RecoveryHost.NO_LEADER) {
+            lastLeaderNanos = nowNanos;
+        }
+        // An ordinary election is over before the probe starts, and so is not disturbed by a short replay.
+        boolean isLeaderless = nowNanos - lastLeaderNanos > context.settings().planTimeoutNanos();
+        if (mode != Mode.FOLLOWING || isLeaderless) {
+            probe.tick(getNeededIndex());
+        }
+        if (mode == Mode.FOLLOWING && (host.isBehindLeaderTail() || (isLeaderless && isPeerAhead()))) {
+            startPlanning(0);
+        } else if (transfer != null) {
+            transfer.tick();
+        } else if (puller != null && puller.isStalled()) {
+            isReplayStalled = true;
+            startPlanning(0);
+        }
+    }
+
+    void poll() {
+        if (mode == Mode.PLANNING && context.getNanos() - earliestPlanNanos >= 0 && probe.isRoundComplete()) {
+            plan();
+        }
+        if (transfer != null) {
+            transfer.commitIfComplete();
+        }
+        if (mode == Mode.REPLAYING && puller != null) {
+            continueReplay(puller);
+        }
+    }
+
+    @Override
+    public void onStateStarted(LocalState newState) {
+        setState(newState);
+        startPuller(newState, newState.getFeed().getNextIndex());
+    }
+
+    @Override
+    public void onTransferCommitted(LogPoint point) {
+        if (state == null || puller == null || transfer == null) {
+            throw new IllegalStateException("a transfer committed without a state, at point=" + point);
+        }
+        report.addChangedBytes(transfer.getChangedBytes());
+        planner.recordRecovery(Route.TRANSFER, transfer.getChangedBytes(), context.getNanos() - routeStartNanos);
+        host.installSnapshot(sources.getHighestTerm(), point);
+        transfer = null;
+        mode = Mode.REPLAYING;
+        isStateUsable = true;
+        isRepairNeeded = false;
+        isCheckpointTrusted = true;
+        transferFailureCount = 0;
+        routeBytes = 0;
+        state.getFeed().enableLocalLog();
+        puller.enableAppend();
+        scheduler.setSuppliers(List.of(puller));
+        if (isRepairDeferred) {
+            isRepairDeferred = false;
+            requestRepair();
+        }
+    }
+
+    @Override
+    public void onTransferFailed(String reason, @Nullable RuntimeException cause) {
+        LOG.warn("The state transfer failed and will be planned again: {}", reason);
+        transferFailureCount++;
+        // A hash mismatch may come from a wrong prefix in the local checkpoint as well as from a peer.
+        isCheckpointTrusted &= !(cause instanceof DamagedSegmentException) && !isRepairDeferred;
+        isRepairNeeded |= isRepairDeferred;
+        isRepairDeferred = false;
+        if (!isStateUsable || isRepairNeeded) {
+            abandonState();
+        }
+        startPlanning(cause == null ? 0 : context.settings().markerTimeoutNanos());
+    }
+
+    private void startPlanning(long delayNanos) {
+        stopFetching();
+        mode = Mode.PLANNING;
+        earliestPlanNanos = context.getNanos() + delayNanos;
+        probe.startRound(getNeededIndex());
+    }
+
+    private void plan() {
+        boolean isBehind = isPeerAhead() && host.getLeaderId() != context.replicaId();
+        if (!isBehind && !isRepairNeeded) {
+            ensureLocalState();
+            if (!host.isBehindLeaderTail()) {
+                startFollowing();
+            }
+            return;
+        }
+        boolean canReplay = !isRepairNeeded && sources.hasEntry(host.getCommitIndex() + 1);
+        boolean canTransfer = sources.canServeSnapshot();
+        Gap gap = measureGap();
+        Route route = planner.chooseRoute(
+                gap,
+                canReplay && !(isReplayStalled && canTransfer),
+                canTransfer && !(canReplay && !isReplayStalled && transferFailureCount >= MAX_TRANSFER_FAILURES));
+        if (route == Route.NONE) {
+            if (!isRepairNeeded) {
+                ensureLocalState();
+            }
+            return;
+        }
+        LOG.info("Catching up by route={} from commitIndex={}: {}", route, host.getCommitIndex(), gap);
+        report.recordPlan(route);
+        host.setCatchingUp(true);
+        isReplayStalled = false;
+        routeStartNanos = context.getNanos();
+        routeBytes = gap.getReplayBytes();
+        entryBytes = sources.estimateEntryBytes(host.getCommitIndex() + 1);
+        if (route == Route.REPLAY) {
+            mode = Mode.REPLAYING;
+            startPuller(ensureLocalState(), host.getCommitIndex() + 1).enableAppend();
+        } else {
+            mode = Mode.TRANSFERRING;
+            long expectedBytes = isCheckpointTrusted ? gap.getTransferBytes() : gap.stateBytes();
+            Transfer.Plan plan = new Transfer.Plan(nextSessionId++, isCheckpointTrusted, expectedBytes);
+            transfer = new Transfer(stateFactory, sources, report.getTimeline(), plan, this);
+            scheduler.setSuppliers(List.of(transfer));
+        }
+    }
+
+    private Gap measureGap() {
+        try (Checkpoint checkpoint = stateFactory.store().acquire()) {
+            long executedIndex = state != null && isStateUsable
+                    ? state.getDispatchedIndex()
+                    : checkpoint.getPoint().index();
+            return Gap.measure(sources, stateFactory.log(), checkpoint, executedIndex, host.getCommitIndex());
+        }
+    }
+
+    private void continueReplay(LogPuller activePuller) {
+        activePuller.appendEntries();
+        boolean isWithinReach =
+                host.getLeaderId() == RecoveryHost.NO_LEADER ? !isPeerAhead() : !host.isBehindLeaderTail();
+        long nextIndex = activePuller.getNextIndex();
+        if (isWithinReach && !activePuller.hasUnappendedEntries()) {
+            planner.recordRecovery(Route.REPLAY, routeBytes, context.getNanos() - routeStartNanos);
+            report.getTimeline().recordEvent("log_pulled");
+            startFollowing();
+        } else if (nextIndex <= sources.getHighestCommitIndex() && !sources.hasEntry(nextIndex)) {
+            startPlanning(0);
+        }
+    }
+
+    private void startFollowing() {
+        stopFetching();
+        mode = Mode.FOLLOWING;
+        sources.clearStatuses();
+        host.setCatchingUp(false);
+    }
+
+    private LogPuller startPuller(LocalState target, long firstIndex) {
+        LogPuller newPuller =
+                new LogPuller(context, sources, target.getFeed(), report.getTimeline(), firstIndex, entryBytes);
+        puller = newPuller;
+        scheduler.setSuppliers(transfer == null ? List.of(newPuller) : List.of(newPuller, transfer));
+        return newPuller;
+    }
+
+    private void stopFetching() {
+        if (puller != null) {
+            puller.close();
+            puller = null;
+        }
+        transfer = null;
+        scheduler.setSuppliers(List.of());
+    }
+
+    private boolean isPeerAhead() {
+        return sources.getHighestCommitIndex() > host.getCommitIndex();
+    }
+
+    private LocalState ensureLocalState() {
+        LocalState current = state;
+        if (current == null || !isStateUsable) {
+            current = stateFactory.startFromCheckpoint();
+            setState(current);
+            isStateUsable = true;
+            report.getTimeline().recordEvent("engine_started");
+        }
+        return current;
+    }
+
+    /** The host has closed the previous engine by now. */
+    private void setState(LocalState newState) {
+        abandonState();
+        if (state != null) {
+            state.close();
+        }
+        state = newState;
+    }
+
+    private void abandonState() {
+        isStateUsable = false;
+        stateLossListener.run();
+        if (state != null) {
+            state.stopFeed();
+        }
+    }
+}

@@ -1,0 +1,285 @@
+package io.cinnabar.recovery;
+
+import io.cinnabar.engine.checkpoint.CheckpointLoader;
+import io.cinnabar.engine.checkpoint.CheckpointSettings;
+import io.cinnabar.engine.snapshot.Snapshot;
+import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.protocol.admin.RecoveryStatus;
+import io.cinnabar.recovery.fetch.FetchScheduler;
+import io.cinnabar.recovery.fetch.SourceSet;
+import io.cinnabar.recovery.message.FetchResponse;
+import io.cinnabar.recovery.message.Message;
+import io.cinnabar.recovery.message.Message.FetchRefusal;
+import io.cinnabar.recovery.message.Message.FetchRequest;
+import io.cinnabar.recovery.message.Message.LeaseDenial;
+import io.cinnabar.recovery.message.Message.LeaseOffer;
+import io.cinnabar.recovery.message.Message.LeaseRelease;
+import io.cinnabar.recovery.message.Message.LeaseRenewal;
+import io.cinnabar.recovery.message.Message.StatusRequest;
+import io.cinnabar.recovery.message.Message.StatusResponse;
+import io.cinnabar.recovery.message.MessageCodec;
+import io.cinnabar.recovery.message.SnapshotMarker;
+import io.cinnabar.recovery.plan.PeerProbe;
+import io.cinnabar.recovery.source.FetchServer;
+import io.cinnabar.recovery.source.SnapshotLeases;
+import io.cinnabar.recovery.transfer.Transfer;
+import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.log.Log;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes one replica's state follow the committed log, catching up from peers where necessary, and serves peers that
+ * catch up. Confined to the core thread, except {@link #receive}. Call {@link #poll} after each batch of core tasks.
+ */
+public final class Recovery implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
+    private final RecoveryContext context;
+    private final RecoveryHost host;
+    private final Log log;
+    private final SourceSet sources;
+    private final PeerProbe probe;
+    private final FetchScheduler scheduler;
+    private final RejoinReport report;
+    private final SnapshotLeases snapshotLeases;
+    private final FetchServer server;
+    private final CatchUp catchUp;
+
+    /** The commit index when the replica last needed its peers: the rejoin ends once it is applied and synced. */
+    private long rejoinIndex;
+
+    private boolean isPollScheduled;
+
+    public Recovery(RecoveryContext context, Log log, CheckpointStore store, CheckpointSettings checkpointSettings) {
+        this.context = context;
+        this.host = context.host();
+        this.log = log;
+        sources = new SourceSet(context.replicaId(), context.replicaCount(), context.settings());
+        probe = new PeerProbe(context, sources);
+        scheduler = new FetchScheduler(context, sources);
+        report = new RejoinReport(context, sources);
+        snapshotLeases = new SnapshotLeases(context, this::openSnapshot);
+        server = new FetchServer(context, log, snapshotLeases, this::handleDamage);
+        LocalState.Factory stateFactory =
+                new LocalState.Factory(context, log, store, checkpointSettings, this::handleDamage);
+        catchUp = new CatchUp(stateFactory, sources, probe, scheduler, report, snapshotLeases::releaseAll);
+    }
+
+    /** Asks the peers what they have. The first engine is created once a route is chosen, in a later {@link #poll}. */
+    public void start() {
+        report.getTimeline().recordEvent("recovery_started");
+        catchUp.start();
+    }
+
+    /** Handles timeouts and pacing. Call it every few milliseconds. */
+    public void tick() {
+        scheduler.expireRequests();
+        catchUp.tick();
+        snapshotLeases.tick();
+        server.tick();
+        LocalState state = catchUp.getState();
+        if (state != null) {
+            state.getLoader().setDetailsBytesPerSecond(getDetailsBytesPerSecond());
+            state.getLoader().tick(context.getNanos());
+            if (report.isOpen()) {
+                updateReport(state);
+            }
+        }
+    }
+
+    /** Dispatches the entries that are available, and sends the requests that are due. */
+    public void poll() {
+        catchUp.poll();
+        LocalState state = catchUp.getState();
+        if (state != null && state.dispatchEntries() && !isPollScheduled) {
+            // The host polls again after this task.
+            isPollScheduled = true;
+            context.core().execute(() -> isPollScheduled = false);
+        }
+        scheduler.sendRequests();
+    }
+
+    /** Accepts a control or bulk message on any thread. Only a reference to a bulk message passes through core. */
+    public void receive(int peerId, byte[] frame) {
+        try {
+            if (FetchResponse.isFetchResponse(frame)) {
+                FetchResponse response = new FetchResponse(frame);
+                context.core().execute(() -> scheduler.handleResponse(peerId, response));
+            } else {
+                Message message = MessageCodec.decode(frame);
+                context.core().execute(() -> handleMessage(peerId, message));
+            }
+        } catch (MalformedMessageException exception) {
+            LOG.warn("Dropped a message from replica {}: {}", peerId, exception.getMessage());
+        }
+    }
+
+    public void onPeerConnected(int peerId) {
+        if (catchUp.needsPeers()) {
+            report.getTimeline().recordEvent("peer_connected");
+            probe.sendRequest(peerId, catchUp.getNeededIndex());
+        }
+    }
+
+    public void onPeerDisconnected(int peerId) {
+        sources.get(peerId).clearStatus();
+        scheduler.handleDisconnection(peerId);
+        server.handleDisconnection(peerId);
+        Transfer transfer = catchUp.getTransfer();
+        if (transfer != null) {
+            transfer.handleDisconnection(peerId);
+        }
+    }
+
+    /** Holds the state for the marker's requester. Call it from {@link RecoveryHost#dispatch}, after the engine. */
+    public void onSnapshotMarker(LogEntry entry) {
+        try {
+            SnapshotMarker marker = SnapshotMarker.decode(entry.payload());
+            int requesterId = marker.requesterId();
+            if (requesterId != context.replicaId() && requesterId >= 1 && requesterId <= context.replicaCount()) {
+                snapshotLeases.open(requesterId, marker.sessionId());
+            }
+        } catch (MalformedMessageException exception) {
+            LOG.warn("Ignored the snapshot marker at index={}: {}", entry.index(), exception.getMessage());
+        }
+    }
+
+    /** Stops feeding the current state, and replaces it by the peers' without reusing the local checkpoint. */
+    public void requestRepair() {
+        catchUp.requestRepair();
+    }
+
+    /** Returns the first entry that a recovering peer needs, or {@code Long.MAX_VALUE}. */
+    public long getRetainIndex() {
+        return server.getRetainIndex();
+    }
+
+    /** Returns the last entry passed to the current engine, or 0 before the first engine exists. */
+    public long getDispatchedIndex() {
+        LocalState state = catchUp.getState();
+        return state == null ? 0 : state.getDispatchedIndex();
+    }
+
+    /** Returns whether the replica needs its peers or has a large backlog, so that clients should go elsewhere. */
+    public boolean isRecovering() {
+        return catchUp.needsPeers()
+                || host.getLeaderCommitIndex() - getDispatchedIndex()
+                        > context.settings().maxBacklogEntries();
+    }
+
+    /** Returns whether a checkpoint of the current engine may start. */
+    public boolean isCheckpointAllowed() {
+        return !isRecovering() && getDispatchedIndex() <= host.getCommitIndex();
+    }
+
+    public RecoveryStatus getStatus() {
+        LocalState state = catchUp.getState();
+        Transfer transfer = catchUp.getTransfer();
+        return report.toStatus(
+                state == null ? 0 : state.getInstaller().getPendingCount(),
+                transfer == null ? 0 : transfer.getChangedBytes());
+    }
+
+    /** Call it after the executors have stopped, and before the engine and the checkpoint store are closed. */
+    @Override
+    public void close() {
+        LocalState state = catchUp.getState();
+        if (state != null) {
+            state.close();
+        }
+    }
+
+    private void handleMessage(int peerId, Message message) {
+        Transfer transfer = catchUp.getTransfer();
+        switch (message) {
+            case StatusRequest request -> answerStatusRequest(peerId, request);
+            case StatusResponse response -> {
+                probe.handleResponse(peerId, response);
+                host.observeTerm(response.term());
+            }
+            case FetchRequest request -> server.handleRequest(peerId, request);
+            case FetchRefusal refusal -> scheduler.handleRefusal(peerId, refusal);
+            case LeaseRenewal renewal -> snapshotLeases.renew(peerId, renewal);
+            case LeaseRelease release -> snapshotLeases.release(peerId, release.sessionId());
+            case LeaseOffer offer -> {
+                if (transfer == null || !transfer.handleOffer(peerId, offer)) {
+                    host.sendControl(peerId, MessageCodec.encode(new LeaseRelease(offer.sessionId())));
+                }
+            }
+            case LeaseDenial denial -> {
+                if (transfer != null) {
+                    transfer.handleDenial(peerId, denial.sessionId());
+                }
+            }
+        }
+    }
+
+    private void answerStatusRequest(int peerId, StatusRequest request) {
+        server.leaseLog(peerId, request.nextIndex());
+        LocalState state = getServableState();
+        long commitIndex = log.getLastReadableIndex();
+        StatusResponse response = new StatusResponse(
+                request.roundId(),
+                host.getTerm(),
+                log.getFirstIndex(),
+                commitIndex,
+                log.estimateBytes(request.nextIndex(), commitIndex),
+                state == null ? 0 : state.getStateBytes(),
+                state != null);
+        host.sendControl(peerId, MessageCodec.encode(response));
+    }
+
+    /**
+     * A replica that only waits for a plan still serves, or replicas that wait for each other's state would deadlock.
+     * One with a large backlog does not, since the markers that it passes are old.
+     */
+    private @Nullable LocalState getServableState() {
+        boolean isCurrent = host.getCommitIndex() - getDispatchedIndex()
+                <= context.settings().maxBacklogEntries();
+        return catchUp.isStateUsable() && !catchUp.isPulling() && isCurrent ? catchUp.getState() : null;
+    }
+
+    private @Nullable Snapshot openSnapshot() {
+        LocalState state = getServableState();
+        return state == null ? null : state.openSnapshot();
+    }
+
+    private void handleDamage(RuntimeException damage) {
+        host.reportDamage(damage);
+        requestRepair();
+    }
+
+    /** A transfer needs the disk for writing; a replay needs the details soon; a serving replica needs low latency. */
+    private long getDetailsBytesPerSecond() {
+        if (catchUp.getTransfer() != null || !catchUp.isStateUsable()) {
+            return 0;
+        }
+        return isRecovering() ? CheckpointLoader.UNLIMITED : context.settings().detailsBytesPerSecond();
+    }
+
+    private void updateReport(LocalState state) {
+        Timeline timeline = report.getTimeline();
+        boolean areHeadsLoaded = state.getInstaller().getPendingCount() == 0;
+        if (areHeadsLoaded) {
+            timeline.recordEvent("heads_loaded");
+        }
+        if (isRecovering()) {
+            rejoinIndex = host.getCommitIndex();
+            return;
+        }
+        boolean isExecuted = state.getAppliedIndex() >= rejoinIndex;
+        boolean isSynced = host.getSyncedIndex() >= rejoinIndex;
+        if (isExecuted) {
+            timeline.recordEvent("execution_done");
+        }
+        if (isSynced) {
+            timeline.recordEvent("sync_done");
+        }
+        if (areHeadsLoaded && isExecuted && isSynced) {
+            report.finish();
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.cinnabar.recovery;
+
+import io.cinnabar.storage.LogEntry;
+import java.time.Duration;
+
+/**
+ * The sizes and timeouts of recovery.
+ *
+ * @param chunkBytes the target size of one response
+ * @param streamCount bulk streams used for each source
+ * @param maxWindow the most requests in flight to one source
+ * @param feedBufferBytes the most bytes of entries that are read ahead from the local log
+ * @param pullBufferBytes the most bytes of pulled entries that wait for execution or for the log
+ * @param maxBacklogEntries a replica with more committed entries to dispatch is recovering
+ * @param probeIntervalNanos the time between repeated status requests, and between lease renewals
+ * @param planTimeoutNanos how long the planner waits for peers that do not answer
+ * @param requestTimeoutNanos the least time without a response after which a source's work moves to the others
+ * @param markerTimeoutNanos how long to wait for a snapshot marker before asking one peer for its current state
+ * @param leaseNanos how long a source keeps log and snapshot after the last sign of the recovering replica
+ * @param maxStallNanos a transfer without progress for this long is abandoned, and its lease is not renewed
+ * @param progressIntervalNanos how often a transfer makes what it has received reusable after a crash
+ * @param maxSnapshotRetainedBytes the most memory that a source spends on copies for one leased snapshot
+ * @param detailsBytesPerSecond the rate at which a serving replica loads the details that are still on its disk
+ * @param maxSourceTasks the most background tasks that serve peers at once
+ * @param minSourceBytesPerSecond the floor of a source's pacing, which guarantees that recovery finishes
+ * @param maxSourceBytesPerSecond the rate of an undisturbed source
+ */
+public record RecoverySettings(
+        RouteChoice route,
+        int chunkBytes,
+        int streamCount,
+        int maxWindow,
+        long feedBufferBytes,
+        long pullBufferBytes,
+        long maxBacklogEntries,
+        long probeIntervalNanos,
+        long planTimeoutNanos,
+        long requestTimeoutNanos,
+        long markerTimeoutNanos,
+        long leaseNanos,
+        long maxStallNanos,
+        long progressIntervalNanos,
+        long maxSnapshotRetainedBytes,
+        long detailsBytesPerSecond,
+        int maxSourceTasks,
+        long minSourceBytesPerSecond,
+        long maxSourceBytesPerSecond) {
+    private static final int KIB = 1024;
+    private static final long MIB = 1024 * KIB;
+
+    public RecoverySettings {
+        if (chunkBytes < 1 || chunkBytes > LogEntry.MAX_PAYLOAD_BYTES) {
+            throw new IllegalArgumentException(
+                    "chunkBytes=%d is outside 1..%d".formatted(chunkBytes, LogEntry.MAX_PAYLOAD_BYTES));
+        }
+        if (minSourceBytesPerSecond < 1 || minSourceBytesPerSecond > maxSourceBytesPerSecond) {
+            throw new IllegalArgumentException("minSourceBytesPerSecond=%d is outside 1..%d"
+                    .formatted(minSourceBytesPerSecond, maxSourceBytesPerSecond));
+        }
+    }
+
+    /** Returns the production settings. */
+    public static RecoverySettings createDefault(RouteChoice route) {
+        return create(route, 448 * KIB);
+    }
+
+    /** Returns settings whose buffers are proportional to {@code chunkBytes}; a simulation passes a few hundred. */
+    public static RecoverySettings create(RouteChoice route, int chunkBytes) {
+        return new RecoverySettings(
+                route,
+                chunkBytes,
+                4,
+                16,
+                32L * chunkBytes,
+                256L * chunkBytes,
+                5_000,
+                Duration.ofMillis(50).toNanos(),
+                Duration.ofMillis(400).toNanos(),
+                Duration.ofMillis(300).toNanos(),
+                Duration.ofMillis(1500).toNanos(),
+                Duration.ofSeconds(3).toNanos(),
+                Duration.ofSeconds(20).toNanos(),
+                Duration.ofSeconds(1).toNanos(),
+                2048 * MIB,
+                256 * MIB,
+                3,
+                48 * MIB,
+                1024 * MIB);
+    }
+}

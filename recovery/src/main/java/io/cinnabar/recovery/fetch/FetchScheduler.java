@@ -1,0 +1,225 @@
+package io.cinnabar.recovery.fetch;
+
+import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.recovery.RecoveryContext;
+import io.cinnabar.recovery.message.FetchResponse;
+import io.cinnabar.recovery.message.Message.FetchRefusal;
+import io.cinnabar.recovery.message.Message.FetchRequest;
+import io.cinnabar.recovery.message.MessageCodec;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Spreads fetches over the sources and completes each exactly once, whatever the network loses, repeats or reorders.
+ * Work that times out is sent elsewhere, but a late response still counts, so a slow link makes progress. Confined to
+ * the core thread; responses are verified and consumed on background threads.
+ */
+public final class FetchScheduler {
+    private static final Logger LOG = LoggerFactory.getLogger(FetchScheduler.class);
+
+    /** A request times out at this multiple of the fastest source's response time. */
+    private static final int TIMEOUT_FACTOR = 4;
+
+    private final RecoveryContext context;
+    private final SourceSet sources;
+    private final Map<Long, Request> requestsById = new LinkedHashMap<>();
+    private final ArrayDeque<Job> retryQueue = new ArrayDeque<>();
+    private List<Fetch.Supplier> suppliers = List.of();
+    private int processingCount;
+    private long nextRequestId;
+
+    public FetchScheduler(RecoveryContext context, SourceSet sources) {
+        this.context = context;
+        this.sources = sources;
+        nextRequestId = context.nonce();
+    }
+
+    /** Sets where work comes from, in order of priority. */
+    public void setSuppliers(List<Fetch.Supplier> newSuppliers) {
+        suppliers = newSuppliers;
+    }
+
+    /** Sends requests until the windows are full or no work is left. */
+    public void sendRequests() {
+        if (suppliers.isEmpty()) {
+            return;
+        }
+        long nowNanos = context.getNanos();
+        boolean isSent = true;
+        while (isSent && processingCount < 2 * context.settings().maxWindow()) {
+            isSent = false;
+            for (Source source : sources.listCandidates(nowNanos, context.host().getLeaderId())) {
+                Job job = pollJob(source);
+                if (job != null) {
+                    sendRequest(job, source, nowNanos);
+                    isSent = true;
+                    break;
+                }
+            }
+        }
+    }
+
+    public void expireRequests() {
+        if (requestsById.isEmpty()) {
+            retryQueue.removeIf(Job::isObsolete);
+            return;
+        }
+        long nowNanos = context.getNanos();
+        long timeoutNanos =
+                Math.max(context.settings().requestTimeoutNanos(), TIMEOUT_FACTOR * sources.getBestLatencyNanos());
+        long maxAgeNanos = Math.max(timeoutNanos, context.settings().maxStallNanos());
+        for (Iterator<Request> iterator = requestsById.values().iterator(); iterator.hasNext(); ) {
+            Request request = iterator.next();
+            long ageNanos = nowNanos - request.sentNanos;
+            if (ageNanos < timeoutNanos) {
+                break;
+            }
+            if (request.isInFlight) {
+                request.source.recordFailure(nowNanos, timeoutNanos);
+                abandon(request);
+            }
+            if (ageNanos > maxAgeNanos) {
+                iterator.remove();
+            }
+        }
+    }
+
+    /** Moves the peer's work to the others at once. */
+    public void handleDisconnection(int peerId) {
+        for (Request request : requestsById.values()) {
+            if (request.isInFlight && request.source.getPeerId() == peerId) {
+                abandon(request);
+            }
+        }
+    }
+
+    public void handleRefusal(int peerId, FetchRefusal refusal) {
+        Request request = removeRequest(peerId, refusal.requestId());
+        if (request != null && request.isInFlight) {
+            request.source.recordFailure(context.getNanos(), context.settings().probeIntervalNanos());
+            abandon(request);
+        }
+    }
+
+    public void handleResponse(int peerId, FetchResponse response) {
+        Request request = removeRequest(peerId, response.getRequestId());
+        if (request == null) {
+            return;
+        }
+        if (request.isInFlight) {
+            request.source.recordRequestEnd();
+        }
+        long latencyNanos = context.getNanos() - request.sentNanos;
+        Job job = request.job;
+        if (job.isObsolete()) {
+            request.source.recordResponse(response.getLength(), 0, latencyNanos);
+            return;
+        }
+        job.isAnswered = true;
+        processingCount++;
+        context.background().execute(() -> processResponse(request, response, latencyNanos));
+    }
+
+    private void processResponse(Request request, FetchResponse response, long latencyNanos) {
+        Runnable completion;
+        try {
+            Runnable fetchCompletion = request.job.fetch.process(response.openBody());
+            completion = () -> {
+                request.source.recordResponse(response.getLength(), response.getCommitIndex(), latencyNanos);
+                sources.observeTerm(response.getTerm());
+                if (!request.job.fetch.isCancelled()) {
+                    fetchCompletion.run();
+                }
+            };
+        } catch (MalformedMessageException exception) {
+            completion = () -> {
+                LOG.warn("Invalid response from replica {}: {}", request.source.getPeerId(), exception.getMessage());
+                request.source.recordFailure(
+                        context.getNanos(), context.settings().requestTimeoutNanos());
+                request.job.isAnswered = false;
+                retry(request.job);
+            };
+        }
+        Runnable outcome = completion;
+        context.core().execute(() -> {
+            processingCount--;
+            outcome.run();
+        });
+    }
+
+    private @Nullable Request removeRequest(int peerId, long requestId) {
+        Request request = requestsById.get(requestId);
+        return request != null && request.source.getPeerId() == peerId ? requestsById.remove(requestId) : null;
+    }
+
+    private void abandon(Request request) {
+        request.isInFlight = false;
+        request.source.recordRequestEnd();
+        retry(request.job);
+    }
+
+    private void retry(Job job) {
+        if (!job.isObsolete() && !retryQueue.contains(job)) {
+            retryQueue.add(job);
+        }
+    }
+
+    private @Nullable Job pollJob(Source source) {
+        for (Iterator<Job> iterator = retryQueue.iterator(); iterator.hasNext(); ) {
+            Job job = iterator.next();
+            if (job.isObsolete()) {
+                iterator.remove();
+            } else if (job.fetch.canUse(source)) {
+                iterator.remove();
+                return job;
+            }
+        }
+        for (Fetch.Supplier supplier : suppliers) {
+            Fetch fetch = supplier.pollFetch(source);
+            if (fetch != null) {
+                return new Job(fetch);
+            }
+        }
+        return null;
+    }
+
+    private void sendRequest(Job job, Source source, long nowNanos) {
+        long requestId = nextRequestId++;
+        int streamIndex = source.recordRequest();
+        requestsById.put(requestId, new Request(job, source, nowNanos));
+        byte[] message = MessageCodec.encode(new FetchRequest(requestId, streamIndex, job.fetch.getQuery()));
+        context.host().sendBulk(source.getPeerId(), streamIndex, message);
+    }
+
+    private static final class Job {
+        private final Fetch fetch;
+        private boolean isAnswered;
+
+        Job(Fetch fetch) {
+            this.fetch = fetch;
+        }
+
+        boolean isObsolete() {
+            return isAnswered || fetch.isCancelled();
+        }
+    }
+
+    private static final class Request {
+        private final Job job;
+        private final Source source;
+        private final long sentNanos;
+        private boolean isInFlight = true;
+
+        Request(Job job, Source source, long sentNanos) {
+            this.job = job;
+            this.source = source;
+            this.sentNanos = sentNanos;
+        }
+    }
+}

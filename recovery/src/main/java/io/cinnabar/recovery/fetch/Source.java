@@ -1,0 +1,133 @@
+package io.cinnabar.recovery.fetch;
+
+import io.cinnabar.recovery.RecoverySettings;
+import io.cinnabar.recovery.message.Message.StatusResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a recovering replica knows about one peer: what it has, and how fast it answers. A window of requests in flight
+ * clocks itself by the responses, so each source gets work in proportion to its rate. Confined to the core thread.
+ */
+public final class Source {
+    private static final int MIN_WINDOW = 2;
+    private static final int INITIAL_WINDOW = 8;
+    private static final int MAX_BACKOFF_SHIFT = 3;
+
+    /** The window shrinks while requests queue for longer than this, since queued work cannot move elsewhere. */
+    private static final long MAX_QUEUE_DELAY_NANOS = 80_000_000;
+
+    private final int peerId;
+    private final RecoverySettings settings;
+    private @Nullable StatusResponse status;
+    private long statusNanos;
+    private long commitIndex;
+    private int window;
+    private int inFlightCount;
+    private int nextStreamIndex;
+    private long receivedBytes;
+    private long latencyNanos;
+    private long minLatencyNanos = Long.MAX_VALUE;
+    private int failureCount;
+    private long resumeNanos;
+
+    Source(int peerId, RecoverySettings settings) {
+        this.peerId = peerId;
+        this.settings = settings;
+        window = Math.min(INITIAL_WINDOW, settings.maxWindow());
+    }
+
+    public int getPeerId() {
+        return peerId;
+    }
+
+    /** Returns the peer's latest answer to a status request, or null if there is none since it last connected. */
+    public @Nullable StatusResponse getStatus() {
+        return status;
+    }
+
+    public void setStatus(StatusResponse newStatus, long nowNanos) {
+        status = newStatus;
+        statusNanos = nowNanos;
+        commitIndex = newStatus.commitIndex();
+    }
+
+    public void clearStatus() {
+        status = null;
+    }
+
+    /** Forgets what a silent peer has, so that nothing waits for it. */
+    public void expireStatus(long nowNanos) {
+        if (nowNanos - statusNanos > settings.leaseNanos() / 3) {
+            clearStatus();
+        }
+    }
+
+    public long getCommitIndex() {
+        return status == null ? 0 : commitIndex;
+    }
+
+    public boolean hasEntry(long index) {
+        return status != null && status.firstIndex() <= index && index <= commitIndex;
+    }
+
+    public long getReceivedBytes() {
+        return receivedBytes;
+    }
+
+    /** Returns the bytes received and expected. */
+    long getAssignedBytes() {
+        return receivedBytes + (long) inFlightCount * settings.chunkBytes();
+    }
+
+    /** Returns the smoothed response time, or 0 before the first response. */
+    long getLatencyNanos() {
+        return latencyNanos;
+    }
+
+    boolean isAvailable(long nowNanos) {
+        return status != null && (failureCount == 0 || nowNanos - resumeNanos >= 0);
+    }
+
+    boolean isBusy() {
+        return inFlightCount > 0;
+    }
+
+    /** Returns the used fraction of the window. The leader's is halved, because it has the most other work. */
+    double getUtilization(int leaderId) {
+        return (double) inFlightCount / (peerId == leaderId ? Math.max(1, window / 2) : window);
+    }
+
+    /** Counts a request as in flight, and returns the stream for it. */
+    int recordRequest() {
+        inFlightCount++;
+        nextStreamIndex = (nextStreamIndex + 1) % settings.streamCount();
+        return nextStreamIndex;
+    }
+
+    void recordRequestEnd() {
+        inFlightCount--;
+    }
+
+    void recordResponse(int byteCount, long peerCommitIndex, long sampleNanos) {
+        receivedBytes += byteCount;
+        commitIndex = Math.max(commitIndex, peerCommitIndex);
+        failureCount = 0;
+        latencyNanos = latencyNanos == 0 ? Math.max(1, sampleNanos) : (3 * latencyNanos + sampleNanos) / 4;
+        minLatencyNanos = Math.min(minLatencyNanos, sampleNanos);
+        boolean isQueueing = sampleNanos - minLatencyNanos > MAX_QUEUE_DELAY_NANOS;
+        window = Math.min(settings.maxWindow(), isQueueing ? Math.max(MIN_WINDOW, window - 1) : window + 1);
+    }
+
+    /** Suspends the source, for longer after each consecutive failure, until it responds. */
+    void recordFailure(long nowNanos, long backoffNanos) {
+        if (failureCount == 0 || nowNanos - resumeNanos >= 0) {
+            resumeNanos = nowNanos + (backoffNanos << Math.min(failureCount, MAX_BACKOFF_SHIFT));
+            failureCount++;
+            window = Math.max(1, window / 2);
+        }
+    }
+
+    void resetReceivedBytes() {
+        receivedBytes = 0;
+    }
+}

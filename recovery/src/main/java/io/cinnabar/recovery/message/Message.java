@@ -1,0 +1,47 @@
+package io.cinnabar.recovery.message;
+
+import io.cinnabar.storage.LogPoint;
+
+/** The small messages of recovery. Any may be lost, repeated or reordered. See also {@link FetchResponse}. */
+public sealed interface Message {
+    /** Asks what the peer has, and leases its log from {@code nextIndex} on. */
+    record StatusRequest(long roundId, long nextIndex) implements Message {}
+
+    /**
+     * What the peer can serve.
+     *
+     * @param firstIndex the first entry that the peer can serve
+     * @param commitIndex the last entry that the peer can serve
+     * @param logBytes the size of its entries from the requested index on
+     */
+    record StatusResponse(
+            long roundId,
+            long term,
+            long firstIndex,
+            long commitIndex,
+            long logBytes,
+            long stateBytes,
+            boolean canServeSnapshot)
+            implements Message {}
+
+    /** Is answered by a {@link FetchResponse} on bulk stream {@code streamIndex}, or by a {@link FetchRefusal}. */
+    record FetchRequest(long requestId, int streamIndex, Query query) implements Message {}
+
+    record FetchRefusal(long requestId) implements Message {}
+
+    /**
+     * Extends the lease on a session's snapshot. Is answered by a {@link LeaseOffer} or a {@link LeaseDenial}, or not
+     * at all while the snapshot is not ready.
+     *
+     * @param firstNeededKey the segments below this key may be released
+     * @param isOpenRequested whether a peer without a snapshot for the session should open one at its current point
+     */
+    record LeaseRenewal(long sessionId, long firstNeededKey, boolean isOpenRequested) implements Message {}
+
+    record LeaseRelease(long sessionId) implements Message {}
+
+    /** The peer holds its state at {@code point}. {@code digest} is valid if {@code hasDigest}. */
+    record LeaseOffer(long sessionId, long term, LogPoint point, boolean hasDigest, long digest) implements Message {}
+
+    record LeaseDenial(long sessionId) implements Message {}
+}

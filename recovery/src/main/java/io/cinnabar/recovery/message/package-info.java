@@ -1,0 +1,2 @@
+/** The wire format of recovery. */
+package io.cinnabar.recovery.message;

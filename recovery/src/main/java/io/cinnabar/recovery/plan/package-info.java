@@ -1,0 +1,2 @@
+/** Finds out what the peers have, and chooses between replay and transfer. */
+package io.cinnabar.recovery.plan;

@@ -1,0 +1,2 @@
+/** Pulls committed entries from the peers. */
+package io.cinnabar.recovery.replay;

@@ -1,0 +1,174 @@
+package io.cinnabar.recovery.source;
+
+import io.cinnabar.engine.segment.DamagedSegmentException;
+import io.cinnabar.engine.snapshot.Snapshot;
+import io.cinnabar.engine.snapshot.SnapshotReleasedException;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.recovery.RecoveryContext;
+import io.cinnabar.recovery.message.FetchResponse;
+import io.cinnabar.recovery.message.Message.FetchRefusal;
+import io.cinnabar.recovery.message.Message.FetchRequest;
+import io.cinnabar.recovery.message.MessageCodec;
+import io.cinnabar.recovery.message.Query.LogQuery;
+import io.cinnabar.recovery.message.Query.SnapshotQuery;
+import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.storage.log.EncodedEntries;
+import io.cinnabar.storage.log.Log;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves committed entries and leased snapshots to recovering peers, at the rate that its {@link Pacer} allows.
+ * Confined to the core thread; responses are built and sent on background threads.
+ */
+public final class FetchServer {
+    private static final Logger LOG = LoggerFactory.getLogger(FetchServer.class);
+
+    private final RecoveryContext context;
+    private final Log log;
+    private final SnapshotLeases snapshotLeases;
+    private final Consumer<RuntimeException> stateDamageHandler;
+    private final Pacer pacer;
+    private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
+    private final ArrayDeque<ByteWriter> idleBuffers = new ArrayDeque<>();
+    private final Map<Integer, LogLease> logLeasesByPeerId = new TreeMap<>();
+    private int activeTaskCount;
+
+    private record QueuedRequest(int peerId, FetchRequest request) {}
+
+    private record LogLease(long firstIndex, long renewalNanos) {}
+
+    /** @param stateDamageHandler is told when serving finds this replica's own state damaged */
+    public FetchServer(
+            RecoveryContext context,
+            Log log,
+            SnapshotLeases snapshotLeases,
+            Consumer<RuntimeException> stateDamageHandler) {
+        this.context = context;
+        this.log = log;
+        this.snapshotLeases = snapshotLeases;
+        this.stateDamageHandler = stateDamageHandler;
+        pacer = new Pacer(context.settings(), context.getNanos());
+    }
+
+    /** Keeps the log from {@code firstIndex} on, until the peer falls silent. */
+    public void leaseLog(int peerId, long firstIndex) {
+        logLeasesByPeerId.put(peerId, new LogLease(firstIndex, context.getNanos()));
+    }
+
+    /** Returns the first entry that a recovering peer needs, or {@code Long.MAX_VALUE}. */
+    public long getRetainIndex() {
+        long retainIndex = snapshotLeases.getRetainIndex();
+        for (LogLease lease : logLeasesByPeerId.values()) {
+            retainIndex = Math.min(retainIndex, lease.firstIndex());
+        }
+        return retainIndex;
+    }
+
+    public void handleRequest(int peerId, FetchRequest request) {
+        if (queue.size() >= context.settings().maxWindow() * context.replicaCount()) {
+            refuse(peerId, request);
+            return;
+        }
+        queue.add(new QueuedRequest(peerId, request));
+        startTasks();
+    }
+
+    public void handleDisconnection(int peerId) {
+        queue.removeIf(queued -> queued.peerId() == peerId);
+    }
+
+    public void tick() {
+        long nowNanos = context.getNanos();
+        pacer.tick(nowNanos, context.host().getLatencyRatio());
+        if (!logLeasesByPeerId.isEmpty()) {
+            long leaseNanos = context.settings().leaseNanos();
+            logLeasesByPeerId.values().removeIf(lease -> nowNanos - lease.renewalNanos() > leaseNanos);
+        } else {
+            idleBuffers.clear();
+        }
+        startTasks();
+    }
+
+    private void startTasks() {
+        while (!queue.isEmpty() && activeTaskCount < context.settings().maxSourceTasks() && pacer.isSendAllowed()) {
+            QueuedRequest queued = queue.remove();
+            switch (queued.request().query()) {
+                case LogQuery query -> {
+                    // Read before the term, so that the term is at least that of every commit that is served.
+                    long lastIndex = Math.min(query.lastIndex(), log.getLastReadableIndex());
+                    startTask(queued, body -> encodeEntries(query, lastIndex, body));
+                }
+                case SnapshotQuery query -> {
+                    Snapshot snapshot = snapshotLeases.findSnapshot(queued.peerId(), query.snapshotIndex());
+                    startTask(queued, body -> snapshot != null && encodeSnapshot(snapshot, query, body));
+                }
+            }
+        }
+    }
+
+    /** @param bodyEncoder runs on a background thread, and returns false to refuse the request */
+    private void startTask(QueuedRequest queued, Predicate<ByteWriter> bodyEncoder) {
+        FetchRequest request = queued.request();
+        ByteWriter buffer = idleBuffers.isEmpty() ? new ByteWriter() : idleBuffers.pop();
+        buffer.truncate(0);
+        FetchResponse.begin(buffer, request.requestId(), context.host().getTerm(), log.getLastReadableIndex());
+        activeTaskCount++;
+        context.background().execute(() -> {
+            boolean isServed = bodyEncoder.test(buffer);
+            if (isServed) {
+                context.host().sendBulk(queued.peerId(), request.streamIndex(), FetchResponse.end(buffer));
+            }
+            context.core().execute(() -> finishTask(queued, buffer, isServed));
+        });
+    }
+
+    private void finishTask(QueuedRequest queued, ByteWriter buffer, boolean isServed) {
+        activeTaskCount--;
+        if (isServed) {
+            pacer.recordSent(buffer.getLength());
+        } else {
+            refuse(queued.peerId(), queued.request());
+        }
+        idleBuffers.push(buffer);
+        startTasks();
+    }
+
+    private boolean encodeEntries(LogQuery query, long lastIndex, ByteWriter body) {
+        try {
+            EncodedEntries entries = log.read(query.firstIndex(), lastIndex, query.maxBytes());
+            body.writeBytes(entries.bytes());
+            return !entries.isEmpty();
+        } catch (DamagedFileException exception) {
+            LOG.warn("Cannot serve {}: {}", query, exception.getMessage());
+            return false;
+        }
+    }
+
+    private boolean encodeSnapshot(Snapshot snapshot, SnapshotQuery query, ByteWriter body) {
+        try {
+            SnapshotEncoder.encode(snapshot, query, body);
+            return true;
+        } catch (SnapshotReleasedException | MalformedMessageException exception) {
+            LOG.debug("Refused a query of the snapshot at index={}", query.snapshotIndex(), exception);
+            return false;
+        } catch (DamagedFileException | DamagedSegmentException exception) {
+            context.core().execute(() -> {
+                if (!snapshot.isClosed()) {
+                    stateDamageHandler.accept(exception);
+                }
+            });
+            return false;
+        }
+    }
+
+    private void refuse(int peerId, FetchRequest request) {
+        context.host().sendControl(peerId, MessageCodec.encode(new FetchRefusal(request.requestId())));
+    }
+}

@@ -1,0 +1,63 @@
+package io.cinnabar.recovery.source;
+
+import io.cinnabar.recovery.RecoverySettings;
+
+/**
+ * A token bucket whose rate follows the source's own commit latency: it falls while the latency is raised and rises
+ * again when it is not, between a floor and a ceiling. Confined to the core thread.
+ */
+final class Pacer {
+    /** Below the target of twice the normal p99, because the signal lags. */
+    private static final double MAX_LATENCY_RATIO = 1.6;
+
+    private static final long ADJUSTMENT_INTERVAL_NANOS = 25_000_000;
+    private static final double DECREASE_FACTOR = 0.8;
+    private static final double INCREASE_FACTOR = 1.2;
+
+    /** Longer than the tick interval, or tokens would be lost between ticks. */
+    private static final double BURST_SECONDS = 0.01;
+
+    private final double minBytesPerSecond;
+    private final double maxBytesPerSecond;
+    private double bytesPerSecond;
+    private double availableBytes = 1;
+    private long refillNanos;
+    private long adjustmentNanos;
+    private boolean isUsedSinceAdjustment;
+
+    Pacer(RecoverySettings settings, long nowNanos) {
+        minBytesPerSecond = (double) settings.minSourceBytesPerSecond();
+        maxBytesPerSecond = (double) settings.maxSourceBytesPerSecond();
+        bytesPerSecond = maxBytesPerSecond;
+        refillNanos = nowNanos;
+        adjustmentNanos = nowNanos;
+    }
+
+    void tick(long nowNanos, double latencyRatio) {
+        double refillBytes = bytesPerSecond * (double) (nowNanos - refillNanos) / 1e9;
+        availableBytes = Math.min(availableBytes + refillBytes, Math.max(1, bytesPerSecond * BURST_SECONDS));
+        refillNanos = nowNanos;
+        if (nowNanos - adjustmentNanos >= ADJUSTMENT_INTERVAL_NANOS) {
+            // Latency that rises while nothing is sent has another cause.
+            boolean isDisturbing = isUsedSinceAdjustment && latencyRatio > MAX_LATENCY_RATIO;
+            double factor = isDisturbing ? DECREASE_FACTOR : INCREASE_FACTOR;
+            bytesPerSecond = Math.clamp(bytesPerSecond * factor, minBytesPerSecond, maxBytesPerSecond);
+            adjustmentNanos = nowNanos;
+            isUsedSinceAdjustment = availableBytes <= 0;
+        }
+    }
+
+    boolean isSendAllowed() {
+        return availableBytes > 0;
+    }
+
+    /** Charges a response after it is built, when its size is known, so the balance may become negative. */
+    void recordSent(long byteCount) {
+        availableBytes -= (double) byteCount;
+        isUsedSinceAdjustment = true;
+    }
+
+    double getBytesPerSecond() {
+        return bytesPerSecond;
+    }
+}

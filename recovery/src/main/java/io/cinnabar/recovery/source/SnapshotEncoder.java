@@ -1,0 +1,115 @@
+package io.cinnabar.recovery.source;
+
+import io.cinnabar.engine.segment.DetailsDescriptor;
+import io.cinnabar.engine.segment.SegmentHead;
+import io.cinnabar.engine.snapshot.Snapshot;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.recovery.message.Query;
+import io.cinnabar.recovery.message.Query.KeysQuery;
+import io.cinnabar.recovery.message.Query.RangeQuery;
+import io.cinnabar.recovery.message.Query.SegmentKind;
+import io.cinnabar.recovery.message.Query.SegmentsQuery;
+import io.cinnabar.recovery.message.Query.SnapshotQuery;
+import io.cinnabar.recovery.message.Query.StoredSegment;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
+/** Answers queries from a ready snapshot. It knows nothing of peers or leases, so any consumer of state can use it. */
+public final class SnapshotEncoder {
+    /** A segment up to this multiple of a query's size limit is sent whole, alone in its response. */
+    private static final int MAX_INLINE_FACTOR = 2;
+
+    private SnapshotEncoder() {}
+
+    /**
+     * Appends the body of the response. May block on the local disk.
+     *
+     * @throws MalformedMessageException if the query is outside the snapshot
+     */
+    public static void encode(Snapshot snapshot, SnapshotQuery query, ByteWriter target) {
+        switch (query) {
+            case KeysQuery keys -> encodeKeys(snapshot.getKeys(), keys, target);
+            case SegmentsQuery segments -> encodeSegments(snapshot, segments, target);
+            case RangeQuery range -> encodeRange(snapshot, range, target);
+        }
+    }
+
+    private static void encodeKeys(long[] keys, KeysQuery query, ByteWriter target) {
+        int position = Arrays.binarySearch(keys, query.firstKey());
+        int start = position < 0 ? -position - 1 : position;
+        int count = Math.min(query.maxCount(), keys.length - start);
+        target.writeBoolean(start + count == keys.length).writeInt(count);
+        int offset = target.reserve(count * Long.BYTES);
+        for (int index = 0; index < count; index++) {
+            Bytes.putLong(target.getArray(), offset + index * Long.BYTES, keys[start + index]);
+        }
+    }
+
+    private static void encodeSegments(Snapshot snapshot, SegmentsQuery query, ByteWriter target) {
+        int bodyOffset = target.getLength();
+        long maxInlineBytes = Math.min((long) MAX_INLINE_FACTOR * query.maxBytes(), Query.MAX_RESPONSE_BYTES);
+        for (StoredSegment stored : query.segments()) {
+            int usedBytes = target.getLength() - bodyOffset;
+            long availableBytes = usedBytes == 0 ? maxInlineBytes : query.maxBytes() - usedBytes;
+            if (availableBytes <= 0 || !encodeSegment(snapshot, stored, availableBytes, maxInlineBytes, target)) {
+                return;
+            }
+        }
+    }
+
+    /** Returns false, having appended nothing, if the segment needs a response with more room. */
+    private static boolean encodeSegment(
+            Snapshot snapshot, StoredSegment stored, long availableBytes, long maxInlineBytes, ByteWriter target) {
+        long key = stored.key();
+        if (stored.hash() != SegmentHead.ABSENT_HASH && stored.hash() == snapshot.getHash(key)) {
+            target.writeEnum(SegmentKind.UNCHANGED);
+            return true;
+        }
+        int segmentOffset = target.getLength();
+        int headOffset = target.writeEnum(SegmentKind.INLINE).writeInt(0).getLength();
+        if (!snapshot.copyHead(key, target)) {
+            target.truncate(segmentOffset);
+            target.writeEnum(SegmentKind.ABSENT);
+            return true;
+        }
+        int headLength = target.getLength() - headOffset;
+        List<DetailsDescriptor> descriptors = SegmentHead.parseDescriptors(target.getArray(), headOffset, headLength);
+        long segmentBytes = headLength;
+        for (DetailsDescriptor descriptor : descriptors) {
+            segmentBytes += descriptor.length() - stored.getPrefixLength(descriptor);
+        }
+        if (segmentBytes > availableBytes) {
+            target.truncate(segmentOffset);
+            if (segmentBytes > maxInlineBytes) {
+                target.writeEnum(SegmentKind.LARGE).writeInt(headLength).writeLong(snapshot.getHash(key));
+            }
+            return segmentBytes > maxInlineBytes;
+        }
+        Bytes.putInt(target.getArray(), headOffset - Integer.BYTES, headLength);
+        for (DetailsDescriptor descriptor : descriptors) {
+            int prefixLength = stored.getPrefixLength(descriptor);
+            if (prefixLength < descriptor.length()) {
+                snapshot.copyDetails(key, descriptor.part(), prefixLength, descriptor.length() - prefixLength, target);
+            }
+        }
+        return true;
+    }
+
+    private static void encodeRange(Snapshot snapshot, RangeQuery query, ByteWriter target) {
+        try {
+            if (query.part() == RangeQuery.HEAD) {
+                ByteWriter head = new ByteWriter();
+                snapshot.copyHead(query.key(), head);
+                Objects.checkFromIndexSize(query.offset(), query.length(), head.getLength());
+                target.writeBytes(head.getArray(), query.offset(), query.length());
+            } else {
+                snapshot.copyDetails(query.key(), query.part(), query.offset(), query.length(), target);
+            }
+        } catch (IndexOutOfBoundsException exception) {
+            throw new MalformedMessageException(query + " is outside the segment: " + exception.getMessage());
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package io.cinnabar.recovery.transfer;
+
+import io.cinnabar.engine.checkpoint.Descriptors;
+import io.cinnabar.engine.segment.DamagedSegmentException;
+import io.cinnabar.engine.segment.DetailsDescriptor;
+import io.cinnabar.engine.segment.SegmentHead;
+import io.cinnabar.engine.segment.SegmentInstallation;
+import io.cinnabar.engine.segment.SegmentInstaller;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.recovery.message.Query.StoredSegment;
+import io.cinnabar.storage.checkpoint.Checkpoint;
+import io.cinnabar.storage.checkpoint.CheckpointWriter;
+import io.cinnabar.storage.checkpoint.DetailsVersion;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Installs received segments in the engine and writes them to the new checkpoint. Thread-safe. The methods block on the
+ * disk, may be repeated, and throw {@link DamagedSegmentException} for bytes that do not match their hash.
+ */
+final class SegmentSink {
+    private final SegmentInstaller installer;
+    private final CheckpointWriter writer;
+    private final Checkpoint base;
+    private final boolean isBaseTrusted;
+
+    SegmentSink(SegmentInstaller installer, CheckpointWriter writer, Checkpoint base, boolean isBaseTrusted) {
+        this.installer = installer;
+        this.writer = writer;
+        this.base = base;
+        this.isBaseTrusted = isBaseTrusted;
+    }
+
+    /** Returns what need not be sent of the segment. Does no I/O. */
+    StoredSegment describeStored(long key) {
+        int segmentIndex = isBaseTrusted ? base.findSegment(key) : -1;
+        return segmentIndex < 0
+                ? new StoredSegment(key, SegmentHead.ABSENT_HASH, List.of())
+                : new StoredSegment(key, base.getHeadHash(segmentIndex), base.listDetails(segmentIndex));
+    }
+
+    void installAbsent(long key) {
+        installer.installEmpty(key);
+    }
+
+    /** The engine gets the head from the local checkpoint's loader. */
+    void keepUnchanged(long key) {
+        writer.keepSegment(key);
+    }
+
+    /** Reads a head and its suffixes from {@code body}, and returns the hash of the head. */
+    long installInline(StoredSegment stored, ByteReader body) {
+        byte[] array = body.getArray();
+        int headLength = body.readInt();
+        int headOffset = body.skip(headLength);
+        SegmentInstallation installation = installer.beginInstall(stored.key(), array, headOffset, headLength);
+        List<Range> suffixes = expectSuffixes(installation, stored);
+        int suffixesOffset = body.getOffset();
+        try {
+            for (Range suffix : suffixes) {
+                installation.writeDetails(
+                        suffix.part(), suffix.offset(), array, body.skip(suffix.length()), suffix.length());
+            }
+            installation.commit();
+        } finally {
+            installation.abort();
+        }
+        for (Range suffix : suffixes) {
+            writer.putDetails(stored.key(), suffix.part(), suffix.offset(), array, suffixesOffset, suffix.length());
+            suffixesOffset += suffix.length();
+        }
+        putHead(stored.key(), installation, array, headOffset, headLength);
+        return installation.getHash();
+    }
+
+    /** Starts a segment whose details arrive by {@link #writeRange}. {@link #finishLarge} ends it. */
+    SegmentInstallation beginInstall(long key, long expectedHash, byte[] head, int offset, int length) {
+        SegmentInstallation installation = installer.beginInstall(key, head, offset, length);
+        if (installation.getHash() != expectedHash) {
+            installation.abort();
+            throw new DamagedSegmentException(
+                    "the head of key=%x has hash=%x, expected %x".formatted(key, installation.getHash(), expectedHash));
+        }
+        return installation;
+    }
+
+    /** Returns the ranges of details that the local checkpoint lacks, by ascending part. */
+    List<Range> expectSuffixes(SegmentInstallation installation, StoredSegment stored) {
+        List<Range> suffixes = new ArrayList<>();
+        for (DetailsDescriptor descriptor : installation.getDescriptors()) {
+            DetailsVersion prefix = stored.findPrefix(descriptor);
+            int prefixLength = prefix == null ? 0 : prefix.length();
+            if (prefixLength < descriptor.length()) {
+                installation.expectSuffix(descriptor.part(), prefixLength, prefix == null ? 0 : prefix.hash());
+                suffixes.add(new Range(descriptor.part(), prefixLength, descriptor.length() - prefixLength));
+            }
+        }
+        return suffixes;
+    }
+
+    void writeRange(long key, SegmentInstallation installation, Range range, byte[] source, int sourceOffset) {
+        installation.writeDetails(range.part(), range.offset(), source, sourceOffset, range.length());
+        writer.putDetails(key, range.part(), range.offset(), source, sourceOffset, range.length());
+    }
+
+    /** The head is stored last, because it makes the segment part of the saved progress and must be verified first. */
+    void finishLarge(long key, SegmentInstallation installation, byte[] head) {
+        installation.commit();
+        putHead(key, installation, head, 0, head.length);
+    }
+
+    private void putHead(long key, SegmentInstallation installation, byte[] array, int offset, int length) {
+        List<DetailsVersion> versions = Descriptors.toVersions(installation.getDescriptors());
+        writer.putHead(key, installation.getHash(), versions, array, offset, length);
+    }
+}

@@ -1,0 +1,55 @@
+package io.cinnabar.recovery.transfer;
+
+import io.cinnabar.engine.segment.DamagedSegmentException;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.recovery.fetch.Fetch;
+import io.cinnabar.recovery.fetch.Source;
+import io.cinnabar.storage.file.StorageException;
+
+/** A fetch from the snapshot of one session. A failure to verify or store its bytes ends the session. */
+abstract class SnapshotFetch implements Fetch {
+    private final Session session;
+
+    /** What the fetches of one snapshot share. Called on the core thread. */
+    interface Session {
+        long getSnapshotIndex();
+
+        boolean isHeldBy(Source source);
+
+        boolean isEnded();
+
+        void recordProgress();
+
+        void fail(RuntimeException cause);
+    }
+
+    SnapshotFetch(Session session) {
+        this.session = session;
+    }
+
+    /** Is {@link Fetch#process}, but may also throw for damage or a full disk. */
+    abstract Runnable consume(ByteReader body);
+
+    @Override
+    public final boolean canUse(Source source) {
+        return session.isHeldBy(source);
+    }
+
+    @Override
+    public final boolean isCancelled() {
+        return session.isEnded();
+    }
+
+    @Override
+    public final Runnable process(ByteReader body) {
+        try {
+            Runnable completion = consume(body);
+            return () -> {
+                session.recordProgress();
+                completion.run();
+            };
+        } catch (DamagedSegmentException | StorageException exception) {
+            return () -> session.fail(exception);
+        }
+    }
+}

@@ -1,0 +1,266 @@
+package io.cinnabar.recovery.transfer;
+
+import io.cinnabar.engine.segment.DamagedSegmentException;
+import io.cinnabar.recovery.LocalState;
+import io.cinnabar.recovery.RecoveryContext;
+import io.cinnabar.recovery.Timeline;
+import io.cinnabar.recovery.fetch.Fetch;
+import io.cinnabar.recovery.fetch.Source;
+import io.cinnabar.recovery.fetch.SourceSet;
+import io.cinnabar.recovery.message.Message.LeaseOffer;
+import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.checkpoint.Checkpoint;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.checkpoint.CheckpointWriter;
+import io.cinnabar.storage.file.StorageException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to replace the state by a snapshot of the peers: lease it, list its keys, start an engine, fetch the
+ * segments, compare the digest and commit the checkpoint. Confined to the core thread.
+ */
+public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
+    private final RecoveryContext context;
+    private final LocalState.Factory stateFactory;
+    private final Timeline timeline;
+    private final Plan plan;
+    private final Listener listener;
+    private final LeaseClient leases;
+    private final KeyLister keyLister;
+    private @Nullable Download download;
+    private Phase phase = Phase.FETCHING;
+    private long progressNanos;
+    private long saveNanos;
+    private boolean isSaving;
+
+    /**
+     * @param isCheckpointTrusted false if the local checkpoint may be damaged or wrong, so that all bytes are fetched
+     * @param expectedBytes an estimate of the bytes to fetch
+     */
+    public record Plan(long sessionId, boolean isCheckpointTrusted, long expectedBytes) {}
+
+    /** Called on the core thread. Exactly one of the last two methods ends a transfer that is not cancelled. */
+    public interface Listener {
+        /** The new engine is ready for the entries after the snapshot. */
+        void onStateStarted(LocalState state);
+
+        /** The snapshot is now the durable checkpoint. */
+        void onTransferCommitted(LogPoint point);
+
+        /** @param cause null if the peers, rather than the bytes or the disk, are at fault */
+        void onTransferFailed(String reason, @Nullable RuntimeException cause);
+    }
+
+    private record Download(SegmentFetcher fetcher, CheckpointWriter writer) {}
+
+    private enum Phase {
+        FETCHING,
+        COMMITTING,
+        ENDED
+    }
+
+    public Transfer(
+            LocalState.Factory stateFactory, SourceSet sources, Timeline timeline, Plan plan, Listener listener) {
+        this.context = stateFactory.context();
+        this.stateFactory = stateFactory;
+        this.timeline = timeline;
+        this.plan = plan;
+        this.listener = listener;
+        // An older snapshot could not be continued by the local log, if that log is kept.
+        leases = new LeaseClient(
+                context,
+                sources,
+                plan.sessionId(),
+                stateFactory.store().getPoint().index());
+        keyLister = new KeyLister(this, context.settings().chunkBytes(), this::startDownload);
+        progressNanos = context.getNanos();
+    }
+
+    /** Returns false if the offered snapshot is not needed. */
+    public boolean handleOffer(int peerId, LeaseOffer offer) {
+        boolean isAccepted = phase == Phase.FETCHING && leases.acceptOffer(peerId, offer);
+        if (isAccepted) {
+            timeline.recordEvent("snapshot_leased");
+        }
+        return isAccepted;
+    }
+
+    public void handleDenial(int peerId, long sessionId) {
+        leases.handleDenial(peerId, sessionId);
+    }
+
+    public void handleDisconnection(int peerId) {
+        leases.handleDisconnection(peerId);
+    }
+
+    public long getChangedBytes() {
+        return download == null ? 0 : download.fetcher().getChangedBytes();
+    }
+
+    public void tick() {
+        if (phase != Phase.FETCHING) {
+            return;
+        }
+        leases.tick(download == null ? Long.MIN_VALUE : download.fetcher().getFirstNeededKey());
+        boolean isComplete = download != null && download.fetcher().getPendingCount() == 0 && leases.hasDigest();
+        if (isComplete) {
+            return;
+        }
+        if (leases.isLost()) {
+            endWithFailure("no peer holds the snapshot", null);
+        } else if (context.getNanos() - progressNanos > context.settings().maxStallNanos()) {
+            endWithFailure("no peer has sent anything for too long", null);
+        } else if (download != null) {
+            saveProgressIfDue(download);
+        }
+    }
+
+    /** Commits the checkpoint once every segment has arrived and a peer has reported its digest. */
+    public void commitIfComplete() {
+        if (phase != Phase.FETCHING || download == null || download.fetcher().getPendingCount() > 0) {
+            return;
+        }
+        timeline.recordEvent("segments_received");
+        if (!leases.hasDigest() || isSaving) {
+            return;
+        }
+        long digest = download.fetcher().getDigest();
+        if (!leases.isDigestConfirmed(digest)) {
+            fail(new DamagedSegmentException("digest=%x of the received state differs from the peers' at index=%d"
+                    .formatted(digest, getSnapshotIndex())));
+            return;
+        }
+        phase = Phase.COMMITTING;
+        leases.release();
+        LogPoint point = getPoint();
+        CheckpointWriter writer = download.writer();
+        context.background().execute(() -> commit(writer, point, digest));
+    }
+
+    /** Returns false if it is too late, because the checkpoint may already be replaced. */
+    public boolean cancel() {
+        if (phase == Phase.FETCHING) {
+            end();
+        }
+        return phase == Phase.ENDED;
+    }
+
+    @Override
+    public @Nullable Fetch pollFetch(Source source) {
+        if (phase != Phase.FETCHING) {
+            return null;
+        }
+        return download == null
+                ? keyLister.pollFetch(source)
+                : download.fetcher().pollFetch(source);
+    }
+
+    @Override
+    public long getSnapshotIndex() {
+        return getPoint().index();
+    }
+
+    @Override
+    public boolean isHeldBy(Source source) {
+        return leases.isHeldBy(source);
+    }
+
+    @Override
+    public boolean isEnded() {
+        return phase == Phase.ENDED;
+    }
+
+    @Override
+    public void recordProgress() {
+        progressNanos = context.getNanos();
+        timeline.recordEvent("first_byte");
+    }
+
+    @Override
+    public void fail(RuntimeException cause) {
+        endWithFailure(String.valueOf(cause.getMessage()), cause);
+    }
+
+    private LogPoint getPoint() {
+        return Objects.requireNonNull(leases.getPoint());
+    }
+
+    private void startDownload(long[] keys) {
+        CheckpointStore store = stateFactory.store();
+        try (Checkpoint base = store.acquireReusable()) {
+            LocalState state = stateFactory.startFromSnapshot(
+                    getPoint(), keys, base, key -> context.core().execute(() -> demand(key)));
+            state.getLoader().attach(state.getInstaller(), plan.isCheckpointTrusted() ? keys : new long[0]);
+            CheckpointWriter writer = store.createWriter(base);
+            SegmentSink sink = new SegmentSink(state.getInstaller(), writer, base, plan.isCheckpointTrusted());
+            SegmentFetcher fetcher = new SegmentFetcher(
+                    this, sink, state.getLoader(), context.settings().chunkBytes(), keys, plan.expectedBytes());
+            download = new Download(fetcher, writer);
+            saveNanos = context.getNanos();
+            timeline.recordEvent("engine_started");
+            listener.onStateStarted(state);
+        }
+    }
+
+    private void demand(long key) {
+        if (download != null) {
+            download.fetcher().demand(key);
+        }
+    }
+
+    /** Near the end a save would only delay the commit, which has to wait for it. */
+    private void saveProgressIfDue(Download current) {
+        SegmentFetcher fetcher = current.fetcher();
+        long intervalNanos = context.settings().progressIntervalNanos();
+        if (isSaving
+                || context.getNanos() - saveNanos < intervalNanos
+                || fetcher.getPendingCount() < fetcher.getTotalCount() / 4) {
+            return;
+        }
+        isSaving = true;
+        context.background().execute(() -> {
+            try {
+                current.writer().saveProgress();
+                context.core().execute(() -> {
+                    isSaving = false;
+                    saveNanos = context.getNanos();
+                });
+            } catch (StorageException exception) {
+                context.core().execute(() -> fail(exception));
+            }
+        });
+    }
+
+    private void commit(CheckpointWriter writer, LogPoint point, long digest) {
+        try {
+            boolean isCommitted = writer.commit(point, digest);
+            context.core().execute(() -> {
+                if (isCommitted) {
+                    phase = Phase.ENDED;
+                    timeline.recordEvent("checkpoint_committed");
+                    listener.onTransferCommitted(point);
+                } else {
+                    endWithFailure("the checkpoint store has moved on", null);
+                }
+            });
+        } catch (StorageException exception) {
+            context.core().execute(() -> fail(exception));
+        }
+    }
+
+    private void endWithFailure(String reason, @Nullable RuntimeException cause) {
+        if (phase != Phase.ENDED) {
+            end();
+            listener.onTransferFailed(reason, cause);
+        }
+    }
+
+    private void end() {
+        phase = Phase.ENDED;
+        leases.release();
+        if (download != null) {
+            download.writer().abort();
+        }
+    }
+}
