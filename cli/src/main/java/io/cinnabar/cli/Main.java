@@ -1,5 +1,7 @@
 package io.cinnabar.cli;
 
+import io.cinnabar.cli.server.FormatCommand;
+import io.cinnabar.cli.server.StartCommand;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -36,6 +38,8 @@ public final class Main {
 
     private static Map<String, Supplier<Object>> listSubcommands() {
         Map<String, Supplier<Object>> subcommands = new LinkedHashMap<>();
+        subcommands.put("format", () -> new FormatCommand());
+        subcommands.put("start", () -> new StartCommand());
         subcommands.put("help", () -> new CommandLine.HelpCommand());
         return subcommands;
     }

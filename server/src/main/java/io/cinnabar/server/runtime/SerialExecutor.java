@@ -37,10 +37,15 @@ final class SerialExecutor implements Executor {
     }
 
     /** Waits for the running task, and discards the others. */
-    void stop() throws InterruptedException {
+    void stop() {
         isStopped = true;
         LockSupport.unpark(thread);
-        thread.join();
+        try {
+            thread.join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("interrupted while stopping thread=" + thread.getName(), e);
+        }
     }
 
     private void runTasks() {

@@ -1,0 +1,51 @@
+package io.cinnabar.cli.server;
+
+import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.server.config.ClusterFormatter;
+import io.cinnabar.server.config.ReplicaAddress;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code cinnabar format}. */
+@Command(name = "format", description = "Creates a new cluster: a directory for each replica, and client.properties.")
+public final class FormatCommand implements Callable<Integer> {
+    @Spec
+    CommandSpec spec;
+
+    @Parameters(paramLabel = "DIRECTORY", description = "Where to create the files.")
+    Path directory;
+
+    @Option(
+            names = "--replicas",
+            paramLabel = "HOST:PORT",
+            split = ",",
+            defaultValue = "127.0.0.1:7100,127.0.0.1:7110,127.0.0.1:7120,127.0.0.1:7130,127.0.0.1:7140",
+            description = "1, 3, 5 or 7 addresses. Each replica also uses the next two ports.")
+    List<String> addresses;
+
+    @Option(names = "--tls", description = "Use TLS and tokens even on loopback. Other addresses always do.")
+    boolean isTlsForced;
+
+    @Override
+    public Integer call() throws IOException {
+        ClusterConfiguration cluster = ClusterFormatter.format(
+                directory, addresses.stream().map(ReplicaAddress::parse).toList(), isTlsForced);
+        PrintWriter out = spec.commandLine().getOut();
+        out.printf("Created cluster %s. Move each directory to its machine, and run there:%n", cluster.clusterId());
+        for (int replicaId = 1; replicaId <= cluster.getReplicaCount(); replicaId++) {
+            out.printf(
+                    "  cinnabar start %s    # %s%n",
+                    ClusterFormatter.resolveReplicaDirectory(directory, replicaId), cluster.getAddress(replicaId));
+        }
+        out.flush();
+        return 0;
+    }
+}

@@ -1,0 +1,107 @@
+package io.cinnabar.cli.server;
+
+import io.cinnabar.engine.EngineSettings;
+import io.cinnabar.engine.SchedulerKind;
+import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.recovery.RouteChoice;
+import io.cinnabar.server.Server;
+import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.server.config.ClusterFormatter;
+import io.cinnabar.server.config.ReplicaAddress;
+import io.cinnabar.server.config.ServerConfiguration;
+import io.cinnabar.server.replica.MaintenanceSettings;
+import io.cinnabar.server.replica.ReplicaSettings;
+import io.cinnabar.storage.log.LogSettings;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code cinnabar start}. */
+@Command(
+        name = "start",
+        description = "Runs one replica. A flag overrides CINNABAR_FLAG_NAME, which overrides cinnabar.properties.",
+        defaultValueProvider = ConfigurationDefaults.class)
+public final class StartCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "DIRECTORY", description = "The replica's directory, which format created.")
+    Path directory;
+
+    @Option(names = "--cluster-id", description = "The cluster's id.")
+    @Nullable
+    UUID clusterId;
+
+    @Option(names = "--replica-id", description = "This replica's position in --replicas, from 1.")
+    int replicaId;
+
+    @Option(names = "--replicas", paramLabel = "HOST:PORT", split = ",", description = "All replicas' addresses.")
+    List<String> addresses = List.of();
+
+    @Option(names = "--data-directory", description = "The log and checkpoint, relative to DIRECTORY.")
+    Path dataDirectory = Path.of(ClusterFormatter.DATA_DIRECTORY);
+
+    @Option(names = "--workers", description = "Threads that execute commands.")
+    int workerCount = Math.min(8, Runtime.getRuntime().availableProcessors());
+
+    @Option(names = "--scheduler", description = "One of ${COMPLETION-CANDIDATES}.")
+    SchedulerKind scheduler = EngineSettings.DEFAULT.scheduler();
+
+    @Option(names = "--route", description = "How to catch up: one of ${COMPLETION-CANDIDATES}.")
+    RouteChoice route = RouteChoice.AUTO;
+
+    @Option(names = "--checkpoint-log-bytes", description = "The log growth that triggers a checkpoint.")
+    long checkpointLogBytes = MaintenanceSettings.DEFAULT.checkpointLogBytes();
+
+    @Option(names = "--log-retention-bytes", description = "The log that is kept for replicas that are behind.")
+    long logRetentionBytes = LogSettings.DEFAULT.retentionBytes();
+
+    @Option(
+            names = "--peer-proxy",
+            paramLabel = "ID=HOST:PORT",
+            split = ",",
+            description = "Where to dial a peer, instead of at its own peer port.")
+    Map<Integer, String> peerProxies = Map.of();
+
+    @Option(names = "--exit-with-parent", description = "Exit when standard input closes.")
+    boolean exitsWithParent;
+
+    @Override
+    public Integer call() throws IOException {
+        Server server = new Server(createConfiguration(), InventoryStateMachine::create);
+        // The disk is consistent at every instant, so the process ends without freeing anything.
+        server.getFailure().thenRun(() -> Runtime.getRuntime().halt(ExitCode.SOFTWARE));
+        Runtime.getRuntime().addShutdownHook(new Thread(server::drain, "shutdown"));
+        if (exitsWithParent) {
+            System.in.transferTo(OutputStream.nullOutputStream());
+            Runtime.getRuntime().halt(ExitCode.OK);
+        }
+        server.getFailure().join();
+        return ExitCode.SOFTWARE;
+    }
+
+    private ServerConfiguration createConfiguration() {
+        if (clusterId == null) {
+            throw new IllegalArgumentException("cluster-id is set neither by a flag nor in " + directory);
+        }
+        Map<Integer, InetSocketAddress> dialAddresses = new HashMap<>();
+        peerProxies.forEach((peerId, address) ->
+                dialAddresses.put(peerId, ReplicaAddress.parse(address).resolveClientAddress()));
+        return new ServerConfiguration(
+                new ClusterConfiguration(
+                        clusterId, addresses.stream().map(ReplicaAddress::parse).toList()),
+                replicaId,
+                directory.resolve(dataDirectory),
+                directory.resolve(ClusterFormatter.SECURITY_DIRECTORY),
+                dialAddresses,
+                ReplicaSettings.create(scheduler, workerCount, route, checkpointLogBytes, logRetentionBytes));
+    }
+}

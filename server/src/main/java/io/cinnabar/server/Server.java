@@ -1,0 +1,117 @@
+package io.cinnabar.server;
+
+import io.cinnabar.engine.StateMachine;
+import io.cinnabar.server.config.ServerConfiguration;
+import io.cinnabar.server.network.ClientListener;
+import io.cinnabar.server.network.ClientListenerSettings;
+import io.cinnabar.server.network.NettyPeerTransport;
+import io.cinnabar.server.network.PeerSettings;
+import io.cinnabar.server.replica.Replica;
+import io.cinnabar.server.replica.ReplicaEnvironment;
+import io.cinnabar.server.runtime.ReplicaThreads;
+import io.cinnabar.server.security.ServerSecurity;
+import io.cinnabar.storage.file.DiskFileSystem;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A replica with real threads, files and sockets. */
+public final class Server implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
+
+    private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+
+    /** Closed from first to last. */
+    private final ArrayDeque<Runnable> closeActions = new ArrayDeque<>();
+
+    private final Replica replica;
+
+    /** Opens the data directory, and starts to join the cluster and to listen for clients. */
+    public Server(ServerConfiguration configuration, Supplier<StateMachine> stateMachines) throws IOException {
+        try {
+            int replicaId = configuration.replicaId();
+            ServerSecurity security =
+                    ServerSecurity.load(configuration.securityDirectory(), configuration.cluster(), replicaId);
+            closeActions.add(security::close);
+            NettyPeerTransport transport = new NettyPeerTransport(
+                    configuration.cluster(),
+                    replicaId,
+                    security,
+                    PeerSettings.DEFAULT.withDialAddresses(configuration.dialAddresses()));
+            closeActions.addFirst(transport::close);
+            ReplicaThreads threads =
+                    new ReplicaThreads(configuration.settings().engine().workerCount(), this::onTaskFailure);
+            closeActions.addFirst(threads::close);
+            replica = Replica.open(
+                    new ReplicaEnvironment(
+                            configuration.getIdentity(),
+                            stateMachines,
+                            new DiskFileSystem(configuration.dataDirectory()),
+                            transport,
+                            threads.getExecutors(),
+                            System::nanoTime,
+                            System::currentTimeMillis,
+                            ManagementFactory.getRuntimeMXBean().getUptime(),
+                            new SecureRandom().nextLong()),
+                    configuration.settings());
+            closeActions.addLast(replica::close);
+            threads.startTimer(replica::tick);
+            transport.start(replica.getPeerListener());
+            ClientListener listener = ClientListener.start(
+                    configuration.cluster(),
+                    replicaId,
+                    security,
+                    replica,
+                    stateMachines,
+                    ClientListenerSettings.DEFAULT);
+            closeActions.addFirst(listener::close);
+            LOGGER.info(
+                    "replicaId={} listens on {}",
+                    replicaId,
+                    configuration.cluster().getAddress(replicaId));
+        } catch (IOException | RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    public Replica getReplica() {
+        return replica;
+    }
+
+    /**
+     * Completes with the first exception of any task, such as a failed sync. The replica's state is then undefined, so
+     * the process must exit without draining.
+     */
+    public CompletableFuture<Throwable> getFailure() {
+        return failure;
+    }
+
+    /** Refuses new requests, hands over leadership, and waits a few seconds at most for the admitted requests. */
+    public void drain() {
+        CompletableFuture<Boolean> isDrained = new CompletableFuture<>();
+        replica.drain(() -> isDrained.complete(true));
+        isDrained.completeOnTimeout(false, DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        LOGGER.info("stopping: isDrained={}", isDrained.join());
+    }
+
+    @Override
+    public synchronized void close() {
+        while (!closeActions.isEmpty()) {
+            closeActions.remove().run();
+        }
+    }
+
+    private void onTaskFailure(Thread thread, Throwable cause) {
+        LOGGER.error("the replica stops, because a task failed on thread={}", thread.getName(), cause);
+        failure.complete(cause);
+    }
+}

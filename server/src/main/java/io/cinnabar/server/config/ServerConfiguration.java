@@ -1,0 +1,25 @@
+package io.cinnabar.server.config;
+
+import io.cinnabar.server.replica.ReplicaSettings;
+import io.cinnabar.storage.metadata.DirectoryIdentity;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Map;
+
+/**
+ * All that one replica's process is told.
+ *
+ * @param dialAddresses by replica id, where to reach a peer instead of at its own peer port, as through a proxy
+ */
+public record ServerConfiguration(
+        ClusterConfiguration cluster,
+        int replicaId,
+        Path dataDirectory,
+        Path securityDirectory,
+        Map<Integer, InetSocketAddress> dialAddresses,
+        ReplicaSettings settings) {
+
+    public DirectoryIdentity getIdentity() {
+        return new DirectoryIdentity(cluster.clusterId(), replicaId, cluster.getReplicaCount());
+    }
+}

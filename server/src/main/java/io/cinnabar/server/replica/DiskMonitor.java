@@ -1,0 +1,81 @@
+package io.cinnabar.server.replica;
+
+import io.cinnabar.engine.checkpoint.Scrubber;
+import io.cinnabar.storage.file.DamagedFileException;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Scrubs the log and the checkpoint, and watches the free space. Damage found here loses nothing, because the state is
+ * in memory: the next checkpoint replaces the damaged files. Confined to the core thread.
+ */
+final class DiskMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DiskMonitor.class);
+    private static final long INTERVAL_NANOS = 250_000_000;
+    private static final int LOG_SCRUB_BYTES = 1024 * 1024;
+
+    private final ReplicaEnvironment environment;
+    private final ReplicaStorage storage;
+    private final Executor core;
+    private final Runnable checkpointRequest;
+    private final Scrubber checkpointScrubber;
+    private long stepNanos;
+    private boolean isStepRunning;
+    private long freeBytes = Long.MAX_VALUE;
+    private int damageCount;
+
+    DiskMonitor(
+            ReplicaEnvironment environment,
+            ReplicaSettings settings,
+            ReplicaStorage storage,
+            Executor core,
+            Runnable checkpointRequest) {
+        this.environment = environment;
+        this.storage = storage;
+        this.core = core;
+        this.checkpointRequest = checkpointRequest;
+        checkpointScrubber = new Scrubber(
+                storage.checkpoints(),
+                settings.checkpoint(),
+                core,
+                environment.executors().background(),
+                this::onDamage);
+    }
+
+    void tick(long nowNanos) {
+        checkpointScrubber.tick(nowNanos);
+        if (!isStepRunning && Math.abs(nowNanos - stepNanos) >= INTERVAL_NANOS) {
+            stepNanos = nowNanos;
+            isStepRunning = true;
+            environment.executors().background().execute(this::examineDisk);
+        }
+    }
+
+    long getFreeBytes() {
+        return freeBytes;
+    }
+
+    int getDamageCount() {
+        return damageCount;
+    }
+
+    private void examineDisk() {
+        try {
+            storage.log().scrub(LOG_SCRUB_BYTES);
+        } catch (DamagedFileException e) {
+            core.execute(() -> onDamage(e));
+        }
+        long measuredBytes = environment.fileSystem().getFreeBytes();
+        core.execute(() -> {
+            freeBytes = measuredBytes;
+            isStepRunning = false;
+        });
+    }
+
+    private void onDamage(DamagedFileException damage) {
+        LOGGER.error("a new checkpoint will replace damaged data: {}", damage.getMessage());
+        damageCount++;
+        checkpointRequest.run();
+    }
+}

@@ -1,0 +1,42 @@
+package io.cinnabar.server.replica;
+
+/** Compares the recent commit latency with the normal one, so that background work can yield. Core thread only. */
+final class LatencyMonitor {
+    private static final long WINDOW_NANOS = 50_000_000;
+
+    // The normal latency follows a fall within a second, and a rise only over many seconds.
+    private static final double FALL_WEIGHT = 0.05;
+    private static final double RISE_WEIGHT = 0.004;
+
+    private long windowStartNanos;
+    private long totalNanos;
+    private int sampleCount;
+    private double normalNanos;
+    private double ratio = 1;
+
+    void recordLatency(long nanos) {
+        totalNanos += nanos;
+        sampleCount++;
+    }
+
+    void tick(long nowNanos) {
+        if (Math.abs(nowNanos - windowStartNanos) < WINDOW_NANOS) {
+            return;
+        }
+        ratio = 1;
+        if (totalNanos > 0) {
+            double meanNanos = (double) totalNanos / sampleCount;
+            double weight = normalNanos == 0 ? 1 : meanNanos < normalNanos ? FALL_WEIGHT : RISE_WEIGHT;
+            normalNanos += weight * (meanNanos - normalNanos);
+            ratio = meanNanos / normalNanos;
+        }
+        windowStartNanos = nowNanos;
+        totalNanos = 0;
+        sampleCount = 0;
+    }
+
+    /** Returns the last window's mean latency divided by the normal one, or 1 without traffic. */
+    double getRatio() {
+        return ratio;
+    }
+}

@@ -1,0 +1,26 @@
+package io.cinnabar.server.replica;
+
+/**
+ * When the leader appends checkpoint and sweep markers. Times are log time.
+ *
+ * @param checkpointLogBytes the log growth that triggers a checkpoint, or the size of all heads if that is larger
+ * @param minCheckpointMillis the least time between checkpoints, unless the log has grown by half its retention
+ * @param maxCheckpointMillis the most time between checkpoints, which also bounds how long a divergence goes unnoticed
+ * @param sweepMillis the time in which every segment is swept once
+ * @param minFreeBytes commands are refused when the disk has less than this free beside the room for one checkpoint
+ */
+public record MaintenanceSettings(
+        long checkpointLogBytes,
+        long minCheckpointMillis,
+        long maxCheckpointMillis,
+        long sweepMillis,
+        long minFreeBytes) {
+    public static final MaintenanceSettings DEFAULT =
+            new MaintenanceSettings(512L << 20, 20_000, 60_000, 30_000, 256L << 20);
+
+    /** Returns these settings with checkpoints triggered by {@code logBytes}, and proportionally often. */
+    public MaintenanceSettings withCheckpointLogBytes(long logBytes) {
+        long minMillis = Math.min(maxCheckpointMillis, minCheckpointMillis * logBytes / checkpointLogBytes);
+        return new MaintenanceSettings(logBytes, minMillis, maxCheckpointMillis, sweepMillis, minFreeBytes);
+    }
+}

@@ -1,0 +1,70 @@
+package io.cinnabar.server.replica;
+
+import io.cinnabar.engine.SweepEntry;
+import io.cinnabar.storage.EntryType;
+import io.cinnabar.storage.LogEntry;
+import java.util.function.LongSupplier;
+
+/**
+ * Decides when the leader appends checkpoint and sweep markers. Every replica follows the dispatched entries, so a new
+ * leader continues the schedule. Confined to the core thread.
+ */
+final class MarkerScheduler {
+    private static final byte[] NO_PAYLOAD = new byte[0];
+
+    /** How long a proposed checkpoint marker may take to commit before it is presumed lost. */
+    private static final long PROPOSAL_TIMEOUT_MILLIS = 5_000;
+
+    private final MaintenanceSettings settings;
+    private final long retentionBytes;
+    private final ProposalRouter router;
+    private final LongSupplier headBytes;
+    private long logTime;
+    private long checkpointTime;
+    private long bytesSinceCheckpoint;
+    private long proposalExpiryTime;
+    private long sweepTime;
+    private int nextBucket;
+
+    MarkerScheduler(MaintenanceSettings settings, long retentionBytes, ProposalRouter router, LongSupplier headBytes) {
+        this.settings = settings;
+        this.retentionBytes = retentionBytes;
+        this.router = router;
+        this.headBytes = headBytes;
+    }
+
+    void onDispatched(LogEntry entry) {
+        logTime = entry.logTime();
+        bytesSinceCheckpoint += entry.getEncodedLength();
+        if (entry.type() == EntryType.CHECKPOINT || checkpointTime == 0) {
+            checkpointTime = logTime;
+            bytesSinceCheckpoint = 0;
+            proposalExpiryTime = 0;
+        }
+        if (entry.type() == EntryType.SWEEP && logTime >= sweepTime + settings.sweepMillis()) {
+            nextBucket = SweepEntry.getBucket(entry.payload());
+        }
+    }
+
+    /** Proposes the markers that are due. Called on the leader only. */
+    void proposeDueMarkers() {
+        if (logTime >= proposalExpiryTime && isCheckpointDue()) {
+            proposalExpiryTime = logTime + PROPOSAL_TIMEOUT_MILLIS;
+            router.propose(EntryType.CHECKPOINT, NO_PAYLOAD);
+        }
+        if (logTime - sweepTime >= Math.max(1, settings.sweepMillis() / SweepEntry.BUCKET_COUNT)) {
+            sweepTime = logTime;
+            nextBucket = (nextBucket + 1) % SweepEntry.BUCKET_COUNT;
+            router.propose(EntryType.SWEEP, SweepEntry.encode(nextBucket));
+        }
+    }
+
+    private boolean isCheckpointDue() {
+        long elapsedMillis = logTime - checkpointTime;
+        return elapsedMillis >= settings.maxCheckpointMillis()
+                || bytesSinceCheckpoint >= retentionBytes / 2
+                || (elapsedMillis >= settings.minCheckpointMillis()
+                        && bytesSinceCheckpoint >= settings.checkpointLogBytes()
+                        && bytesSinceCheckpoint >= headBytes.getAsLong());
+    }
+}

@@ -1,0 +1,70 @@
+package io.cinnabar.server.replica;
+
+import io.cinnabar.consensus.Raft;
+import io.cinnabar.consensus.RaftMessage;
+import io.cinnabar.consensus.RaftMessageCodec;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.protocol.admin.StateDigest;
+import io.cinnabar.recovery.Recovery;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decodes peers' messages on the network's threads, and passes each to its component on the core thread. */
+record PeerMessageRouter(
+        Executor core,
+        Raft raft,
+        Recovery recovery,
+        ProposalRouter proposals,
+        DigestMonitor digests,
+        IntConsumer connectionListener)
+        implements PeerListener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerMessageRouter.class);
+    private static final PeerMessageType[] TYPES = PeerMessageType.values();
+
+    @Override
+    public void onConnected(int peerId) {
+        core.execute(() -> {
+            raft.onPeerConnected(peerId);
+            recovery.onPeerConnected(peerId);
+            connectionListener.accept(peerId);
+        });
+    }
+
+    @Override
+    public void onDisconnected(int peerId) {
+        core.execute(() -> {
+            raft.onPeerDisconnected(peerId);
+            recovery.onPeerDisconnected(peerId);
+        });
+    }
+
+    @Override
+    public void onControlMessage(int peerId, byte[] message) {
+        ByteReader reader = new ByteReader(message);
+        try {
+            switch (reader.readEnum(TYPES)) {
+                case RAFT -> {
+                    RaftMessage raftMessage = RaftMessageCodec.decode(reader);
+                    core.execute(() -> raft.receive(peerId, raftMessage));
+                }
+                case RECOVERY -> recovery.receive(peerId, reader.readBytes(reader.getRemaining()));
+                case PROPOSAL -> core.execute(proposals.decode(reader));
+                case DIGESTS -> {
+                    List<StateDigest> peerDigests = reader.readList(StateDigest::decode);
+                    core.execute(() -> digests.setPeerDigests(peerId, peerDigests));
+                }
+            }
+        } catch (MalformedMessageException e) {
+            LOGGER.warn("dropped a malformed message from peerId={}: {}", peerId, e.getMessage());
+        }
+    }
+
+    @Override
+    public void onBulkMessage(int peerId, byte[] message) {
+        recovery.receive(peerId, message);
+    }
+}

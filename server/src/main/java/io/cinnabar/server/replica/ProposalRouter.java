@@ -1,0 +1,109 @@
+package io.cinnabar.server.replica;
+
+import io.cinnabar.consensus.Raft;
+import io.cinnabar.engine.CommandBatch;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.storage.EntryType;
+import io.cinnabar.storage.LogEntry;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Carries an entry from any replica to the leader's log, at most once for each call of {@link #propose}. Confined to
+ * the core thread.
+ */
+final class ProposalRouter {
+    private static final int HEADER_BYTES = 2 + 3 * Long.BYTES + Integer.BYTES;
+    private static final long MAX_QUEUED_BYTES = 64L << 20;
+    private static final EntryType[] ENTRY_TYPES = EntryType.values();
+
+    private record Proposal(EntryType type, byte[] payload) {}
+
+    private final int replicaId;
+    private final long incarnation;
+    private final Raft raft;
+    private final PeerTransport transport;
+    private long sentCount;
+
+    // The leader's state, valid for one term.
+    private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
+    private final Map<Long, Long> lastNumberByIncarnation = new HashMap<>();
+    private long queuedBytes;
+    private long term;
+
+    ProposalRouter(int replicaId, long incarnation, Raft raft, PeerTransport transport) {
+        this.replicaId = replicaId;
+        this.incarnation = incarnation;
+        this.raft = raft;
+        this.transport = transport;
+    }
+
+    /** Sends the entry to the current leader, which may lose it. Returns false if there is none. */
+    boolean propose(EntryType type, byte[] payload) {
+        int leaderId = raft.getLeaderId();
+        if (leaderId == replicaId) {
+            resetOnNewTerm();
+            enqueue(type, payload);
+        } else if (leaderId != Raft.NO_REPLICA) {
+            ByteWriter message = new ByteWriter(HEADER_BYTES + payload.length).writeEnum(PeerMessageType.PROPOSAL);
+            message.writeLong(raft.getTerm()).writeLong(incarnation).writeLong(++sentCount);
+            transport.sendControl(
+                    leaderId, message.writeEnum(type).writeSizedBytes(payload).finish());
+        }
+        return leaderId != Raft.NO_REPLICA;
+    }
+
+    /** Decodes a peer's proposal on the calling thread, and returns the task that handles it on the core thread. */
+    Runnable decode(ByteReader message) {
+        long senderTerm = message.readLong();
+        long senderIncarnation = message.readLong();
+        long number = message.readLong();
+        EntryType type = message.readEnum(ENTRY_TYPES);
+        byte[] payload = message.readSizedBytes();
+        if (payload.length > LogEntry.MAX_PAYLOAD_BYTES) {
+            throw new MalformedMessageException("payload length=%d is too large".formatted(payload.length));
+        }
+        switch (type) {
+            case COMMANDS -> CommandBatch.validate(payload);
+            case CHECKPOINT, DIGEST, SNAPSHOT -> {}
+            default -> throw new MalformedMessageException("a peer may not propose type=" + type);
+        }
+        return () -> {
+            resetOnNewTerm();
+            if (senderTerm == term && number > lastNumberByIncarnation.getOrDefault(senderIncarnation, 0L)) {
+                lastNumberByIncarnation.put(senderIncarnation, number);
+                enqueue(type, payload);
+            }
+        };
+    }
+
+    /** Appends what Raft has room for. */
+    void flush() {
+        resetOnNewTerm();
+        for (Proposal next; (next = queue.peek()) != null; ) {
+            if (raft.propose(next.type(), next.payload()) == Raft.REFUSED) {
+                return;
+            }
+            queuedBytes -= LogEntry.HEADER_BYTES + queue.remove().payload().length;
+        }
+    }
+
+    private void enqueue(EntryType type, byte[] payload) {
+        if (raft.getLeaderId() == replicaId && queuedBytes < MAX_QUEUED_BYTES) {
+            queue.add(new Proposal(type, payload));
+            queuedBytes += LogEntry.HEADER_BYTES + payload.length;
+        }
+    }
+
+    private void resetOnNewTerm() {
+        if (term != raft.getTerm()) {
+            term = raft.getTerm();
+            queue.clear();
+            queuedBytes = 0;
+            lastNumberByIncarnation.clear();
+        }
+    }
+}

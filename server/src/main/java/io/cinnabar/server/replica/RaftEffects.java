@@ -1,0 +1,94 @@
+package io.cinnabar.server.replica;
+
+import io.cinnabar.consensus.Raft;
+import io.cinnabar.consensus.RaftMessage;
+import io.cinnabar.consensus.RaftMessageCodec;
+import io.cinnabar.consensus.RaftOutput;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.storage.LogEntry;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/** Creates a replica's {@link Raft} and carries out its effects on the network and the disk. Core thread only. */
+final class RaftEffects implements RaftOutput {
+    private final ReplicaEnvironment environment;
+    private final ReplicaStorage storage;
+    private final ReadPipeline reads;
+    private final Executor core;
+    private final Raft raft;
+    private boolean isLogStarted;
+
+    RaftEffects(
+            ReplicaEnvironment environment,
+            ReplicaSettings settings,
+            ReplicaStorage storage,
+            ReadPipeline reads,
+            Executor core) {
+        this.environment = environment;
+        this.storage = storage;
+        this.reads = reads;
+        this.core = core;
+        raft = new Raft(
+                settings.raft(),
+                environment.getReplicaId(),
+                environment.getReplicaCount(),
+                environment.incarnation(),
+                storage.restartState(),
+                this,
+                environment.incarnation());
+    }
+
+    Raft getRaft() {
+        return raft;
+    }
+
+    void flush() {
+        raft.flush();
+        // Starting the log removes a damaged tail, which is the evidence for the stale flag until that is durable.
+        if (!isLogStarted && raft.isMetadataDurable()) {
+            isLogStarted = true;
+            ReplicaExecutors executors = environment.executors();
+            storage.log()
+                    .start(
+                            executors.log(),
+                            executors.background(),
+                            sequence -> core.execute(() -> raft.onLogSynced(sequence)));
+        }
+        storage.log().advanceCommitIndex(Math.min(raft.getCommitIndex(), raft.getSyncedIndex()));
+    }
+
+    @Override
+    public void send(int to, RaftMessage message) {
+        ByteWriter writer = new ByteWriter(1 + RaftMessageCodec.getMaxEncodedLength(message));
+        RaftMessageCodec.encode(message, writer.writeEnum(PeerMessageType.RAFT));
+        environment.transport().sendControl(to, writer.finish());
+    }
+
+    @Override
+    public void appendToLog(long sequence, List<LogEntry> entries, long commitIndex) {
+        storage.log().append(sequence, entries, commitIndex);
+    }
+
+    @Override
+    public void resetLog(long sequence, long index, long term) {
+        storage.log().reset(sequence, index, term);
+    }
+
+    @Override
+    public void saveMetadata(long sequence, byte[] metadata) {
+        environment.executors().metadata().execute(() -> {
+            storage.directory().writeMetadata(metadata);
+            core.execute(() -> raft.onMetadataSynced(sequence));
+        });
+    }
+
+    @Override
+    public void onReadIndex(long id, long index) {
+        reads.onReadIndex(id, index);
+    }
+
+    @Override
+    public void onReadIndexFailed(long id) {
+        reads.onReadIndexFailed(id);
+    }
+}

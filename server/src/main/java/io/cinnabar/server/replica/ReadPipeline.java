@@ -1,0 +1,95 @@
+package io.cinnabar.server.replica;
+
+import io.cinnabar.consensus.Raft;
+import io.cinnabar.engine.Engine;
+import io.cinnabar.protocol.Refusal;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Makes reads linearizable: asks Raft for a read index after they arrive, and dispatches them behind that entry.
+ * Confined to the core thread.
+ */
+final class ReadPipeline {
+    private record Read(RequestBatch batch, RequestGroup group) {}
+
+    private record ConfirmedRound(long readIndex, List<Read> reads) {}
+
+    private final RequestSettings settings;
+    private final AdmissionLimit limit;
+    private final Map<Long, List<Read>> unconfirmedByRoundId = new TreeMap<>();
+    private final ArrayDeque<ConfirmedRound> confirmed = new ArrayDeque<>();
+    private final ArrayDeque<RequestGroup> unanswered = new ArrayDeque<>();
+    private List<Read> unrequested = new ArrayList<>();
+    private long lastRoundId;
+
+    ReadPipeline(RequestSettings settings) {
+        this.settings = settings;
+        this.limit = new AdmissionLimit(settings.maxOutstandingBytes());
+    }
+
+    AdmissionLimit getLimit() {
+        return limit;
+    }
+
+    void add(RequestBatch batch, long nowNanos) {
+        RequestGroup group = new RequestGroup(List.of(batch), limit, nowNanos);
+        unrequested.add(new Read(batch, group));
+        unanswered.add(group);
+    }
+
+    void requestReadIndex(Raft raft) {
+        if (!unrequested.isEmpty()) {
+            unconfirmedByRoundId.put(++lastRoundId, unrequested);
+            unrequested = new ArrayList<>();
+            raft.requestReadIndex(lastRoundId);
+        }
+    }
+
+    void onReadIndex(long roundId, long readIndex) {
+        List<Read> reads = unconfirmedByRoundId.remove(roundId);
+        if (reads != null) {
+            confirmed.add(new ConfirmedRound(readIndex, reads));
+        }
+    }
+
+    void onReadIndexFailed(long roundId) {
+        List<Read> reads = unconfirmedByRoundId.remove(roundId);
+        if (reads != null) {
+            reads.forEach(read -> read.group().refuse(Refusal.NO_LEADER));
+        }
+    }
+
+    void dispatchConfirmed(Engine engine, long dispatchedIndex) {
+        for (ConfirmedRound round; (round = confirmed.peek()) != null; confirmed.remove()) {
+            if (round.readIndex() > dispatchedIndex || !engine.hasReadCapacity()) {
+                return;
+            }
+            for (Read read : round.reads()) {
+                engine.dispatchReads(read.batch().envelopes(), 0, read.batch().count(), read.group()::complete);
+            }
+        }
+    }
+
+    void tick(long nowNanos) {
+        for (RequestGroup oldest; (oldest = unanswered.peek()) != null; unanswered.remove()) {
+            if (!oldest.isAnswered() && nowNanos - oldest.getStartNanos() <= settings.timeoutNanos()) {
+                break;
+            }
+            oldest.refuse(Refusal.OVERLOADED);
+        }
+        confirmed.removeIf(round -> round.reads().getLast().group().isAnswered()
+                && round.reads().getFirst().group().isAnswered());
+    }
+
+    void refuseAll(Refusal refusal) {
+        unanswered.forEach(group -> group.refuse(refusal));
+        unanswered.clear();
+        unrequested.clear();
+        unconfirmedByRoundId.clear();
+        confirmed.clear();
+    }
+}

@@ -1,0 +1,303 @@
+package io.cinnabar.server.replica;
+
+import io.cinnabar.consensus.Raft;
+import io.cinnabar.consensus.Role;
+import io.cinnabar.engine.Engine;
+import io.cinnabar.protocol.Refusal;
+import io.cinnabar.protocol.admin.AdminRequest;
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.recovery.Recovery;
+import io.cinnabar.recovery.RecoveryContext;
+import io.cinnabar.storage.EntryType;
+import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.LogPoint;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica: joins consensus, storage, the engine and recovery, without threads, clocks or sockets of its own. Public
+ * methods are thread-safe; everything else runs on the core executor.
+ */
+public final class Replica implements RequestHandler, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+    private static final byte[] NO_PAYLOAD = new byte[0];
+
+    private final ReplicaEnvironment environment;
+    private final ReplicaSettings settings;
+    private final ReplicaStorage storage;
+    private final Executor core;
+    private final RaftEffects raftEffects;
+    private final Raft raft;
+    private final LeadershipMonitor leadership;
+    private final ProposalRouter proposals;
+    private final LatencyMonitor latencyMonitor = new LatencyMonitor();
+    private final CommandPipeline commands;
+    private final ReadPipeline reads;
+    private final RequestPath requests;
+    private final StateHolder state;
+    private final MarkerScheduler markers;
+    private final DiskMonitor disk;
+    private final Recovery recovery;
+    private final long startMillis;
+    private final AtomicBoolean isTickQueued = new AtomicBoolean();
+    private volatile long logTime;
+    private int repairCount;
+    private @Nullable Runnable drainListener;
+
+    private Replica(ReplicaEnvironment environment, ReplicaSettings settings, ReplicaStorage storage) {
+        this.environment = environment;
+        this.settings = settings;
+        this.storage = storage;
+        startMillis = environment.wallClock().getAsLong() - environment.uptimeMillis();
+        core = new FlushingExecutor(environment.executors().core(), this::flush);
+        reads = new ReadPipeline(settings.requests());
+        raftEffects = new RaftEffects(environment, settings, storage, reads, core);
+        raft = raftEffects.getRaft();
+        leadership = new LeadershipMonitor(raft, settings.requests().leaderlessNanos());
+        proposals = new ProposalRouter(
+                environment.getReplicaId(), environment.incarnation(), raft, environment.transport());
+        commands = new CommandPipeline(environment.incarnation(), settings.requests(), proposals, latencyMonitor);
+        requests = new RequestPath(commands, reads, core, environment.nanoClock());
+        state = new StateHolder(environment, settings, storage.checkpoints(), core, this::repairState);
+        markers = new MarkerScheduler(
+                settings.maintenance(), settings.log().retentionBytes(), proposals, this::getHeadBytes);
+        disk = new DiskMonitor(
+                environment, settings, storage, core, () -> proposals.propose(EntryType.CHECKPOINT, NO_PAYLOAD));
+        recovery = new Recovery(
+                new RecoveryContext(
+                        environment.getReplicaId(),
+                        environment.getReplicaCount(),
+                        settings.recovery(),
+                        new Host(),
+                        core,
+                        environment.executors().background(),
+                        environment.nanoClock(),
+                        environment.getNanos() - TimeUnit.MILLISECONDS.toNanos(environment.uptimeMillis()),
+                        environment.incarnation()),
+                storage.log(),
+                storage.checkpoints(),
+                settings.checkpoint());
+    }
+
+    /** Opens the data directory, with blocking I/O. The caller then calls {@link #tick} and connects the peers. */
+    public static Replica open(ReplicaEnvironment environment, ReplicaSettings settings) {
+        Replica replica = new Replica(environment, settings, ReplicaStorage.open(environment, settings));
+        replica.core.execute(() -> {
+            replica.raft.tick(environment.getNanos(), environment.wallClock().getAsLong());
+            replica.recovery.start();
+        });
+        return replica;
+    }
+
+    public PeerListener getPeerListener() {
+        return new PeerMessageRouter(core, raft, recovery, proposals, state.getDigestMonitor(), peerId -> {
+            if (peerId == raft.getLeaderId()) {
+                commands.resendAll(environment.getNanos());
+            }
+        });
+    }
+
+    /** Advances timeouts and pacing; call it every few milliseconds. */
+    public void tick() {
+        if (!isTickQueued.getAndSet(true)) {
+            core.execute(this::advanceTime);
+        }
+    }
+
+    @Override
+    public void submit(RequestBatch batch) {
+        requests.submit(batch);
+    }
+
+    @Override
+    public void administer(AdminRequest request, Consumer<ReplicaStatus> callback) {
+        core.execute(() -> {
+            switch (request.action()) {
+                case GET_STATUS -> {}
+                case COMPUTE_DIGEST -> proposals.propose(EntryType.DIGEST, NO_PAYLOAD);
+                case CHECKPOINT -> proposals.propose(EntryType.CHECKPOINT, NO_PAYLOAD);
+                case TRANSFER_LEADERSHIP -> leadership.transferLeadership(request.argument());
+            }
+            callback.accept(getStatus());
+        });
+    }
+
+    @Override
+    public boolean isServing() {
+        return requests.getRefusal() == null;
+    }
+
+    @Override
+    public long getLogTime() {
+        return logTime;
+    }
+
+    /** Refuses new requests, and runs {@code listener} once the others are answered and another replica leads. */
+    public void drain(Runnable listener) {
+        core.execute(() -> drainListener = listener);
+    }
+
+    /** Frees memory and files. The executors must have stopped. */
+    @Override
+    public void close() {
+        recovery.close();
+        state.close();
+        storage.close();
+    }
+
+    private void advanceTime() {
+        isTickQueued.set(false);
+        long nowNanos = environment.getNanos();
+        raft.tick(nowNanos, environment.wallClock().getAsLong());
+        recovery.tick();
+        commands.tick(nowNanos);
+        reads.tick(nowNanos);
+        latencyMonitor.tick(nowNanos);
+        state.tick(nowNanos);
+        if (!recovery.isRecovering()) {
+            disk.tick(nowNanos);
+            requests.setDiskFull(disk.getFreeBytes() < settings.maintenance().minFreeBytes() + getHeadBytes());
+            storage.log().discardBefore(storage.checkpoints().getPoint().index(), recovery.getRetainIndex());
+            if (raft.getRole() == Role.LEADER) {
+                markers.proposeDueMarkers();
+            }
+        }
+        if (drainListener != null
+                && !leadership.transferLeadership(Raft.NO_REPLICA)
+                && requests.getOutstandingBytes() == 0) {
+            drainListener.run();
+        }
+    }
+
+    /** Turns the inputs since the last flush into messages, log writes and dispatched entries. */
+    private void flush() {
+        long nowNanos = environment.getNanos();
+        if (leadership.pollNewLeader(nowNanos)) {
+            commands.resendAll(nowNanos);
+        }
+        sendRequests(nowNanos);
+        recovery.poll();
+        sendRequests(nowNanos); // Dispatch makes room in the pipeline, and recovery appends entries.
+        raft.releaseEntries(recovery.getDispatchedIndex());
+        requests.setRefusal(findRefusal(nowNanos));
+        reads.dispatchConfirmed(state.getEngine(), recovery.getDispatchedIndex());
+    }
+
+    private void sendRequests(long nowNanos) {
+        commands.flush(nowNanos);
+        proposals.flush();
+        reads.requestReadIndex(raft);
+        raftEffects.flush();
+    }
+
+    private @Nullable Refusal findRefusal(long nowNanos) {
+        if (recovery.isRecovering() || !raft.getVotingState().isVoting()) {
+            return Refusal.RECOVERING;
+        }
+        if (!leadership.hasRecentLeader(nowNanos)) {
+            return Refusal.NO_LEADER;
+        }
+        if (!isLogTimeCurrent()) {
+            return Refusal.RECOVERING;
+        }
+        return drainListener == null ? null : Refusal.DRAINING;
+    }
+
+    /** Clients derive deadlines from the log time, so serving starts only after an entry of the leader's term. */
+    private boolean isLogTimeCurrent() {
+        Refusal refusal = requests.getRefusal();
+        return refusal == null
+                || refusal == Refusal.DRAINING
+                || state.getEngine().getDispatchedPoint().term() == raft.getTerm();
+    }
+
+    private void repairState(String cause) {
+        distrustState(cause);
+        recovery.requestRepair();
+    }
+
+    private void distrustState(String cause) {
+        LOGGER.error("the state will be replaced by that of the peers: {}", cause);
+        repairCount++;
+        requests.setRefusal(Refusal.RECOVERING);
+        state.abandonWork();
+        raft.markDamaged();
+    }
+
+    private long getHeadBytes() {
+        return state.getEngine().getMemoryUsage().mutableBytes();
+    }
+
+    private ReplicaStatus getStatus() {
+        Engine engine = state.getEngine();
+        LogPoint applied = engine.isStarted() ? engine.getAppliedPoint() : LogPoint.ORIGIN;
+        return new ReplicaStatus(
+                environment.getReplicaId(),
+                switch (raft.getRole()) {
+                    case LEADER -> ReplicaStatus.Role.LEADER;
+                    case FOLLOWER -> ReplicaStatus.Role.FOLLOWER;
+                    default -> ReplicaStatus.Role.CANDIDATE;
+                },
+                raft.getTerm(),
+                raft.getLeaderId(),
+                isServing(),
+                raft.getVotingState().isVoting()
+                        && raft.getLeaderId() != Raft.NO_REPLICA
+                        && !raft.isBehindLeaderTail()
+                        && !recovery.isRecovering(),
+                raft.getLeaderCommitIndex(),
+                applied.index(),
+                applied.position(),
+                Math.max(0, raft.getLeaderCommitIndex() - applied.index()),
+                logTime,
+                storage.checkpoints().getPoint().index(),
+                state.isCheckpointing(),
+                engine.getMemoryUsage().getStateBytes(),
+                engine.getSegmentCount(),
+                repairCount + disk.getDamageCount(),
+                startMillis,
+                state.getDigestMonitor().getLocalDigests(),
+                recovery.getStatus());
+    }
+
+    private final class Host extends RaftRecoveryHost {
+        Host() {
+            super(raft, environment.transport(), proposals);
+        }
+
+        @Override
+        public void dispatch(LogEntry entry) {
+            logTime = entry.logTime();
+            state.getEngine().dispatch(entry, commands.claimEntry(entry, environment.nanoClock()));
+            markers.onDispatched(entry);
+            if (entry.type() == EntryType.SNAPSHOT) {
+                recovery.onSnapshotMarker(entry);
+            } else if (entry.type() == EntryType.CHECKPOINT && recovery.isCheckpointAllowed()) {
+                state.startCheckpoint();
+            } else if (entry.type() == EntryType.DIGEST && recovery.isCheckpointAllowed()) {
+                state.startDigest();
+            }
+        }
+
+        @Override
+        public Engine replaceEngine(LogPoint point) {
+            requests.setRefusal(Refusal.RECOVERING);
+            return state.replaceEngine();
+        }
+
+        @Override
+        public void reportDamage(RuntimeException damage) {
+            distrustState(damage.toString());
+        }
+
+        @Override
+        public double getLatencyRatio() {
+            return latencyMonitor.getRatio();
+        }
+    }
+}

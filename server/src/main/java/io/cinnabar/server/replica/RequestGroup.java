@@ -1,0 +1,47 @@
+package io.cinnabar.server.replica;
+
+import io.cinnabar.engine.BatchResults;
+import io.cinnabar.protocol.Refusal;
+import java.util.List;
+
+/** Admitted batches that execute as one. The first answer wins. Confined to the core thread. */
+final class RequestGroup {
+    private final List<RequestBatch> batches;
+    private final AdmissionLimit limit;
+    private final long startNanos;
+    private boolean isAnswered;
+
+    RequestGroup(List<RequestBatch> batches, AdmissionLimit limit, long startNanos) {
+        this.batches = batches;
+        this.limit = limit;
+        this.startNanos = startNanos;
+    }
+
+    long getStartNanos() {
+        return startNanos;
+    }
+
+    boolean isAnswered() {
+        return isAnswered;
+    }
+
+    void complete(BatchResults results) {
+        if (isAnswered) {
+            return;
+        }
+        isAnswered = true;
+        int nextIndex = 0;
+        for (RequestBatch batch : batches) {
+            int firstIndex = nextIndex;
+            limit.complete(batch, target -> results.copyTo(firstIndex, batch.count(), target));
+            nextIndex += batch.count();
+        }
+    }
+
+    void refuse(Refusal refusal) {
+        if (!isAnswered) {
+            isAnswered = true;
+            batches.forEach(batch -> limit.refuse(batch, refusal));
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package io.cinnabar.server.replica;
+
+import io.cinnabar.engine.Engine;
+import io.cinnabar.engine.EngineExecutors;
+import io.cinnabar.engine.checkpoint.Checkpointer;
+import io.cinnabar.engine.segment.DamagedSegmentException;
+import io.cinnabar.engine.snapshot.HashMode;
+import io.cinnabar.engine.snapshot.Snapshot;
+import io.cinnabar.protocol.admin.StateDigest;
+import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.file.DamagedFileException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Owns the current engine, and takes its checkpoints and digests. Confined to the core thread. */
+final class StateHolder implements Checkpointer.Listener, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StateHolder.class);
+
+    /** Each digest in progress may hold a copy of every head. */
+    private static final int MAX_RUNNING_DIGESTS = 2;
+
+    private final ReplicaEnvironment environment;
+    private final ReplicaSettings settings;
+    private final Executor core;
+    private final Consumer<String> damageListener;
+    private final Checkpointer checkpointer;
+    private final DigestMonitor digestMonitor;
+    private Engine engine;
+    private int engineGeneration;
+    private int runningDigestCount;
+
+    /** Calls {@code damageListener} on core if the state is damaged or differs from the majority's. */
+    StateHolder(
+            ReplicaEnvironment environment,
+            ReplicaSettings settings,
+            CheckpointStore store,
+            Executor core,
+            Consumer<String> damageListener) {
+        this.environment = environment;
+        this.settings = settings;
+        this.core = core;
+        this.damageListener = damageListener;
+        digestMonitor = new DigestMonitor(
+                environment.getReplicaId(), environment.getReplicaCount(), environment.transport(), damageListener);
+        checkpointer = new Checkpointer(
+                store,
+                settings.checkpoint().staggerForReplica(environment.getReplicaId()),
+                core,
+                environment.executors().background(),
+                this);
+        engine = createEngine();
+    }
+
+    Engine getEngine() {
+        return engine;
+    }
+
+    DigestMonitor getDigestMonitor() {
+        return digestMonitor;
+    }
+
+    boolean isCheckpointing() {
+        return checkpointer.isRunning();
+    }
+
+    /** Stops storing and reporting on a state that will be replaced. */
+    void abandonWork() {
+        checkpointer.cancel();
+        digestMonitor.clearLocalDigests();
+        runningDigestCount = 0;
+        engineGeneration++;
+    }
+
+    /** Discards the state, and returns an engine that has not been started. */
+    Engine replaceEngine() {
+        abandonWork();
+        engine.close();
+        engine = createEngine();
+        return engine;
+    }
+
+    /** Stores the state at the entry that was just dispatched, unless the previous checkpoint is still running. */
+    void startCheckpoint() {
+        if (checkpointer.isRunning()) {
+            checkpointer.expedite();
+        } else {
+            checkpointer.start(engine.openSnapshot());
+        }
+    }
+
+    /** Computes the digest at the entry that was just dispatched, from every byte in memory. */
+    void startDigest() {
+        if (runningDigestCount < MAX_RUNNING_DIGESTS) {
+            runningDigestCount++;
+            int generation = engineGeneration;
+            Snapshot snapshot = engine.openSnapshot();
+            snapshot.computeDigestAndClose(HashMode.FULL, digest -> {
+                if (generation == engineGeneration) {
+                    runningDigestCount--;
+                    recordDigest(snapshot.getPoint(), digest);
+                }
+            });
+        }
+    }
+
+    void tick(long nowNanos) {
+        checkpointer.tick(nowNanos);
+        digestMonitor.tick(nowNanos);
+    }
+
+    @Override
+    public void onCompleted(LogPoint point, long digest) {
+        LOGGER.info("stored a checkpoint: index={} position={}", point.index(), point.position());
+        recordDigest(point, digest);
+    }
+
+    @Override
+    public void onFailed(LogPoint point, RuntimeException cause) {
+        LOGGER.error("the checkpoint at index={} failed: {}", point.index(), cause.getMessage());
+        if (cause instanceof DamagedSegmentException) {
+            damageListener.accept(cause.toString());
+        }
+    }
+
+    @Override
+    public void close() {
+        engine.close();
+    }
+
+    private void recordDigest(LogPoint point, long digest) {
+        digestMonitor.addLocalDigest(new StateDigest(point.index(), point.position(), digest));
+    }
+
+    private Engine createEngine() {
+        ReplicaExecutors executors = environment.executors();
+        return new Engine(
+                environment.stateMachines(),
+                settings.engine(),
+                new EngineExecutors(
+                        core,
+                        executors.workers().stream().map(this::reportDamage).toList(),
+                        reportDamage(executors.background())));
+    }
+
+    /** Turns damage that a task finds while it loads details into a repair, instead of the end of the process. */
+    private Executor reportDamage(Executor executor) {
+        int generation = engineGeneration;
+        return task -> executor.execute(() -> {
+            try {
+                task.run();
+            } catch (DamagedFileException | DamagedSegmentException e) {
+                core.execute(() -> {
+                    if (generation == engineGeneration) {
+                        damageListener.accept(e.toString());
+                    }
+                });
+            }
+        });
+    }
+}

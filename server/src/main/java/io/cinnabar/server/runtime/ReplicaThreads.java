@@ -1,0 +1,87 @@
+package io.cinnabar.server.runtime;
+
+import io.cinnabar.server.replica.ReplicaExecutors;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+
+/** The real threads behind {@link ReplicaExecutors}. */
+public final class ReplicaThreads implements AutoCloseable {
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+    /** Background tasks block on the disk, so a small machine needs more threads than cores. */
+    private static final int BACKGROUND_THREAD_COUNT =
+            Math.clamp(Runtime.getRuntime().availableProcessors(), 6, 16);
+
+    private final Thread.UncaughtExceptionHandler failureHandler;
+    private final List<SerialExecutor> serialExecutors = new ArrayList<>();
+    private final ThreadPoolExecutor background;
+    private final ReplicaExecutors executors;
+    private volatile boolean isClosed;
+
+    public ReplicaThreads(int workerCount, Thread.UncaughtExceptionHandler failureHandler) {
+        this.failureHandler = failureHandler;
+        background = new ThreadPoolExecutor(
+                BACKGROUND_THREAD_COUNT,
+                BACKGROUND_THREAD_COUNT,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                createFactory("background-"),
+                new ThreadPoolExecutor.DiscardPolicy());
+        executors = new ReplicaExecutors(
+                startSerialExecutor("core"),
+                startSerialExecutor("log"),
+                startSerialExecutor("metadata"),
+                IntStream.range(0, workerCount)
+                        .mapToObj(index -> startSerialExecutor("worker-" + index))
+                        .toList(),
+                background);
+    }
+
+    public ReplicaExecutors getExecutors() {
+        return executors;
+    }
+
+    /** Runs {@code tick} every few milliseconds until closed. */
+    public void startTimer(Runnable tick) {
+        createFactory("timer-")
+                .newThread(() -> {
+                    while (!isClosed) {
+                        tick.run();
+                        LockSupport.parkNanos(TICK_NANOS);
+                    }
+                })
+                .start();
+    }
+
+    /** Waits for the running tasks, and discards the others. */
+    @Override
+    public void close() {
+        isClosed = true;
+        serialExecutors.forEach(SerialExecutor::stop);
+        background.shutdown();
+        background.getQueue().clear();
+        background.close();
+    }
+
+    private Executor startSerialExecutor(String name) {
+        SerialExecutor executor = new SerialExecutor(name, failureHandler);
+        serialExecutors.add(executor);
+        return executor;
+    }
+
+    private ThreadFactory createFactory(String prefix) {
+        return Thread.ofPlatform()
+                .name(prefix, 0)
+                .daemon()
+                .uncaughtExceptionHandler(failureHandler)
+                .factory();
+    }
+}
