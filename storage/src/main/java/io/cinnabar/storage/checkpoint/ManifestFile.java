@@ -1,11 +1,14 @@
 package io.cinnabar.storage.checkpoint;
 
 import static io.cinnabar.storage.checkpoint.Manifest.DETAILS_COLUMNS;
+import static io.cinnabar.storage.checkpoint.Manifest.DETAILS_LENGTH_AND_FIRST_EXTENT;
 import static io.cinnabar.storage.checkpoint.Manifest.EXTENT_COLUMNS;
 import static io.cinnabar.storage.checkpoint.Manifest.EXTENT_LENGTH_AND_CHECKSUM;
 import static io.cinnabar.storage.checkpoint.Manifest.FILE_COLUMNS;
 import static io.cinnabar.storage.checkpoint.Manifest.SEGMENT_COLUMNS;
 import static io.cinnabar.storage.checkpoint.Manifest.SEGMENT_FIRST_DETAILS;
+import static io.cinnabar.storage.checkpoint.Manifest.SEGMENT_KEY;
+import static io.cinnabar.storage.checkpoint.Manifest.SEGMENT_PART_MASK;
 
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.file.DamagedFileException;
@@ -130,33 +133,38 @@ final class ManifestFile {
         return new Manifest(point, header[6], files, segments, details, heads, extents);
     }
 
+    // The checks index the arrays directly: they run at startup, partly in the interpreter.
     private void checkSegments(Manifest manifest) {
-        Table segments = manifest.segments();
+        long[] segments = manifest.segments().getWords();
+        long[] heads = manifest.heads().getWords();
+        boolean isValid = true;
         int detailsCount = 0;
-        for (int row = 0; row < segments.getRowCount(); row++) {
-            require(
-                    (row == 0 || segments.get(row - 1, Manifest.SEGMENT_KEY) < segments.get(row, Manifest.SEGMENT_KEY))
-                            && segments.get(row, SEGMENT_FIRST_DETAILS) == detailsCount
-                            && manifest.heads().getHighInt(row, EXTENT_LENGTH_AND_CHECKSUM) > 0,
-                    "inconsistent segment table");
-            detailsCount += Long.bitCount(manifest.getPartMask(row));
+        for (int word = 0, headWord = 0; word < segments.length; word += SEGMENT_COLUMNS, headWord += EXTENT_COLUMNS) {
+            isValid &= (word == 0 || segments[word - SEGMENT_COLUMNS + SEGMENT_KEY] < segments[word + SEGMENT_KEY])
+                    && segments[word + SEGMENT_FIRST_DETAILS] == detailsCount
+                    && heads[headWord + EXTENT_LENGTH_AND_CHECKSUM] >> Integer.SIZE > 0;
+            detailsCount += Long.bitCount(segments[word + SEGMENT_PART_MASK]);
         }
-        require(detailsCount == manifest.details().getRowCount(), "inconsistent details count");
+        require(isValid && detailsCount == manifest.details().getRowCount(), "inconsistent segment table");
     }
 
     private void checkDetails(Manifest manifest) {
+        long[] details = manifest.details().getWords();
+        long[] extents = manifest.extents().getWords();
         int extentCount = manifest.extents().getRowCount();
+        boolean isValid = true;
         int extentRow = 0;
-        for (int row = 0; row < manifest.details().getRowCount(); row++) {
-            require(manifest.getFirstExtent(row) == extentRow, "inconsistent details table");
-            int remainingBytes = manifest.getDetailsLength(row);
-            do {
-                int length = extentRow < extentCount ? manifest.getExtentLength(extentRow++) : 0;
-                require(length > 0 && length <= remainingBytes, "inconsistent extent table");
+        for (int word = DETAILS_LENGTH_AND_FIRST_EXTENT; isValid && word < details.length; word += DETAILS_COLUMNS) {
+            long remainingBytes = details[word] >> Integer.SIZE;
+            isValid = remainingBytes > 0 && (int) details[word] == extentRow;
+            while (remainingBytes > 0 && extentRow < extentCount) {
+                long length = extents[extentRow++ * EXTENT_COLUMNS + EXTENT_LENGTH_AND_CHECKSUM] >> Integer.SIZE;
+                isValid &= length > 0;
                 remainingBytes -= length;
-            } while (remainingBytes > 0);
+            }
+            isValid &= remainingBytes == 0;
         }
-        require(extentRow == extentCount, "inconsistent extent count");
+        require(isValid && extentRow == extentCount, "inconsistent details or extent table");
     }
 
     private int toRowCount(long word) {
