@@ -46,6 +46,14 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     /** Called after the socket has accepted written bytes. */
     protected void handleBytesSent() {}
 
+    /** Appends a frame with the first {@code length} bytes of {@code payload}, and returns {@code target}. */
+    public static ByteBuf encodeFrame(ByteBuf target, FrameType type, int frameId, byte[] payload, int length) {
+        return target.writeIntLE(length)
+                .writeByte(type.ordinal())
+                .writeIntLE(frameId)
+                .writeBytes(payload, 0, length);
+    }
+
     /** Returns the error that closed the connection, or null if there was none. */
     public final @Nullable Throwable getCloseCause() {
         return closeCause;
@@ -77,11 +85,7 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         int frameBytes = Frame.HEADER_BYTES + length;
-        reserveOutput(frameBytes)
-                .writeIntLE(length)
-                .writeByte(type.ordinal())
-                .writeIntLE(frameId)
-                .writeBytes(payload, 0, length);
+        encodeFrame(reserveOutput(frameBytes), type, frameId, payload, length);
         unsentBytes += frameBytes;
         if (!isFlushScheduled) {
             isFlushScheduled = true;

@@ -79,7 +79,7 @@ public final class ClientListener implements AutoCloseable {
         return context.connectionCount().get();
     }
 
-    /** Sends the responses that the handler has already given, as far as the sockets accept them, and closes. */
+    /** Closes every connection. Clients send whatever is unanswered to another replica. */
     @Override
     public void close() {
         Transport.shutDown(eventLoops);

@@ -46,6 +46,9 @@ final class ConnectionSupervisor {
             return;
         }
         ClientConnection connection = new ClientConnection(channel, context, this, validator, excessCount > 0);
+        if (context.security().isTlsEnabled()) {
+            channel.pipeline().addLast(new PlaintextDetector());
+        }
         context.security().secureClientChannel(channel);
         channel.pipeline().addLast(connection);
         connections.add(connection);

@@ -1,0 +1,44 @@
+package io.cinnabar.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class ClientSettingsTests {
+    @TempDir
+    Path directory;
+
+    @Test
+    void resolvesTheCertificateAuthorityBesideTheFile() throws IOException {
+        ClientSettings settings = loadSettings(
+                "addresses = a:1, [::1]:2;certificate-authority=ca.pem;token=t;request-timeout-millis=500");
+        assertThat(settings.addresses()).containsExactly("a:1", "[::1]:2");
+        assertThat(settings.certificateAuthority()).isEqualTo(directory.resolve("ca.pem"));
+        assertThat(settings.requestTimeout()).isEqualTo(Duration.ofMillis(500));
+        assertThat(settings.toBuilder().build()).isEqualTo(settings);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "addresses=a:1;adresses=b:1, unknown key='adresses'",
+        "addresses=a, expected HOST:PORT",
+        "request-timeout-millis=5, addresses.size=0",
+        "addresses=a:1;token=t, only over TLS",
+        "addresses=a:1;request-timeout-millis=900000, requestTimeoutMillis=900000"
+    })
+    void namesTheFileAndTheInvalidValue(String lines, String expectedMessage) {
+        assertThatThrownBy(() -> loadSettings(lines)).hasMessageContainingAll("client.properties", expectedMessage);
+    }
+
+    private ClientSettings loadSettings(String lines) throws IOException {
+        return ClientSettings.load(Files.writeString(directory.resolve("client.properties"), lines.replace(';', '\n')));
+    }
+}

@@ -1,0 +1,158 @@
+package io.cinnabar.client;
+
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.Operation;
+import io.cinnabar.protocol.Refusal;
+import io.cinnabar.protocol.ResultCode;
+import io.cinnabar.protocol.wire.ClientHello;
+import io.cinnabar.protocol.wire.FrameType;
+import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.protocol.wire.ServingState;
+import io.cinnabar.protocol.wire.Welcome;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** A router connected to three serving replicas that do only what the test tells them. */
+final class RouterFixture implements Network {
+    static final long LOG_TIME = 5_000_000;
+    static final String RESULT = "result";
+
+    private static final List<String> MEMBERS = List.of("a:1", "b:1", "c:1");
+    private static final ServingState SERVING = new ServingState(true, LOG_TIME);
+
+    record SentFrame(Endpoint endpoint, int frameId, byte[] payload) {
+        int countRequests() {
+            return payload.length / Envelope.getLength(payload, 0);
+        }
+    }
+
+    private record FixedOperation(boolean isCommand) implements Operation<String> {
+        @Override
+        public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
+            int offset = Envelope.begin(writer, 1);
+            Envelope.writeKey(writer, 1, Envelope.ALL_PARTS);
+            if (isCommand) {
+                Envelope.writeCommandFields(writer, offset, requestIdHigh, requestIdLow, deadline);
+            }
+            Envelope.end(writer, offset);
+        }
+
+        @Override
+        public String decodeResult(ByteReader reader) {
+            return RESULT;
+        }
+    }
+
+    final Queue<SentFrame> requests = new ArrayDeque<>();
+    final List<Endpoint> disconnected = new ArrayList<>();
+    private final List<Endpoint> endpoints = new ArrayList<>();
+    private final ClientSettings settings =
+            ClientSettings.builder().addresses(MEMBERS).build();
+    private final RequestQueue queue = new RequestQueue(settings, () -> {});
+    private final Router router = new Router(settings, this, queue);
+    private long nowNanos;
+    private long dueNanos;
+
+    RouterFixture() {
+        advance();
+        recoverEndpoints();
+    }
+
+    @Override
+    public void connect(Endpoint endpoint, ClientHello hello) {
+        if (!endpoints.contains(endpoint)) {
+            endpoints.add(endpoint);
+        }
+    }
+
+    @Override
+    public void send(Endpoint endpoint, FrameType type, int frameId, byte[] payload) {
+        if (type != FrameType.PING) {
+            requests.add(new SentFrame(endpoint, frameId, payload.clone()));
+        }
+    }
+
+    @Override
+    public void disconnect(Endpoint endpoint, String reason) {
+        disconnected.add(endpoint);
+    }
+
+    /** Answers every pending handshake and ping. */
+    void recoverEndpoints() {
+        for (Endpoint endpoint : endpoints) {
+            if (endpoint.state == Endpoint.State.CONNECTING) {
+                Welcome welcome = new Welcome(new UUID(1, 1), endpoint.index + 1, Role.ADMIN, SERVING, MEMBERS);
+                router.handleFrame(endpoint, FrameType.WELCOME, 0, welcome.encode(), nowNanos);
+            } else if (endpoint.state == Endpoint.State.PINGED) {
+                router.handleFrame(
+                        endpoint,
+                        FrameType.PONG,
+                        0,
+                        SERVING.encode(new ByteWriter()).finish(),
+                        nowNanos);
+            }
+        }
+        advance();
+    }
+
+    /** Adds a request that leaves with the next {@link #submit}. */
+    CompletableFuture<String> enqueue(boolean isCommand) {
+        FutureCallback<String> future = new FutureCallback<>();
+        queue.add(new FixedOperation(isCommand), null, settings.requestTimeout().toMillis(), Batch.ANY_REPLICA, future);
+        return future;
+    }
+
+    CompletableFuture<String> submit(boolean isCommand) {
+        CompletableFuture<String> future = enqueue(isCommand);
+        queue.drain().forEach(batch -> router.submit(batch, nowNanos));
+        advance();
+        return future;
+    }
+
+    SentFrame takeRequest() {
+        return requests.remove();
+    }
+
+    /** Wakes the router only when it asked for that, so that a timer that it forgets fails the test. */
+    void passMillis(long millis) {
+        long endNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(millis);
+        while (dueNanos <= endNanos) {
+            nowNanos = dueNanos;
+            advance();
+        }
+        nowNanos = endNanos;
+    }
+
+    void refuse(SentFrame request, Refusal refusal) {
+        respond(request, FrameType.REFUSED, new ByteWriter().writeEnum(refusal));
+    }
+
+    void answer(SentFrame request, ResultCode code) {
+        ByteWriter payload = new ByteWriter().writeLong(LOG_TIME);
+        for (int index = 0; index < request.countRequests(); index++) {
+            payload.writeInt(1).writeEnum(code);
+        }
+        respond(request, FrameType.RESULTS, payload);
+    }
+
+    void respond(SentFrame request, FrameType type, ByteWriter payload) {
+        router.handleFrame(request.endpoint(), type, request.frameId(), payload.finish(), nowNanos);
+        advance();
+    }
+
+    void closeConnection(Endpoint endpoint) {
+        router.handleClosed(endpoint, new Endpoint.Failure(CinnabarException.Reason.UNAVAILABLE, "closed"), nowNanos);
+        advance();
+    }
+
+    private void advance() {
+        dueNanos = router.advance(nowNanos);
+    }
+}

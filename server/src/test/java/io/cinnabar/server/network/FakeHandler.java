@@ -1,0 +1,90 @@
+package io.cinnabar.server.network;
+
+import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.ResultCode;
+import io.cinnabar.protocol.admin.AdminRequest;
+import io.cinnabar.protocol.admin.RecoveryStatus;
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.server.replica.RequestBatch;
+import io.cinnabar.server.replica.RequestHandler;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+
+/** Records each batch, and by default answers it at once. */
+final class FakeHandler implements RequestHandler {
+    static final long LOG_TIME = 1_000_000;
+
+    final Queue<RequestBatch> batches = new ConcurrentLinkedQueue<>();
+    final Queue<AdminRequest> adminRequests = new ConcurrentLinkedQueue<>();
+    volatile Consumer<RequestBatch> behavior = FakeHandler::answerBatch;
+    volatile boolean isServing = true;
+    private final int replicaId;
+
+    FakeHandler(int replicaId) {
+        this.replicaId = replicaId;
+    }
+
+    static void answerBatch(RequestBatch batch) {
+        answerBatch(batch, 0);
+    }
+
+    static void answerBatch(RequestBatch batch, int paddingBytes) {
+        byte[] envelopes = batch.envelopes();
+        batch.callback().onResults(target -> {
+            for (int offset = 0; offset < envelopes.length; offset += Envelope.getLength(envelopes, offset)) {
+                target.writeInt(1 + Long.BYTES + paddingBytes)
+                        .writeEnum(ResultCode.EXECUTED)
+                        .writeLong(Echo.getValue(envelopes, offset, batch.isCommand()))
+                        .reserve(paddingBytes);
+            }
+        });
+    }
+
+    int getRequestCount() {
+        return batches.stream().mapToInt(RequestBatch::count).sum();
+    }
+
+    @Override
+    public void submit(RequestBatch batch) {
+        Consumer<RequestBatch> current = behavior;
+        batches.add(batch);
+        current.accept(batch);
+    }
+
+    @Override
+    public void administer(AdminRequest request, Consumer<ReplicaStatus> callback) {
+        adminRequests.add(request);
+        callback.accept(new ReplicaStatus(
+                replicaId,
+                ReplicaStatus.Role.FOLLOWER,
+                1,
+                0,
+                isServing,
+                true,
+                0,
+                0,
+                0,
+                0,
+                LOG_TIME,
+                0,
+                false,
+                0,
+                0,
+                0,
+                0,
+                List.of(),
+                RecoveryStatus.NONE));
+    }
+
+    @Override
+    public boolean isServing() {
+        return isServing;
+    }
+
+    @Override
+    public long getLogTime() {
+        return LOG_TIME;
+    }
+}
