@@ -35,6 +35,8 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
     private boolean isSaving;
 
     /**
+     * What the planner decided.
+     *
      * @param isCheckpointTrusted false if the local checkpoint may be damaged or wrong, so that all bytes are fetched
      * @param expectedBytes an estimate of the bytes to fetch
      */
@@ -48,7 +50,7 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         /** The snapshot is now the durable checkpoint. */
         void onTransferCommitted(LogPoint point);
 
-        /** @param cause null if the peers, rather than the bytes or the disk, are at fault */
+        /** The transfer is over; {@code cause} is null unless the bytes or the disk are at fault. */
         void onTransferFailed(String reason, @Nullable RuntimeException cause);
     }
 
