@@ -27,9 +27,9 @@ These choices were made by reasoning; the alternatives were not built.
 | Direct, no extension | 1.9-3.6 | 1.03-1.29 | 0.21-0.22 | 1.45-2.10 | 0.97-1.24 |
 | Buffered, with extension | 8.3-21.1 | 0.27-0.43 | 0.20-0.26 | 0.61-1.27 | 2.2-2.7 (page cache) |
 
-- **Direct I/O** gains 3 to 4 times in bulk throughput on new files, and a p99 at least 4 times lower. It gains nothing in p50 on recycled files, and loses half the read rate against a warm page cache, which would hold 4 GiB per replica.
+- **Direct I/O** gains 3 to 4 times in bulk throughput on new files, and a p99 about 4 to 10 times lower. It gains nothing in p50 on recycled files, and loses half the read rate against a warm page cache, which would hold 4 GiB per replica.
 - **Extension for bulk appends was a wrong guess.** I expected the fill of new files to halve the catch-up rate. But the fill runs beside the appends, and this disk takes both. The variant is in commit e2be246. It should win on a disk with a bandwidth cap, which I did not measure. What remains: the last file is extended while no spare is ready, and for an entry larger than a file. That version measured 0.79-1.28 GB/s on new files and 0.89-1.43 GB/s on recycled ones, later and not alternated with the others; its latencies show that the disk was busier then.
-- The first two seconds of a run have a p99 of 3-16 ms; the next two, with the same load, 0.8-3.1 ms.
+- The first two seconds of a run have a p99 of 3-16 ms; the next two, with the same load, 0.8-3.6 ms.
 - On a quieter machine (load average 2.7, one run of the first variant), recycled files gave p50 0.18-0.21 ms and p99 0.36-0.59 ms at all three rates.
 - A verified read spends 57% of its time in the read call (1 MiB direct reads: `dd` reaches 3.2 GB/s), and reads 12% more than it returns. It does not overlap I/O with verification; callers that need more use several threads.
 - The first seek structure sampled one sector per 128 KiB on demand, and sizes were estimated from a file's average entry. With mixed entry sizes the estimate was off by 2.0 to 2.5 times, and each new range cost extra 4 KiB reads. Now the writer and the readers record a batch every 64 KiB, and estimates interpolate between those.
