@@ -3,7 +3,6 @@ package io.cinnabar.recovery.message;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
-import io.cinnabar.recovery.message.Frame.Type;
 import io.cinnabar.recovery.message.Message.FetchRefusal;
 import io.cinnabar.recovery.message.Message.FetchRequest;
 import io.cinnabar.recovery.message.Message.LeaseDenial;
@@ -38,11 +37,11 @@ public final class MessageCodec {
         ByteWriter writer = new ByteWriter();
         switch (message) {
             case StatusRequest request ->
-                Frame.begin(writer, Type.STATUS_REQUEST)
+                Frame.begin(writer, Frame.Type.STATUS_REQUEST)
                         .writeLong(request.roundId())
                         .writeLong(request.nextIndex());
             case StatusResponse response ->
-                Frame.begin(writer, Type.STATUS_RESPONSE)
+                Frame.begin(writer, Frame.Type.STATUS_RESPONSE)
                         .writeLong(response.roundId())
                         .writeLong(response.term())
                         .writeLong(response.firstIndex())
@@ -51,32 +50,35 @@ public final class MessageCodec {
                         .writeLong(response.stateBytes())
                         .writeBoolean(response.canServeSnapshot());
             case FetchRequest request -> {
-                Frame.begin(writer, Type.FETCH_REQUEST)
+                Frame.begin(writer, Frame.Type.FETCH_REQUEST)
                         .writeLong(request.requestId())
                         .writeByte(request.streamIndex());
                 encodeQuery(request.query(), writer);
             }
-            case FetchRefusal refusal -> Frame.begin(writer, Type.FETCH_REFUSAL).writeLong(refusal.requestId());
+            case FetchRefusal refusal ->
+                Frame.begin(writer, Frame.Type.FETCH_REFUSAL).writeLong(refusal.requestId());
             case LeaseRenewal renewal ->
-                Frame.begin(writer, Type.LEASE_RENEWAL)
+                Frame.begin(writer, Frame.Type.LEASE_RENEWAL)
                         .writeLong(renewal.sessionId())
                         .writeLong(renewal.firstNeededKey())
                         .writeBoolean(renewal.isOpenRequested());
-            case LeaseRelease release -> Frame.begin(writer, Type.LEASE_RELEASE).writeLong(release.sessionId());
+            case LeaseRelease release ->
+                Frame.begin(writer, Frame.Type.LEASE_RELEASE).writeLong(release.sessionId());
             case LeaseOffer offer -> {
-                Frame.begin(writer, Type.LEASE_OFFER)
+                Frame.begin(writer, Frame.Type.LEASE_OFFER)
                         .writeLong(offer.sessionId())
                         .writeLong(offer.term());
                 offer.point().encode(writer);
                 writer.writeBoolean(offer.hasDigest()).writeLong(offer.digest());
             }
-            case LeaseDenial denial -> Frame.begin(writer, Type.LEASE_DENIAL).writeLong(denial.sessionId());
+            case LeaseDenial denial ->
+                Frame.begin(writer, Frame.Type.LEASE_DENIAL).writeLong(denial.sessionId());
         }
         return Frame.end(writer);
     }
 
     public static Message decode(byte[] frame) {
-        Type type = Frame.getType(frame);
+        Frame.Type type = Frame.getType(frame);
         ByteReader reader = Frame.open(frame);
         Message message = switch (type) {
             case STATUS_REQUEST -> new StatusRequest(reader.readLong(), readIndex(reader));

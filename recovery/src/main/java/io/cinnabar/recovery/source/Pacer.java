@@ -56,8 +56,4 @@ final class Pacer {
         availableBytes -= (double) byteCount;
         isUsedSinceAdjustment = true;
     }
-
-    double getBytesPerSecond() {
-        return bytesPerSecond;
-    }
 }

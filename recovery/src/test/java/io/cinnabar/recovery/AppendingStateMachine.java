@@ -1,0 +1,74 @@
+package io.cinnabar.recovery;
+
+import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.SegmentAccess;
+import io.cinnabar.engine.StateMachine;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.Envelope;
+import java.util.Arrays;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Folds each command into a part of its segments, and appends details, so that any missed command shows. */
+final class AppendingStateMachine implements StateMachine {
+    private static final int PART = Envelope.FIRST_APPLICATION_PART;
+    private static final int COMPACTION_INTERVAL = 23;
+
+    private final UnsafeBuffer view = new UnsafeBuffer();
+
+    static byte[] encodeCommand(long[] keys, int value, int partLength, int detailsLength) {
+        ByteWriter writer = new ByteWriter();
+        int offset = Envelope.begin(writer, keys.length);
+        for (long key : keys) {
+            Envelope.writeKey(writer, key, 1L << PART);
+        }
+        Envelope.writeCommandFields(writer, offset, 0, value, 0);
+        writer.writeInt(value).writeInt(partLength).writeInt(detailsLength);
+        Envelope.end(writer, offset);
+        return writer.toByteArray();
+    }
+
+    @Override
+    public int getPartCount() {
+        return PART + 1;
+    }
+
+    @Override
+    public long getDetailsPartMask() {
+        return 1L << PART;
+    }
+
+    @Override
+    public void validate(byte[] array, int offset, boolean isCommand) {}
+
+    @Override
+    public boolean isAdministrative(byte[] array, int offset) {
+        return false;
+    }
+
+    @Override
+    public void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
+        int bodyOffset = Envelope.getCommandBodyOffset(array, offset);
+        int value = Bytes.getInt(array, bodyOffset);
+        int partLength = Bytes.getInt(array, bodyOffset + Integer.BYTES);
+        byte[] details = new byte[Bytes.getInt(array, bodyOffset + 2 * Integer.BYTES)];
+        long state = value;
+        for (int keyIndex = 0; keyIndex < Envelope.getKeyCount(array, offset); keyIndex++) {
+            SegmentAccess segment = context.getSegment(keyIndex);
+            segment.resizePart(PART, Math.max(partLength, segment.getPartLength(PART)), view);
+            state = 31 * view.getLong(0) + state;
+            view.putLong(0, state);
+            Arrays.fill(details, (byte) state);
+            int detailsOffset = segment.appendDetails(PART, details, 0, details.length);
+            if (value % COMPACTION_INTERVAL == 0 && detailsOffset > 0) {
+                segment.compactDetails(PART, new int[] {0, detailsOffset}, 2);
+            }
+        }
+    }
+
+    @Override
+    public void executeRead(byte[] array, int offset, ExecutionContext context, ByteWriter result) {}
+
+    @Override
+    public void sweep(ExecutionContext context) {}
+}

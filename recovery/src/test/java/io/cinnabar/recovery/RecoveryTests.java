@@ -1,0 +1,273 @@
+package io.cinnabar.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.protocol.admin.RecoveryStatus;
+import io.cinnabar.storage.EntryType;
+import io.cinnabar.storage.file.MemoryFileSystem.RestoreMode;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecoveryTests {
+    private TestCluster cluster;
+    private TestReplica subject;
+
+    @AfterEach
+    void closeCluster() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REPLAY", "TRANSFER"})
+    void routeReachesTheDigestAndSpreadsTheBytes(RouteChoice route) {
+        missEntries(1, route, 2000);
+        restartUnderLoad();
+        cluster.verifyConvergence();
+
+        RecoveryStatus status = subject.recovery.getStatus();
+        assertThat(status.route()).isEqualToIgnoringCase(route.name());
+        assertThat(status.timeline()).extracting(RecoveryStatus.Event::name).contains("plan", "first_byte");
+        List<Long> peerBytes = status.bytesByReplica().subList(0, 4);
+        assertThat(Collections.max(peerBytes)).isLessThan((long) (0.4 * status.getBytesReceived()));
+        assertThat(peerBytes.getFirst()).as("the leader's bytes").isEqualTo(Collections.min(peerBytes));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REPLAY", "TRANSFER"})
+    void recoveredDiskRestartsWithoutPeers(RouteChoice route) {
+        missEntries(2, route, 600);
+        restartUnderLoad();
+        cluster.verifyConvergence();
+
+        cluster.hasLeader = false;
+        cluster.listRunning().forEach(TestReplica::crash);
+        subject.start();
+        cluster.verifyConvergence();
+        assertThat(subject.recovery.getStatus().getBytesReceived()).isZero();
+    }
+
+    @Test
+    void shortOutageDoesNotMoveTheState() {
+        missEntries(3, RouteChoice.AUTO, 2 * TestCluster.TAIL_LENGTH);
+        restartUnderLoad();
+        cluster.verifyConvergence();
+        assertThat(subject.recovery.getStatus().route()).isEqualTo("replay");
+    }
+
+    @Test
+    void transferMovesOnlyWhatChanged() {
+        missEntries(4, RouteChoice.TRANSFER, 0);
+        subject.start();
+        cluster.verifyConvergence();
+        cluster.takeCheckpoint();
+        subject.crash();
+        for (int count = 0; count < 2 * TestCluster.TAIL_LENGTH; count++) {
+            cluster.commitCommand(TestCluster.getKey(7));
+            cluster.runFor(1);
+        }
+        subject.start();
+        cluster.verifyConvergence();
+        long stateBytes = subject.engine.getMemoryUsage().getStateBytes();
+        assertThat(subject.recovery.getStatus().changedBytes()).isBetween(1L, stateBytes / 5);
+    }
+
+    @Test
+    void newCommandsExecuteWhileSegmentsAreStillArriving() {
+        missEntries(5, RouteChoice.TRANSFER, 300);
+        subject.disk.erase();
+        limitLinks(30);
+        restartUnderLoad();
+        cluster.verifyConvergence();
+        assertThat(subject.overtakingCommandCount).isGreaterThan(10);
+    }
+
+    @Test
+    void emptyDiskIsFilledByTransferOnceTheLogIsGone() {
+        missEntries(6, RouteChoice.REPLAY, 3000);
+        cluster.takeCheckpoint();
+        cluster.runFor(4000);
+        subject.disk.erase();
+        restartUnderLoad();
+        cluster.verifyConvergence();
+        assertThat(subject.installCount).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REPLAY", "TRANSFER"})
+    void workOfDeadAndSilentSourcesMovesToTheOthers(RouteChoice route) {
+        missEntries(7, route, 1000);
+        limitLinks(100);
+        restartUnderLoad();
+        cluster.runUntil(() -> subject.recovery.getStatus().getBytesReceived() > 15_000);
+        cluster.get(2).crash();
+        cluster.get(3).isPaused = true;
+        long faultMillis = cluster.nowMillis;
+        cluster.runUntil(() -> !subject.isRecovering());
+        assertThat(cluster.nowMillis - faultMillis).isLessThan(cluster.settings.leaseNanos() / 1_000_000);
+        assertThat(subject.installCount).isEqualTo(route == RouteChoice.TRANSFER ? 1 : 0);
+        cluster.get(3).isPaused = false;
+        cluster.verifyConvergence();
+    }
+
+    @Test
+    void slowLinksDoNotRepeatTheTransfer() {
+        missEntries(8, RouteChoice.TRANSFER, 300);
+        subject.disk.erase();
+        limitLinks(2);
+        subject.start();
+        cluster.commandIntervalMillis = 100;
+        for (int count = 0; count < 3; count++) {
+            cluster.runFor(1500);
+            cluster.commitEntry(EntryType.CHECKPOINT, new byte[0]);
+        }
+        assertThat(subject.isRecovering()).isTrue();
+        cluster.verifyConvergence();
+        assertThat(subject.installCount).isEqualTo(1);
+    }
+
+    @Test
+    void secondCrashKeepsTheSavedSegments() {
+        missEntries(9, RouteChoice.TRANSFER, 300);
+        subject.disk.erase();
+        limitLinks(3);
+        subject.start();
+        cluster.runUntil(() -> subject.disk.exists("checkpoint.progress") && getPendingCount() < 100);
+        subject.crash();
+        subject.start();
+        cluster.verifyConvergence();
+        long stateBytes = subject.engine.getMemoryUsage().getStateBytes();
+        assertThat(subject.recovery.getStatus().changedBytes()).isLessThan(stateBytes);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REPLAY", "TRANSFER"})
+    void powerLossAfterEachFileOperationIsSurvived(RouteChoice route) {
+        missEntries(10, route, 200);
+        var image = subject.disk.copy();
+        int operationCount = 0;
+        for (boolean isCrashed = true; isCrashed; operationCount++) {
+            subject.disk.restore(image, RestoreMode.REPLACE_DIRECTORY);
+            subject.start();
+            subject.disk.crashAfter(operationCount);
+            cluster.runUntil(() -> !subject.isRunning() || subject.hasApplied(cluster.entries.size()));
+            isCrashed = !subject.isRunning();
+            if (!isCrashed) {
+                subject.crash();
+            }
+            subject.start();
+            cluster.verifyConvergence();
+            subject.crash();
+        }
+        assertThat(operationCount).isGreaterThan(5);
+    }
+
+    @Test
+    void fullDiskDelaysTheTransferAndKeepsTheOldCheckpoint() {
+        missEntries(11, RouteChoice.TRANSFER, 1000);
+        long checkpointIndex = subject.getCheckpointIndex();
+        subject.start();
+        subject.disk.setCapacityBytes(subject.disk.getUsedBytes() + 8192);
+        cluster.runFor(1000);
+        assertThat(subject.isRecovering()).isTrue();
+        assertThat(subject.getCheckpointIndex()).isEqualTo(checkpointIndex);
+        subject.disk.setCapacityBytes(Long.MAX_VALUE);
+        cluster.verifyConvergence();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REPLAY", "TRANSFER"})
+    void recoveryNeedsNoLeader(RouteChoice route) {
+        missEntries(12, route, 300);
+        cluster.runFor(50);
+        cluster.hasLeader = false;
+        subject.start();
+        cluster.verifyConvergence();
+        assertThat(subject.recovery.getStatus().route()).isEqualToIgnoringCase(route.name());
+    }
+
+    @Test
+    void lostLeasesRestartTheTransferAtANewerIndex() {
+        missEntries(13, RouteChoice.TRANSFER, 300);
+        limitLinks(10);
+        restartUnderLoad();
+        cluster.runUntil(() -> subject.engine != null);
+        subject.isPaused = true;
+        cluster.commandIntervalMillis = 50;
+        cluster.runFor(4000);
+        long pausedIndex = cluster.entries.size();
+        subject.isPaused = false;
+        cluster.verifyConvergence();
+        assertThat(subject.getCheckpointIndex()).isGreaterThan(pausedIndex);
+        assertThat(cluster.get(2).recovery.getRetainIndex()).isGreaterThan(pausedIndex);
+    }
+
+    @Test
+    void repairReplacesTheStateOfARunningReplica() {
+        missEntries(14, RouteChoice.REPLAY, 0);
+        restartUnderLoad();
+        cluster.runUntil(() -> !subject.isRecovering());
+        subject.recovery.requestRepair();
+        assertThat(subject.isRecovering()).isTrue();
+        cluster.verifyConvergence();
+        assertThat(subject.installCount).isEqualTo(1);
+        assertThat(subject.recovery.getStatus().changedBytes()).isGreaterThan(30_000);
+    }
+
+    @Test
+    void damagedCheckpointIsRepairedFromPeers() {
+        missEntries(15, RouteChoice.REPLAY, 0);
+        subject.disk.listFiles().stream()
+                .filter(name -> name.startsWith("checkpoint") && !name.contains("manifest"))
+                .forEach(name -> subject.disk.flipBit(name, 8 * 200));
+        subject.start();
+        cluster.runUntil(() -> subject.damageCount > 0);
+        cluster.verifyConvergence();
+        assertThat(subject.installCount).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void twoReplicasRecoverOverAFaultyNetwork(long seed) {
+        missEntries(seed, RouteChoice.values()[(int) (seed % 3)], 200);
+        cluster.get(4).crash();
+        cluster.commitCommands(300);
+        if (seed % 2 == 0) {
+            cluster.get(4).disk.erase();
+        }
+        cluster.faultProbability = 0.04;
+        cluster.get(4).start();
+        restartUnderLoad();
+        cluster.commandIntervalMillis = 20;
+        cluster.verifyConvergence();
+    }
+
+    /** Builds a cluster of five whose last replica has a checkpoint and some log, and is down. */
+    private void missEntries(long seed, RouteChoice route, int entryCount) {
+        cluster = new TestCluster(seed, 5, route);
+        cluster.commitCommands(1000);
+        cluster.takeCheckpoint();
+        cluster.commitCommands(150);
+        cluster.runFor(50);
+        subject = cluster.get(5);
+        subject.crash();
+        cluster.commitCommands(entryCount);
+    }
+
+    private void restartUnderLoad() {
+        cluster.commandIntervalMillis = 3;
+        subject.start();
+    }
+
+    private void limitLinks(double bytesPerMillisecond) {
+        cluster.listRunning().forEach(replica -> replica.linkBytesPerMillisecond = bytesPerMillisecond);
+    }
+
+    private int getPendingCount() {
+        return subject.recovery.getStatus().pendingSegmentCount();
+    }
+}
