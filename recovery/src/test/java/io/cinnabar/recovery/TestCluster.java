@@ -95,7 +95,7 @@ final class TestCluster implements AutoCloseable {
             if (isFault()) {
                 content[random.nextInt(content.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
             }
-            long delayMillis = 1 + (isFault() ? random.nextInt(600) : 0);
+            long delayMillis = 1L + (isFault() ? random.nextInt(600) : 0);
             long dueMillis = get(senderId).reserveLink(content.length) + delayMillis;
             packets.add(new Packet(dueMillis, packetCount++, senderId, receiverId, content));
         }
