@@ -1,5 +1,8 @@
 package io.cinnabar.cli;
 
+import io.cinnabar.cli.bench.BenchCommand;
+import io.cinnabar.cli.bench.DemoCommand;
+import io.cinnabar.cli.bench.DevCommand;
 import io.cinnabar.cli.server.FormatCommand;
 import io.cinnabar.cli.server.StartCommand;
 import java.util.LinkedHashMap;
@@ -40,6 +43,9 @@ public final class Main {
         Map<String, Supplier<Object>> subcommands = new LinkedHashMap<>();
         subcommands.put("format", () -> new FormatCommand());
         subcommands.put("start", () -> new StartCommand());
+        subcommands.put("demo", () -> new DemoCommand());
+        subcommands.put("dev", () -> new DevCommand());
+        subcommands.put("bench", () -> new BenchCommand());
         subcommands.put("help", () -> new CommandLine.HelpCommand());
         return subcommands;
     }

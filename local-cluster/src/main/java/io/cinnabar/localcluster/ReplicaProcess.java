@@ -2,6 +2,7 @@ package io.cinnabar.localcluster;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicaProcess implements AutoCloseable {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+    private static final int LOG_TAIL_LINE_COUNT = 30;
 
     // A stopped process cannot notice that its parent has died, so a shell does, and resumes it.
     private static final String PAUSE_SCRIPT = "kill -STOP \"$0\"; echo; read line; kill -CONT \"$0\"";
@@ -42,6 +44,16 @@ public final class ReplicaProcess implements AutoCloseable {
 
     public Path getLogFile() {
         return logFile;
+    }
+
+    /** Returns the last lines of the log, for an error message. */
+    public String readLogTail() {
+        try {
+            List<String> lines = Files.readAllLines(logFile, StandardCharsets.ISO_8859_1);
+            return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Starts the process, with {@code extraArguments} for this run only, and does not wait until it serves. */
@@ -173,6 +185,17 @@ public final class ReplicaProcess implements AutoCloseable {
     public synchronized void restoreData(Path source) {
         eraseData();
         Directories.copy(source, dataDirectory);
+    }
+
+    /** Like {@link #restoreData}, but renames {@code source}, so that no copying loads the disk. */
+    public synchronized void replaceData(Path source) {
+        requireNotRunning();
+        Directories.delete(dataDirectory);
+        try {
+            Files.move(source, dataDirectory);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public synchronized void evictDataFromPageCache() {

@@ -1,0 +1,114 @@
+package io.cinnabar.benchmark.demo;
+
+import io.cinnabar.benchmark.report.Report;
+import io.cinnabar.benchmark.scenario.Benchmark;
+import io.cinnabar.benchmark.scenario.BenchmarkRun;
+import io.cinnabar.benchmark.scenario.BenchmarkSettings;
+import io.cinnabar.benchmark.scenario.Rejoin;
+import io.cinnabar.benchmark.scenario.RejoinSettings;
+import io.cinnabar.benchmark.scenario.Scenario;
+import io.cinnabar.benchmark.system.CinnabarProvider;
+import io.cinnabar.benchmark.system.ClusterObserver;
+import io.cinnabar.benchmark.system.SystemSettings;
+import io.cinnabar.benchmark.workload.GeneratedTimetable;
+import io.cinnabar.benchmark.workload.WorkloadSettings;
+import io.cinnabar.localcluster.LocalClusterOptions;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.recovery.RouteChoice;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+
+/** A small {@link Rejoin} with live progress, which takes about a minute. */
+public final class Demo {
+    private static final int REPLICA_COUNT = 5;
+    private static final long SEED = 1;
+    private static final Duration WARM_UP = Duration.ofSeconds(4);
+    private static final Duration OUTAGE = Duration.ofSeconds(12);
+    private static final Duration WINDOW = Duration.ofSeconds(5);
+
+    private Demo() {}
+
+    /** Returns generated departures whose trains are named CR1, CR2 and so on. */
+    public static List<DepartureDefinition> generateTimetable(DemoSize size) {
+        return GeneratedTimetable.generate(
+                "CR", GeneratedTimetable.chooseTrainCount(size.stateBytes()), WorkloadSettings.createStandard(SEED));
+    }
+
+    /** Runs the demonstration on departures that are open for sale, and returns whether it verified. */
+    public static boolean run(List<DepartureDefinition> timetable, DemoSize size, Consumer<String> output) {
+        output.accept("Starting %d replica processes".formatted(REPLICA_COUNT));
+        RejoinSettings rejoin = new RejoinSettings(
+                List.of(RejoinSettings.Disk.INTACT),
+                1,
+                false,
+                RouteChoice.AUTO,
+                size.commandRate() * OUTAGE.toSeconds(),
+                0,
+                RejoinSettings.SecondCrash.NONE,
+                false,
+                WINDOW,
+                ClusterObserver.RECOVERY_TIMEOUT);
+        Report report =
+                Benchmark.run(createSettings(timetable, size), new WithProgress(new Rejoin(rejoin), output), output);
+        printSummary(report, output);
+        return report.isTrue(Report.VERIFIED);
+    }
+
+    private static BenchmarkSettings createSettings(List<DepartureDefinition> timetable, DemoSize size) {
+        LocalClusterOptions cluster = LocalClusterOptions.ofReplicaCount(REPLICA_COUNT);
+        return new BenchmarkSettings(
+                new SystemSettings(CinnabarProvider.NAME, cluster, size.workerCount(), null, true),
+                WorkloadSettings.createStandard(SEED),
+                timetable,
+                size.stateBytes(),
+                size.commandRate(),
+                0,
+                BenchmarkSettings.chooseThreadCount(),
+                0,
+                WARM_UP,
+                null,
+                null,
+                null);
+    }
+
+    private static void printSummary(Report report, Consumer<String> output) {
+        output.accept(String.format(
+                Locale.ROOT,
+                """
+
+                Rejoin time   %.2f s, from %,.0f commands behind, with %,.0f MB of state
+                Survivors     %,.0f commands/s, p99 %.1f ms; worst second: %.0f%% of the offered load
+                Digests       %s at position %,.0f""",
+                report.getNumber("rejoin_seconds"),
+                report.getNumber("backlog_commands"),
+                report.getNumber("state_bytes") / 1e6,
+                report.getNumber("commands_per_second"),
+                report.getNumber("p99_ms"),
+                100 * report.getNumber("worst_second_share"),
+                report.getFields().get("digests"),
+                report.getNumber("digest_position")));
+        output.accept(
+                report.isTrue(Report.VERIFIED)
+                        ? String.format(
+                                Locale.ROOT,
+                                "Verified      the digests are equal, all %,.0f acknowledged bookings exist, and no seat is sold twice",
+                                report.getNumber("verified_bookings"))
+                        : "FAILED        " + report.getFields().get("violations"));
+    }
+
+    private record WithProgress(Scenario scenario, Consumer<String> output) implements Scenario {
+        @Override
+        public String getName() {
+            return scenario.getName();
+        }
+
+        @Override
+        public Measurement measure(BenchmarkRun run) {
+            try (var _ = new LiveProgress(run, output)) {
+                return scenario.measure(run);
+            }
+        }
+    }
+}

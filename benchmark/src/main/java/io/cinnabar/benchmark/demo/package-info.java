@@ -1,0 +1,2 @@
+/** The demonstration and the development cluster. */
+package io.cinnabar.benchmark.demo;

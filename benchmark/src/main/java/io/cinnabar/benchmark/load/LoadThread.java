@@ -1,0 +1,110 @@
+package io.cinnabar.benchmark.load;
+
+import io.cinnabar.benchmark.metrics.EpochClock;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
+
+/**
+ * Sends one source's requests at their intended times, whether or not earlier ones have been answered. At the limit of
+ * requests in flight it falls behind, and since latency counts from the intended time, the delay is still measured.
+ */
+final class LoadThread implements AutoCloseable {
+    private static final long PARK_NANOS = 100_000;
+
+    /** Sending and handling replies alternate in steps of this size, so that neither starves the other. */
+    private static final int STEP_COUNT = 256;
+
+    private final RequestSource<?, ?> source;
+    private final CompletableFuture<Void> termination;
+    private volatile Schedule schedule = Schedule.createIdle();
+    private volatile boolean isClosed;
+
+    /**
+     * Request {@code n} of {@code requestCount} is due at {@code startNanos + n * intervalNanos}.
+     *
+     * @param completion completes when all have been sent and no request is in flight
+     */
+    record Schedule(
+            LongConsumer sender,
+            long startNanos,
+            double intervalNanos,
+            long requestCount,
+            int maxInFlightCount,
+            CompletableFuture<Void> completion) {
+        static Schedule createIdle() {
+            return createBurst(_ -> {}, 0, 0);
+        }
+
+        static Schedule createBurst(LongConsumer sender, long requestCount, int maxInFlightCount) {
+            return new Schedule(
+                    sender, EpochClock.getNanos(), 0, requestCount, maxInFlightCount, new CompletableFuture<>());
+        }
+
+        static Schedule createPaced(LongConsumer sender, long startNanos, double intervalNanos, int maxInFlightCount) {
+            return new Schedule(
+                    sender, startNanos, intervalNanos, Long.MAX_VALUE, maxInFlightCount, new CompletableFuture<>());
+        }
+    }
+
+    LoadThread(String name, RequestSource<?, ?> source) {
+        this.source = source;
+        termination = CompletableFuture.runAsync(
+                this::run, task -> Thread.ofPlatform().name(name).daemon().start(task));
+    }
+
+    RequestSource<?, ?> getSource() {
+        return source;
+    }
+
+    /** Replaces the schedule, and returns a future that completes with it, or fails if this thread does. */
+    CompletableFuture<?> setSchedule(Schedule newSchedule) {
+        schedule = newSchedule;
+        return CompletableFuture.anyOf(newSchedule.completion(), termination);
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        try {
+            termination.join();
+        } finally {
+            source.closeSession();
+        }
+    }
+
+    private void run() {
+        Schedule current = schedule;
+        long sentCount = 0;
+        while (!isClosed) {
+            if (current != schedule) {
+                current = schedule;
+                sentCount = 0;
+            }
+            long nowNanos = EpochClock.getNanos();
+            int replyCount = source.processReplies(nowNanos, 2 * STEP_COUNT);
+            int sendCount = sendDueRequests(current, sentCount, nowNanos);
+            sentCount += sendCount;
+            if (sentCount == current.requestCount() && source.getInFlightCount() == 0) {
+                current.completion().complete(null);
+            }
+            if (replyCount < STEP_COUNT && sendCount < STEP_COUNT) {
+                LockSupport.parkNanos(PARK_NANOS);
+            }
+        }
+    }
+
+    private int sendDueRequests(Schedule current, long sentCount, long nowNanos) {
+        long freeCount = current.maxInFlightCount() - source.getInFlightCount();
+        long maxCount = Math.min(Math.min(STEP_COUNT, freeCount), current.requestCount() - sentCount);
+        int count = 0;
+        for (; count < maxCount; count++) {
+            long intendedNanos = current.startNanos() + (long) ((sentCount + count) * current.intervalNanos());
+            if (intendedNanos > nowNanos) {
+                break;
+            }
+            current.sender().accept(intendedNanos);
+        }
+        return count;
+    }
+}

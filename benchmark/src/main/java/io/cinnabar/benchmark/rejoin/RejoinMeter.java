@@ -1,0 +1,141 @@
+package io.cinnabar.benchmark.rejoin;
+
+import io.cinnabar.benchmark.metrics.EpochClock;
+import io.cinnabar.benchmark.metrics.Series;
+import io.cinnabar.benchmark.system.ClusterObserver;
+import io.cinnabar.benchmark.system.SystemUnderTest;
+import io.cinnabar.benchmark.workload.Workload;
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Measures one rejoin of one replica, by {@link RejoinCriteria}. Create it while that replica is still healthy. */
+public final class RejoinMeter implements AutoCloseable {
+    public static final Duration STANDARD_WINDOW = Duration.ofSeconds(10);
+
+    private static final Duration PROBE_WARM_UP = Duration.ofSeconds(1);
+    private static final Duration EVALUATION_PERIOD = Duration.ofMillis(500);
+
+    private final SystemUnderTest system;
+    private final ClusterObserver observer;
+    private final Workload workload;
+    private final int replicaId;
+    private final Duration window;
+    private final StatusMonitor monitor;
+    private @Nullable ReadProber prober;
+    private long normalProbeP99Nanos;
+
+    public RejoinMeter(SystemUnderTest system, Workload workload, Series series, int replicaId, Duration window) {
+        this.system = system;
+        this.observer = new ClusterObserver(system);
+        this.workload = workload;
+        this.replicaId = replicaId;
+        this.window = window;
+        this.monitor = new StatusMonitor(observer, system.getReplicaCount(), replicaId, series);
+    }
+
+    /** Probes the healthy replica for the length of one window, to learn what latency is normal. */
+    public void measureNormalLatency() {
+        startProbing();
+        EpochClock.sleep(PROBE_WARM_UP);
+        long startNanos = EpochClock.getNanos();
+        EpochClock.sleep(window);
+        normalProbeP99Nanos = computeP99Nanos(getProbes(), startNanos, Long.MAX_VALUE);
+        stopProbing();
+    }
+
+    public long getNormalProbeP99Nanos() {
+        return normalProbeP99Nanos;
+    }
+
+    /** Starts the probes. Call it before the replica restarts. */
+    public void startProbing() {
+        if (system.canFollowersAnswer()) {
+            prober = new ReadProber(workload, system.openReplicaSession(replicaId));
+        }
+    }
+
+    /** Returns the replica's latest status, which may be from before it went down. */
+    public Optional<ReplicaStatus> getLatestStatus() {
+        return monitor.getLatestStatus();
+    }
+
+    public boolean isReplicaReachable() {
+        return monitor.isReachable();
+    }
+
+    /**
+     * Returns whether a status sample since {@code nanos} could be the start of the window. The first time that this
+     * holds is no later than the instant of rejoin.
+     */
+    public boolean isHealthySince(long nanos) {
+        return monitor.isHealthySince(nanos);
+    }
+
+    /** Waits until a whole window has met the criteria, for a process that was started at {@code startNanos}. */
+    public RejoinTimes waitForRejoin(long startNanos, Duration timeout) {
+        RejoinCriteria criteria = new RejoinCriteria(
+                window.toNanos(), RejoinCriteria.computeLatencyLimitNanos(normalProbeP99Nanos), prober != null);
+        String description = "replicaId=%d meets the rejoin criteria with a probe p99 of at most %.1f ms"
+                .formatted(replicaId, EpochClock.toMillis(criteria.latencyLimitNanos()));
+        return observer.waitForValue(description, timeout, () -> {
+            EpochClock.sleep(EVALUATION_PERIOD);
+            return evaluate(criteria, startNanos);
+        });
+    }
+
+    @Override
+    public void close() {
+        stopProbing();
+        monitor.close();
+    }
+
+    private Optional<RejoinTimes> evaluate(RejoinCriteria criteria, long startNanos) {
+        List<Probe> probes = getProbes();
+        List<StatusSample> samples = monitor.getSamplesFrom(startNanos);
+        long completeUntilNanos =
+                probes.isEmpty() ? EpochClock.getNanos() : probes.getLast().intendedNanos();
+        OptionalLong windowStart = criteria.findWindowStart(probes, samples, completeUntilNanos);
+        if (windowStart.isEmpty()) {
+            return Optional.empty();
+        }
+        long rejoinNanos = windowStart.getAsLong();
+        long servingNanos = probes.stream()
+                .filter(probe -> probe.isAnswered() && probe.intendedNanos() >= startNanos)
+                .mapToLong(probe -> probe.intendedNanos() + probe.latencyNanos())
+                .min()
+                .orElse(rejoinNanos);
+        long votingNanos = samples.stream()
+                .filter(StatusSample::isVoting)
+                .mapToLong(StatusSample::nanos)
+                .min()
+                .orElse(rejoinNanos);
+        long probeP99Nanos = computeP99Nanos(probes, rejoinNanos, rejoinNanos + window.toNanos());
+        return Optional.of(new RejoinTimes(
+                startNanos, servingNanos, votingNanos, Math.max(rejoinNanos, servingNanos), probeP99Nanos));
+    }
+
+    private List<Probe> getProbes() {
+        return prober == null ? List.of() : prober.getCompletedProbes();
+    }
+
+    private void stopProbing() {
+        if (prober != null) {
+            prober.close();
+            prober = null;
+        }
+    }
+
+    private static long computeP99Nanos(List<Probe> probes, long startNanos, long endNanos) {
+        long[] latencies = probes.stream()
+                .filter(probe -> probe.isAnswered())
+                .filter(probe -> probe.intendedNanos() >= startNanos && probe.intendedNanos() < endNanos)
+                .mapToLong(Probe::latencyNanos)
+                .sorted()
+                .toArray();
+        return latencies.length == 0 ? 0 : latencies[(int) Math.ceil(0.99 * latencies.length) - 1];
+    }
+}

@@ -1,0 +1,2 @@
+/** Measures rejoin time from outside a replica. */
+package io.cinnabar.benchmark.rejoin;

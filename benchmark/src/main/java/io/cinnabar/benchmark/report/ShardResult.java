@@ -1,0 +1,104 @@
+package io.cinnabar.benchmark.report;
+
+import io.cinnabar.benchmark.metrics.Interval;
+import io.cinnabar.benchmark.metrics.Timeline;
+import io.cinnabar.benchmark.metrics.Window;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * One generator's result, with what is needed to merge it exactly with those of the other shards.
+ *
+ * @param loadShare this shard's share of the offered load
+ * @param steps the trials of a search over fixed rates; empty for other scenarios
+ * @param topCommandCounts the commands of this shard's 100 busiest departures, out of {@code commandCount}
+ */
+public record ShardResult(
+        int version,
+        int shardIndex,
+        int shardCount,
+        double loadShare,
+        Map<String, Object> fields,
+        Window window,
+        List<RateStep> steps,
+        List<Long> topCommandCounts,
+        long commandCount,
+        Map<Long, Interval.Encoded> intervals) {
+    public static final int VERSION = 1;
+    public static final int TOP_DEPARTURE_COUNT = 100;
+    public static final String VIOLATION_COUNT = "violation_count";
+    public static final String VERIFIED_BOOKINGS = "verified_bookings";
+
+    public ShardResult {
+        if (version != VERSION) {
+            throw new IllegalArgumentException("result version=%d, expected %d".formatted(version, VERSION));
+        }
+    }
+
+    public static ShardResult read(Path file) {
+        return JsonMapper.shared().readValue(file, ShardResult.class);
+    }
+
+    public void write(Path file) {
+        JsonMapper.shared().writeValue(file, this);
+    }
+
+    /** Returns shard 0's report, with the fields about the load computed anew from every shard's timeline. */
+    public static Report merge(List<ShardResult> results) {
+        List<ShardResult> shards = results.stream()
+                .sorted(Comparator.comparingInt(ShardResult::shardIndex))
+                .toList();
+        ShardResult first = shards.getFirst();
+        List<Integer> indexes = shards.stream().map(ShardResult::shardIndex).toList();
+        if (!indexes.equals(IntStream.range(0, first.shardCount).boxed().toList())) {
+            throw new IllegalArgumentException(
+                    "expected one result for each of shardCount=%d shards, but got shardIndexes=%s"
+                            .formatted(first.shardCount, indexes));
+        }
+        Timeline timeline = new Timeline();
+        for (ShardResult shard : shards) {
+            shard.intervals.forEach((startNanos, encoded) -> timeline.add(startNanos, Interval.decode(encoded)));
+        }
+        Report report = Report.copyOf(first.fields);
+        Window window = first.window.scaleRate(1 / first.loadShare);
+        if (!first.steps.isEmpty()) {
+            List<RateStep> steps = first.steps.stream()
+                    .map(step -> step.scaleRates(1 / first.loadShare))
+                    .toList();
+            RateStep best = RateStep.chooseBest(steps, timeline);
+            report.putAll(RateStep.describeSearch(steps, best, timeline));
+            window = best.window();
+        }
+        return report.putAll(LoadSummary.describeWindow(timeline, window, false))
+                .putAll(mergeSkew(shards))
+                .putValue(
+                        Report.VERIFIED,
+                        shards.stream().allMatch(shard -> shard.getReport().isTrue(Report.VERIFIED)))
+                .put(VIOLATION_COUNT, sumField(shards, VIOLATION_COUNT))
+                .put(VERIFIED_BOOKINGS, sumField(shards, VERIFIED_BOOKINGS))
+                .put("connections", sumField(shards, "connections"));
+    }
+
+    private Report getReport() {
+        return Report.copyOf(fields);
+    }
+
+    private static long sumField(List<ShardResult> shards, String name) {
+        return shards.stream()
+                .mapToLong(shard -> (long) shard.getReport().getNumber(name))
+                .sum();
+    }
+
+    private static Report mergeSkew(List<ShardResult> shards) {
+        return LoadSummary.describeSkew(
+                shards.stream()
+                        .flatMap(shard -> shard.topCommandCounts.stream())
+                        .sorted(Comparator.reverseOrder())
+                        .toList(),
+                shards.stream().mapToLong(ShardResult::commandCount).sum());
+    }
+}

@@ -1,0 +1,130 @@
+package io.cinnabar.benchmark.scenario;
+
+import io.cinnabar.benchmark.metrics.EpochClock;
+import io.cinnabar.benchmark.report.LoadSummary;
+import io.cinnabar.benchmark.report.Report;
+import io.cinnabar.benchmark.report.ShardResult;
+import io.cinnabar.benchmark.system.SystemProvider;
+import io.cinnabar.benchmark.system.SystemUnderTest;
+import io.cinnabar.benchmark.verify.DigestVerifier;
+import io.cinnabar.benchmark.verify.StateVerifier;
+import io.cinnabar.benchmark.workload.Violations;
+import io.cinnabar.benchmark.workload.Workload;
+import io.cinnabar.benchmark.workload.WorkloadSettings;
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.admin.StateDigest;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The course of every run: preload, warm up, measure, verify, report. */
+public final class Benchmark {
+    private static final Duration EXPIRY_DELAY = WorkloadSettings.HOLD_DURATION.plusSeconds(1);
+
+    private Benchmark() {}
+
+    /** Runs {@code scenario} on the system that {@code settings} name. */
+    public static Report run(BenchmarkSettings settings, Scenario scenario, Consumer<String> progress) {
+        try (SystemUnderTest system =
+                        SystemProvider.findByName(settings.system().name()).open(settings.system());
+                BenchmarkRun run = new BenchmarkRun(settings, system, scenario.needsSessionPerReplica(), progress)) {
+            run.preload();
+            run.startLoad();
+            return measureAndVerify(run, scenario);
+        }
+    }
+
+    private static Report measureAndVerify(BenchmarkRun run, Scenario scenario) {
+        long firstTerm = run.getObserver().fetchLeaderStatus().term();
+        Scenario.Measurement measurement = scenario.measure(run);
+        ReplicaStatus leader = run.getObserver().fetchLeaderStatus();
+        long residentBytes = run.getResidentBytes();
+        long loadEndNanos = EpochClock.getNanos();
+        run.getGenerator().drain();
+        run.getGenerator().close();
+        Path seriesFile = run.getSettings().seriesFile();
+        if (seriesFile != null) {
+            run.getSeries().writeCsv(seriesFile, run.getLoadStartNanos(), loadEndNanos);
+        }
+
+        List<Long> commandCounts = run.getWorkload().listCommandCountsByDeparture();
+        long commandCount = commandCounts.stream().mapToLong(Long::longValue).sum();
+        Report report = describeSettings(run, scenario)
+                .put("state_bytes", leader.stateBytes())
+                .putAll(LoadSummary.describeWindow(run.getTimeline(), measurement.window(), scenario.expectsFailures()))
+                .putAll(LoadSummary.describeSkew(commandCounts, commandCount))
+                .put("elections", leader.term() - firstTerm);
+        if (residentBytes > 0) {
+            report.put("resident_bytes", residentBytes);
+        }
+        report.putAll(measurement.fields()).putAll(verify(run));
+
+        Path resultFile = run.getSettings().resultFile();
+        if (resultFile != null) {
+            WorkloadSettings workload = run.getSettings().workload();
+            new ShardResult(
+                            ShardResult.VERSION,
+                            workload.shardIndex(),
+                            workload.shardCount(),
+                            run.getWorkload().getLoadShare(),
+                            report.getFields(),
+                            measurement.window(),
+                            measurement.steps(),
+                            commandCounts.stream()
+                                    .limit(ShardResult.TOP_DEPARTURE_COUNT)
+                                    .toList(),
+                            commandCount,
+                            run.getTimeline().encode())
+                    .write(resultFile);
+        }
+        return report;
+    }
+
+    /** Waits until the holds of a stopped workload have expired, and returns how many bookings it has verified. */
+    static long verifyWorkload(SystemUnderTest system, Workload workload) {
+        EpochClock.sleep(EXPIRY_DELAY);
+        return new StateVerifier(workload, () -> system.openSession(0)).verifyState();
+    }
+
+    static Report describeViolations(Violations violations) {
+        return new Report()
+                .put(ShardResult.VIOLATION_COUNT, violations.getCount())
+                .putValue("violations", violations.getMessages())
+                .putValue(Report.VERIFIED, violations.getCount() == 0);
+    }
+
+    private static Report describeSettings(BenchmarkRun run, Scenario scenario) {
+        BenchmarkSettings settings = run.getSettings();
+        int replicaCount = run.getSystem().getReplicaCount();
+        return new Report()
+                .putValue("scenario", scenario.getName())
+                .putValue("system", settings.system().name())
+                .put("seed", settings.workload().seed())
+                .put("replicas", replicaCount)
+                .put("connections", Math.max(settings.connectionCount(), settings.threadCount() * replicaCount))
+                .putValue("batching", settings.system().isBatchingEnabled())
+                .put("departures", settings.timetable().size())
+                .put("details_bytes_per_ticket", settings.workload().detailsBytesPerTicket());
+    }
+
+    private static Report verify(BenchmarkRun run) {
+        run.log("Verifying");
+        run.getObserver().waitUntilAllServe();
+        Violations violations = run.getWorkload().getViolations();
+        Report report =
+                new Report().put(ShardResult.VERIFIED_BOOKINGS, verifyWorkload(run.getSystem(), run.getWorkload()));
+        if (run.getSettings().workload().shardIndex() == 0) {
+            List<StateDigest> digests = DigestVerifier.compareDigests(
+                    run.getObserver(), run.getSystem().getReplicaCount(), violations);
+            report.put("digest_position", digests.getFirst().position())
+                    .putValue(
+                            "digests",
+                            digests.stream()
+                                    .map(digest -> HexFormat.of().toHexDigits(digest.digest()))
+                                    .toList());
+        }
+        return report.putAll(describeViolations(violations));
+    }
+}

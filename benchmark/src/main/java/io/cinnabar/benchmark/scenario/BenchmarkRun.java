@@ -1,0 +1,191 @@
+package io.cinnabar.benchmark.scenario;
+
+import io.cinnabar.benchmark.load.LoadGenerator;
+import io.cinnabar.benchmark.metrics.EpochClock;
+import io.cinnabar.benchmark.metrics.Series;
+import io.cinnabar.benchmark.metrics.Timeline;
+import io.cinnabar.benchmark.metrics.Window;
+import io.cinnabar.benchmark.system.BulkRequests;
+import io.cinnabar.benchmark.system.ClusterObserver;
+import io.cinnabar.benchmark.system.Session;
+import io.cinnabar.benchmark.system.SystemUnderTest;
+import io.cinnabar.benchmark.workload.Workload;
+import io.cinnabar.localcluster.ReplicaProcess;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.Result;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.function.Consumer;
+
+/** A cluster with a load generator: what a {@link Scenario} acts on. Confined to the scenario's thread. */
+public final class BenchmarkRun implements AutoCloseable {
+    /** How long after the end of an interval every load thread has published it. */
+    private static final Duration PUBLICATION_DELAY = Duration.ofMillis(150);
+
+    private final BenchmarkSettings settings;
+    private final SystemUnderTest system;
+    private final Consumer<String> progress;
+    private final ClusterObserver observer;
+    private final Workload workload;
+    private final Timeline timeline = new Timeline();
+    private final Series series = new Series(timeline);
+    private final LoadGenerator generator;
+    private double commandRate;
+    private long loadStartNanos;
+
+    /** Starts an idle generator. {@code progress} receives a line about each step. */
+    public BenchmarkRun(
+            BenchmarkSettings settings,
+            SystemUnderTest system,
+            boolean hasSessionPerReplica,
+            Consumer<String> progress) {
+        this.settings = settings;
+        this.system = system;
+        this.progress = progress;
+        observer = new ClusterObserver(system);
+        boolean isPinned = hasSessionPerReplica && system.canFollowersAnswer();
+        int threadCount = isPinned ? system.getReplicaCount() : settings.threadCount();
+        workload = new Workload(settings.timetable(), settings.workload(), threadCount);
+        observer.waitUntilAllServe();
+        generator = new LoadGenerator(
+                workload,
+                timeline,
+                index -> isPinned
+                        ? system.openReplicaSession(index + 1)
+                        : system.openSession(Math.ceilDiv(settings.connectionCount(), threadCount)));
+    }
+
+    /** Loads the departures, and buys bookings until the state has the requested size. */
+    public void preload() {
+        long startNanos = EpochClock.getNanos();
+        loadDepartures(workload);
+        long bookingCount = PreloadEstimator.estimateBookingCount(workload, settings.stateBytes());
+        log(
+                "Loaded %,d departures; preloading %,d bookings",
+                workload.getDepartures().size(), bookingCount);
+        generator.preload(bookingCount);
+        observer.requireNoCrash();
+        log("Preloaded in %.1f s", EpochClock.toSeconds(EpochClock.getNanos() - startNanos));
+    }
+
+    /** Starts the standard load, at the common start time if there is one, and returns after the warm-up. */
+    public void startLoad() {
+        Instant startTime = settings.startTime();
+        loadStartNanos = EpochClock.getNanos();
+        if (startTime != null) {
+            long requestedNanos = Duration.between(Instant.EPOCH, startTime).toNanos();
+            if (requestedNanos < loadStartNanos) {
+                throw new IllegalStateException("the preload ended after startTime=" + startTime);
+            }
+            loadStartNanos = requestedNanos;
+            EpochClock.sleepUntil(loadStartNanos);
+        }
+        log("Offering %,.0f commands/s", settings.commandRate());
+        setRate(settings.commandRate());
+        EpochClock.sleepUntil(getWarmUpEndNanos());
+    }
+
+    public BenchmarkSettings getSettings() {
+        return settings;
+    }
+
+    public SystemUnderTest getSystem() {
+        return system;
+    }
+
+    public ClusterObserver getObserver() {
+        return observer;
+    }
+
+    public Timeline getTimeline() {
+        return timeline;
+    }
+
+    Workload getWorkload() {
+        return workload;
+    }
+
+    Series getSeries() {
+        return series;
+    }
+
+    LoadGenerator getGenerator() {
+        return generator;
+    }
+
+    long getLoadStartNanos() {
+        return loadStartNanos;
+    }
+
+    /** Returns a time that is the same for all shards. */
+    long getWarmUpEndNanos() {
+        return loadStartNanos + settings.warmUp().toNanos();
+    }
+
+    ReplicaProcess getProcess(int replicaId) {
+        if (system.getProcesses().isEmpty()) {
+            throw new IllegalArgumentException("this scenario stops replicas, so it needs a cluster of its own");
+        }
+        return system.getProcesses().get(replicaId - 1);
+    }
+
+    /** Returns the largest resident set among the replicas, or 0 if they run elsewhere. */
+    long getResidentBytes() {
+        return system.getProcesses().stream()
+                .mapToLong(ReplicaProcess::getResidentBytes)
+                .max()
+                .orElse(0);
+    }
+
+    /** Offers {@code commandsPerSecond}, and the reads that go with them. */
+    void setRate(double commandsPerSecond) {
+        setRates(commandsPerSecond, settings.getReadRate(commandsPerSecond));
+    }
+
+    void setRates(double commandsPerSecond, double readsPerSecond) {
+        commandRate = commandsPerSecond;
+        generator.setCommandRate(commandsPerSecond);
+        generator.setReadRate(readsPerSecond);
+    }
+
+    /** Waits until the period is over and in the timeline, and returns it with this shard's current rate. */
+    Window waitForWindow(long startNanos, long endNanos) {
+        Window window = new Window(startNanos, endNanos, commandRate * workload.getLoadShare());
+        long publishedNanos = window.endNanos() + PUBLICATION_DELAY.toNanos();
+        observer.waitUntil(
+                "the measured period ends",
+                Duration.ofNanos(window.endNanos() - window.startNanos()).plusMinutes(1),
+                () -> EpochClock.getNanos() >= publishedNanos);
+        return window;
+    }
+
+    /** Loads the workload's departures. On a cluster that was already running, retires those of an earlier run. */
+    void loadDepartures(Workload target) {
+        try (Session session = system.openSession(0)) {
+            if (system.getProcesses().isEmpty()) {
+                BulkRequests.submitAll(
+                        session,
+                        target.getDepartures().stream()
+                                .map(definition -> new Command.SetSalesOpen(definition.id(), false)),
+                        _ -> {});
+                BulkRequests.submitAll(
+                        session,
+                        target.getDepartures().stream().map(definition -> new Command.RetireDeparture(definition.id())),
+                        _ -> {});
+            }
+            BulkRequests.submitAll(
+                    session, target.getDepartures().stream().map(Command.LoadDeparture::new), Result::getValue);
+        }
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod") // The annotation's library is not a dependency.
+    void log(String format, Object... arguments) {
+        progress.accept(String.format(Locale.ROOT, format, arguments));
+    }
+
+    @Override
+    public void close() {
+        generator.close();
+    }
+}

@@ -1,0 +1,55 @@
+package io.cinnabar.benchmark.scenario;
+
+import io.cinnabar.benchmark.system.SystemSettings;
+import io.cinnabar.benchmark.workload.WorkloadSettings;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What every scenario needs. Rates and sizes are those of the whole cluster, also when there are several shards.
+ *
+ * @param readShare availability reads as a share of all requests; they come on top of {@code commandRate}
+ * @param connectionCount this generator's connections, or 0 for as few as its threads need
+ * @param startTime when the load starts, so that shards start together; null for right after the preload
+ * @param seriesFile receives a CSV row for each 100 ms
+ * @param resultFile receives what {@code bench merge} needs
+ */
+public record BenchmarkSettings(
+        SystemSettings system,
+        WorkloadSettings workload,
+        List<DepartureDefinition> timetable,
+        long stateBytes,
+        double commandRate,
+        double readShare,
+        int threadCount,
+        int connectionCount,
+        Duration warmUp,
+        @Nullable Instant startTime,
+        @Nullable Path seriesFile,
+        @Nullable Path resultFile) {
+    public BenchmarkSettings {
+        if (!(commandRate > 0)) {
+            throw new IllegalArgumentException("commandRate=%s is not positive".formatted(commandRate));
+        }
+        if (!(readShare >= 0 && readShare < 1)) {
+            throw new IllegalArgumentException("readShare=%s is not at least 0 and under 1".formatted(readShare));
+        }
+        if (workload.shardCount() > 1 && (startTime == null || system.clientPropertiesFile() == null)) {
+            throw new IllegalArgumentException(
+                    "shardCount=%d needs a running cluster and a common start time".formatted(workload.shardCount()));
+        }
+    }
+
+    /** Returns a number of generator threads that leaves most of a shared machine to the replicas. */
+    public static int chooseThreadCount() {
+        return Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+    }
+
+    double getReadRate(double commandsPerSecond) {
+        return commandsPerSecond * readShare / (1 - readShare);
+    }
+}

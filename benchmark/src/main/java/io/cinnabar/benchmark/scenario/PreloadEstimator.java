@@ -1,0 +1,61 @@
+package io.cinnabar.benchmark.scenario;
+
+import io.cinnabar.benchmark.system.InProcessInventory;
+import io.cinnabar.benchmark.workload.PlannedCommand;
+import io.cinnabar.benchmark.workload.Seller;
+import io.cinnabar.benchmark.workload.Workload;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Finds how many bookings make a state of a given size, by filling a sample of the departures in this process.
+ *
+ * <p>Watching the cluster's size would stop too early: during a fast preload, much of it is stored results, which are
+ * gone ten seconds later.
+ */
+final class PreloadEstimator {
+    private static final int SAMPLE_DEPARTURE_COUNT = 400;
+    private static final int STEP_COUNT = 50;
+
+    private PreloadEstimator() {}
+
+    /** Returns the number of bookings that this shard must buy for the cluster to have {@code stateBytes}. */
+    static long estimateBookingCount(Workload workload, long stateBytes) {
+        List<DepartureDefinition> departures = workload.getDepartures();
+        int sampleCount = Math.min(SAMPLE_DEPARTURE_COUNT, departures.size());
+        List<DepartureDefinition> sample = IntStream.range(0, sampleCount)
+                .mapToObj(index -> departures.get((int) ((long) index * departures.size() / sampleCount)))
+                .toList();
+        double scale = (double) departures.size() / sampleCount;
+        double targetBytes = stateBytes / scale / workload.getSettings().shardCount();
+        Workload sampleWorkload = new Workload(sample, workload.getSettings().withoutShardsOrHotTrain(), 1);
+        long count = fillSample(sampleWorkload, targetBytes);
+        return Math.min(workload.getMaxPreloadCount(), (long) Math.ceil(count * scale));
+    }
+
+    private static long fillSample(Workload workload, double targetBytes) {
+        Seller seller = workload.getSellers().getFirst();
+        long bytesPerBooking = workload.getSettings().getMeanDetailsLength() + 100L;
+        long stepSize = Math.max(1, (long) targetBytes / bytesPerBooking / STEP_COUNT);
+        long logTime = System.currentTimeMillis();
+        long count = 0;
+        try (InProcessInventory inventory = new InProcessInventory()) {
+            for (DepartureDefinition definition : workload.getDepartures()) {
+                inventory.execute(new Command.LoadDeparture(definition), logTime);
+            }
+            while (count < workload.getMaxPreloadCount()) {
+                logTime += 2 * InProcessInventory.RESULT_RETENTION_MILLIS;
+                if (inventory.measureStateBytes(logTime) >= targetBytes) {
+                    break;
+                }
+                for (long end = count + stepSize; count < end; count++) {
+                    PlannedCommand planned = seller.planPreloadCommand(0);
+                    seller.applyResult(planned, inventory.execute(planned.command(), logTime), 0);
+                }
+            }
+        }
+        return count;
+    }
+}

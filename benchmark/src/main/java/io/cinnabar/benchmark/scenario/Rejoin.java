@@ -1,0 +1,47 @@
+package io.cinnabar.benchmark.scenario;
+
+import io.cinnabar.benchmark.report.Report;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.DoubleStream;
+
+/** The {@code rejoin} scenario on a local cluster. With several cycles, the main fields are those of the worst. */
+public record Rejoin(RejoinSettings settings) implements Scenario {
+    @Override
+    public String getName() {
+        return "rejoin";
+    }
+
+    @Override
+    public Measurement measure(BenchmarkRun run) {
+        List<Measurement> cycles = new ArrayList<>();
+        for (int repeat = 0; repeat < settings.repeatCount(); repeat++) {
+            for (RejoinSettings.Disk disk : settings.disks()) {
+                cycles.add(new RejoinCycle(run, settings, disk).measure());
+            }
+        }
+        Measurement worst = cycles.stream()
+                .max(Comparator.comparingDouble(cycle -> cycle.fields().getNumber(RejoinObservation.REJOIN_SECONDS)))
+                .orElseThrow();
+        Report fields = new Report().putAll(worst.fields());
+        if (cycles.size() > 1) {
+            double[] seconds = streamField(cycles, RejoinObservation.REJOIN_SECONDS)
+                    .sorted()
+                    .toArray();
+            fields.put("median_rejoin_seconds", (seconds[(seconds.length - 1) / 2] + seconds[seconds.length / 2]) / 2)
+                    .put(
+                            "worst_second_share",
+                            streamField(cycles, "worst_second_share").min().orElseThrow())
+                    .put(
+                            "largest_peer_share",
+                            streamField(cycles, "largest_peer_share").max().orElseThrow())
+                    .putRows("runs", cycles.stream().map(Measurement::fields).toList());
+        }
+        return new Measurement(worst.window(), fields);
+    }
+
+    private static DoubleStream streamField(List<Measurement> cycles, String name) {
+        return cycles.stream().mapToDouble(cycle -> cycle.fields().getNumber(name));
+    }
+}

@@ -1,0 +1,249 @@
+package io.cinnabar.benchmark.scenario;
+
+import io.cinnabar.benchmark.metrics.EpochClock;
+import io.cinnabar.benchmark.metrics.Window;
+import io.cinnabar.benchmark.rejoin.RejoinMeter;
+import io.cinnabar.benchmark.report.Report;
+import io.cinnabar.benchmark.scenario.RejoinSettings.Disk;
+import io.cinnabar.benchmark.scenario.RejoinSettings.SecondCrash;
+import io.cinnabar.benchmark.system.ClusterObserver;
+import io.cinnabar.localcluster.PageCache;
+import io.cinnabar.localcluster.ReplicaProcess;
+import io.cinnabar.protocol.admin.RecoveryStatus;
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.recovery.RouteChoice;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Kills one local replica, lets it miss the backlog, restarts it, and injects the faults of the variants. */
+final class RejoinCycle {
+    /** An accelerated outage ends with this long at the normal rate, so that the restart meets a steady cluster. */
+    private static final Duration SETTLE_DURATION = Duration.ofSeconds(4);
+
+    private static final Duration FAULT_POLL_INTERVAL = Duration.ofMillis(1);
+    private static final Duration QUORUM_CHECK_DELAY = Duration.ofMillis(200);
+    private static final Duration QUORUM_CHECK_DURATION = Duration.ofSeconds(1);
+    private static final int OLD_DISK_CHECKPOINT_COUNT = 2;
+    private static final int ESTIMATED_BYTES_PER_COMMAND = 100;
+
+    private final BenchmarkRun run;
+    private final RejoinSettings settings;
+    private final Disk disk;
+    private final ClusterObserver observer;
+    private final Report fields = new Report();
+    private final List<ReplicaProcess> killedPeers = new ArrayList<>();
+
+    RejoinCycle(BenchmarkRun run, RejoinSettings settings, Disk disk) {
+        this.run = run;
+        this.settings = settings;
+        this.disk = disk;
+        this.observer = run.getObserver();
+    }
+
+    Scenario.Measurement measure() {
+        int replicaId = chooseReplica();
+        if (disk == Disk.OLD) {
+            takeOldCopy(replicaId);
+        }
+        Scenario.Measurement measurement;
+        try (RejoinObservation observation = new RejoinObservation(run, replicaId, settings.window())) {
+            observation.measureNormalLatency();
+            measurement = crashAndRestart(replicaId, observation);
+        }
+        killedPeers.forEach(ReplicaProcess::start);
+        observer.waitUntilAllServe();
+        return new Scenario.Measurement(measurement.window(), fields.putAll(measurement.fields()));
+    }
+
+    private Scenario.Measurement crashAndRestart(int replicaId, RejoinObservation observation) {
+        ReplicaProcess replica = run.getProcess(replicaId);
+        boolean isLeader = observer.fetchLeaderStatus().replicaId() == replicaId;
+        fields.putValue("disk", disk.name().toLowerCase(Locale.ROOT))
+                .putValue("role", isLeader ? "leader" : "follower");
+        run.log("Killing replica %d, %s", replicaId, isLeader ? "the leader" : "a follower");
+        long killNanos = EpochClock.getNanos();
+        replica.kill();
+        observation.beginOutage(killNanos);
+        prepareDisk(replica);
+
+        // The second in which a leader is lost is judged by the failover scenario.
+        long survivorStartNanos = killNanos + (isLeader ? EpochClock.NANOS_PER_SECOND : 0);
+        long normalRateCount = (long) (run.getSettings().commandRate() * SETTLE_DURATION.toSeconds());
+        if (settings.backlogRate() > 0 && settings.backlogCommandCount() > normalRateCount) {
+            fields.put("backlog_rate", Math.round(settings.backlogRate()));
+            waitAtBacklogRate(
+                    () -> observation.fetchBacklogCommandCount() >= settings.backlogCommandCount() - normalRateCount);
+            survivorStartNanos = EpochClock.getNanos() + EpochClock.NANOS_PER_SECOND;
+            EpochClock.sleep(SETTLE_DURATION);
+        }
+        waitUnderLoad(() -> observation.fetchBacklogCommandCount() >= settings.backlogCommandCount());
+
+        long changedBytes = observation.measureChangedBytes();
+        observation.getMeter().startProbing();
+        run.log("Restarting replica %d with disk=%s", replicaId, disk.name().toLowerCase(Locale.ROOT));
+        long backlogCommandCount = observation.fetchBacklogCommandCount();
+        long startNanos = EpochClock.getNanos();
+        startReplica(replica);
+        if (settings.secondCrash() != SecondCrash.NONE) {
+            crashMidway(replicaId, observation.getMeter(), startNanos, estimateRecoveryBytes(changedBytes));
+        }
+        if (settings.provesQuorum()) {
+            proveQuorum(replicaId, observation.getMeter(), startNanos);
+        }
+        return observation.finish(survivorStartNanos, startNanos, backlogCommandCount, settings.timeout());
+    }
+
+    private int chooseReplica() {
+        int leaderId = observer.fetchLeaderStatus().replicaId();
+        return settings.killsLeader() ? leaderId : leaderId % run.getSystem().getReplicaCount() + 1;
+    }
+
+    private void startReplica(ReplicaProcess replica) {
+        replica.start(
+                settings.route() == RouteChoice.AUTO
+                        ? new String[0]
+                        : new String[] {"--route", settings.route().name()});
+    }
+
+    /** Copies the disk, and runs until two more checkpoints are on it. */
+    private void takeOldCopy(int replicaId) {
+        run.log("Copying the disk of replica %d, then waiting for two checkpoints", replicaId);
+        ReplicaProcess replica = run.getProcess(replicaId);
+        replica.kill();
+        replica.copyData(getCopyDirectory(replica));
+        PageCache.evictDirectory(getCopyDirectory(replica));
+        replica.start();
+        observer.waitUntilAllServe();
+        for (int count = 0; count < OLD_DISK_CHECKPOINT_COUNT; count++) {
+            // A small run may never write enough log for a checkpoint, so after one backlog it asks for one.
+            ReplicaStatus start = observer.fetchLeaderStatus();
+            BooleanSupplier hasCheckpoint = () -> observer.fetchStatus(replicaId)
+                    .filter(status -> status.checkpointIndex() >= start.commitIndex())
+                    .isPresent();
+            waitAtBacklogRate(() -> hasCheckpoint.getAsBoolean()
+                    || observer.fetchLeaderStatus().position() - start.position() >= settings.backlogCommandCount());
+            if (!hasCheckpoint.getAsBoolean()) {
+                observer.storeCheckpoint(() -> {});
+            }
+        }
+        EpochClock.sleep(SETTLE_DURATION);
+    }
+
+    private void prepareDisk(ReplicaProcess replica) {
+        switch (disk) {
+            case INTACT -> {}
+            case OLD -> replica.replaceData(getCopyDirectory(replica));
+            case EMPTY -> replica.eraseData();
+        }
+        replica.evictDataFromPageCache();
+    }
+
+    private static Path getCopyDirectory(ReplicaProcess replica) {
+        return replica.getDataDirectory().resolveSibling("old-data");
+    }
+
+    private void waitAtBacklogRate(BooleanSupplier condition) {
+        if (settings.backlogRate() > 0) {
+            run.setRate(settings.backlogRate());
+        }
+        waitUnderLoad(condition);
+        if (settings.backlogRate() > 0) {
+            run.getGenerator().drain();
+            run.setRate(run.getSettings().commandRate());
+        }
+    }
+
+    private void waitUnderLoad(BooleanSupplier condition) {
+        long expectedSeconds =
+                (long) (settings.backlogCommandCount() / run.getSettings().commandRate());
+        observer.waitUntil(
+                "the backlog is complete",
+                Duration.ofSeconds(3 * expectedSeconds).plusMinutes(1),
+                condition);
+    }
+
+    /** Returns a low estimate, so that the second crash comes early rather than not at all. */
+    private long estimateRecoveryBytes(long changedBytes) {
+        if (disk == Disk.EMPTY) {
+            return observer.fetchLeaderStatus().stateBytes();
+        }
+        long backlogBytes = settings.backlogCommandCount() * ESTIMATED_BYTES_PER_COMMAND;
+        return settings.route() == RouteChoice.REPLAY ? backlogBytes : Math.min(backlogBytes, changedBytes);
+    }
+
+    private void crashMidway(int replicaId, RejoinMeter meter, long startNanos, long expectedBytes) {
+        waitForInstant(
+                "half of the recovery's bytes have arrived",
+                () -> meter.isHealthySince(startNanos)
+                        || (meter.isReplicaReachable() && getRecovery(meter).getBytesReceived() >= expectedBytes / 2));
+        boolean isMidway = !meter.isHealthySince(startNanos);
+        List<Long> bytesByReplica = getRecovery(meter).bytesByReplica();
+        fields.putValue("second_crash", settings.secondCrash().name().toLowerCase(Locale.ROOT))
+                .putValue("second_crash_during_recovery", isMidway)
+                .put("second_crash_seconds", EpochClock.toSeconds(EpochClock.getNanos() - startNanos))
+                .put("second_crash_bytes_received", getRecovery(meter).getBytesReceived());
+        if (!isMidway) {
+            run.log("The recovery ended before the second crash, so this run does not test it");
+            fields.putValue(Report.VALID, false);
+            return;
+        }
+        run.getSeries().recordEvent(EpochClock.getNanos(), "second_crash");
+        if (settings.secondCrash() == SecondCrash.SOURCE) {
+            killPeer(bytesByReplica.indexOf(Collections.max(bytesByReplica)) + 1);
+        } else {
+            run.getProcess(replicaId).kill();
+            startReplica(run.getProcess(replicaId));
+        }
+    }
+
+    /** Leaves a bare majority, which commits only if the replica's acknowledgements count. */
+    private void proveQuorum(int replicaId, RejoinMeter meter, long startNanos) {
+        int leaderId = observer.fetchLeaderStatus().replicaId();
+        int replicaCount = run.getSystem().getReplicaCount();
+        waitForInstant("the replica reports that it is a member", () -> meter.isHealthySince(startNanos));
+        run.getSeries().recordEvent(EpochClock.getNanos(), "minority_killed");
+        IntStream.rangeClosed(1, replicaCount)
+                .filter(id -> id != replicaId && id != leaderId)
+                .limit(replicaCount / 2)
+                .parallel()
+                .forEach(this::killPeer);
+
+        // The delay excludes replies to commands that the killed replicas had acknowledged.
+        long checkNanos = EpochClock.getNanos() + QUORUM_CHECK_DELAY.toNanos();
+        Window window = run.waitForWindow(checkNanos, checkNanos + QUORUM_CHECK_DURATION.toNanos());
+        long count = run.getTimeline().summarize(window).getThroughputCount();
+        fields.putValue("quorum_commits_continued", count > 0)
+                .putShare("quorum_second_share", window.toRate(count), window.offeredRate());
+        if (count == 0) {
+            run.getWorkload()
+                    .getViolations()
+                    .add("commits stopped when they needed replicaId=%d, which claimed to vote".formatted(replicaId));
+        }
+    }
+
+    private void killPeer(int replicaId) {
+        ReplicaProcess peer = run.getProcess(replicaId);
+        peer.kill();
+        run.log("Killed replica %d", replicaId);
+        synchronized (killedPeers) {
+            killedPeers.add(peer);
+        }
+    }
+
+    private void waitForInstant(String description, BooleanSupplier condition) {
+        EpochClock.waitUntil(description, settings.timeout(), FAULT_POLL_INTERVAL, () -> {
+            observer.requireNoCrash();
+            return condition.getAsBoolean();
+        });
+    }
+
+    private static RecoveryStatus getRecovery(RejoinMeter meter) {
+        return meter.getLatestStatus().map(ReplicaStatus::recovery).orElse(RecoveryStatus.NONE);
+    }
+}

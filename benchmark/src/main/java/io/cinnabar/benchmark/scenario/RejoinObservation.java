@@ -1,0 +1,129 @@
+package io.cinnabar.benchmark.scenario;
+
+import io.cinnabar.benchmark.metrics.EpochClock;
+import io.cinnabar.benchmark.metrics.Latency;
+import io.cinnabar.benchmark.metrics.Window;
+import io.cinnabar.benchmark.rejoin.RejoinMeter;
+import io.cinnabar.benchmark.rejoin.RejoinTimes;
+import io.cinnabar.benchmark.report.Report;
+import io.cinnabar.benchmark.workload.LedgerSnapshot;
+import io.cinnabar.protocol.admin.RecoveryStatus;
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The measurements of one outage and rejoin, whoever kills and restarts the replica. Call its methods in order. */
+final class RejoinObservation implements AutoCloseable {
+    static final String REJOIN_SECONDS = "rejoin_seconds";
+
+    private final BenchmarkRun run;
+    private final int replicaId;
+    private final Duration window;
+    private final RejoinMeter meter;
+    private final Report fields = new Report();
+    private long normalStartNanos;
+    private long normalEndNanos;
+    private long outagePosition;
+    private @Nullable LedgerSnapshot outageStartBookings;
+    private long changedBytes;
+
+    RejoinObservation(BenchmarkRun run, int replicaId, Duration window) {
+        this.run = run;
+        this.replicaId = replicaId;
+        this.window = window;
+        this.meter = new RejoinMeter(run.getSystem(), run.getWorkload(), run.getSeries(), replicaId, window);
+    }
+
+    RejoinMeter getMeter() {
+        return meter;
+    }
+
+    void measureNormalLatency() {
+        normalStartNanos = EpochClock.getNanos();
+        meter.measureNormalLatency();
+        normalEndNanos = EpochClock.getNanos();
+    }
+
+    /** Call it just after the replica went down. It has at most the commands that the leader has now. */
+    void beginOutage(long downNanos) {
+        run.getSeries().recordEvent(downNanos, "kill");
+        outageStartBookings = new LedgerSnapshot(run.getWorkload());
+        outagePosition = run.getObserver().fetchLeaderStatus().position();
+    }
+
+    long fetchBacklogCommandCount() {
+        return run.getObserver().fetchLeaderStatus().position() - outagePosition;
+    }
+
+    /** Estimates the changed bytes as the bookings added or removed, times the state's bytes for each booking. */
+    long measureChangedBytes() {
+        if (outageStartBookings != null) {
+            LedgerSnapshot bookings = new LedgerSnapshot(run.getWorkload());
+            double changedShare =
+                    (double) bookings.countChangesSince(outageStartBookings) / Math.max(1, bookings.countBookings());
+            changedBytes = (long) (Math.min(1, changedShare)
+                    * run.getObserver().fetchLeaderStatus().stateBytes());
+        }
+        return changedBytes;
+    }
+
+    /**
+     * Waits for the rejoin of a process that was started at {@code startNanos}.
+     *
+     * @param survivorStartNanos from when the survivors' throughput and latency are judged
+     */
+    Scenario.Measurement finish(long survivorStartNanos, long startNanos, long backlogCommandCount, Duration timeout) {
+        run.getSeries().recordEvent(startNanos, "restart");
+        RejoinTimes times = meter.waitForRejoin(startNanos, timeout);
+        run.getSeries().recordEvent(times.servingNanos(), "serving");
+        run.getSeries().recordEvent(times.votingNanos(), "voting");
+        run.getSeries().recordEvent(times.rejoinNanos(), "rejoined");
+        Window survivors = run.waitForWindow(survivorStartNanos, times.rejoinNanos() + window.toNanos());
+        fields.put("replica", replicaId)
+                .put("backlog_commands", backlogCommandCount)
+                .put(REJOIN_SECONDS, EpochClock.toSeconds(times.rejoinNanos() - startNanos))
+                .put("serving_seconds", EpochClock.toSeconds(times.servingNanos() - startNanos))
+                .put("voting_seconds", EpochClock.toSeconds(times.votingNanos() - startNanos))
+                .put("window_seconds", EpochClock.toSeconds(window.toNanos()))
+                .put("worst_second_share", run.getTimeline().getWorstSecondShare(survivors))
+                .put("p99_ms", getP99Millis(survivors))
+                .put("normal_p99_ms", getP99Millis(new Window(normalStartNanos, normalEndNanos, 0)))
+                .put("recovery_p99_ms", getP99Millis(new Window(startNanos, times.rejoinNanos(), 0)))
+                .put("probe_p99_ms", EpochClock.toMillis(times.probeP99Nanos()))
+                .put("normal_probe_p99_ms", EpochClock.toMillis(meter.getNormalProbeP99Nanos()))
+                .put("changed_bytes", changedBytes)
+                .putAll(describeRecovery(
+                        meter.getLatestStatus().map(ReplicaStatus::recovery).orElseThrow()));
+        run.log(
+                "Replica %d rejoined in %.2f s, %,d commands behind",
+                replicaId, fields.getNumber(REJOIN_SECONDS), backlogCommandCount);
+        return new Scenario.Measurement(survivors, fields);
+    }
+
+    @Override
+    public void close() {
+        meter.close();
+    }
+
+    private double getP99Millis(Window period) {
+        return run.getTimeline().summarize(period).getPercentileMillis(Latency.COMMAND, 99);
+    }
+
+    private static Report describeRecovery(RecoveryStatus recovery) {
+        List<Long> bytesByReplica = recovery.bytesByReplica();
+        Report timeline = new Report();
+        recovery.timeline().forEach(event -> timeline.put(event.name(), event.millis()));
+        return new Report()
+                .putValue("route", recovery.route())
+                .put("bytes_received", recovery.getBytesReceived())
+                .putShare(
+                        "largest_peer_share",
+                        bytesByReplica.isEmpty() ? 0 : Collections.max(bytesByReplica),
+                        recovery.getBytesReceived())
+                .putValue("bytes_by_replica", bytesByReplica)
+                .put("replica_changed_bytes", recovery.changedBytes())
+                .putValue("replica_timeline_ms", timeline.getFields());
+    }
+}

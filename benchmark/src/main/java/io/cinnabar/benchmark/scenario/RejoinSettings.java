@@ -1,0 +1,55 @@
+package io.cinnabar.benchmark.scenario;
+
+import io.cinnabar.recovery.RouteChoice;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The variants of {@link Rejoin}.
+ *
+ * @param disks one cycle is run for each, {@code repeatCount} times over, on the same cluster
+ * @param backlogRate the rate during most of the outage, or 0 for the normal rate. A higher one shortens a run from
+ *     minutes to seconds. It is off by default because the outage then differs from the standard one: fewer holds and
+ *     results expire in it. Use it to iterate, not for a published figure; see journal/benchmark-method.md.
+ * @param provesQuorum whether to kill a minority of the other replicas at the instant of rejoin
+ * @param window for how long the criteria must hold
+ */
+public record RejoinSettings(
+        List<Disk> disks,
+        int repeatCount,
+        boolean killsLeader,
+        RouteChoice route,
+        long backlogCommandCount,
+        double backlogRate,
+        SecondCrash secondCrash,
+        boolean provesQuorum,
+        Duration window,
+        Duration timeout) {
+    /** What the replica restarts with. */
+    public enum Disk {
+        INTACT,
+        /** A copy from at least two checkpoints before the kill. */
+        OLD,
+        EMPTY
+    }
+
+    /** Which replica is killed midway through the recovery. */
+    public enum SecondCrash {
+        NONE,
+        /** The peer that has sent the most bytes. It stays down until the rejoin has been measured. */
+        SOURCE,
+        /** The recovering replica, which restarts at once while the clock keeps running. */
+        SELF
+    }
+
+    public RejoinSettings {
+        disks = List.copyOf(disks);
+        if (disks.isEmpty() || repeatCount < 1) {
+            throw new IllegalArgumentException(
+                    "disks=%s and repeatCount=%d give no cycle".formatted(disks, repeatCount));
+        }
+        if (provesQuorum && secondCrash == SecondCrash.SOURCE) {
+            throw new IllegalArgumentException("provesQuorum with secondCrash=SOURCE would leave no majority");
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The benchmark scenarios. */
+package io.cinnabar.benchmark.scenario;

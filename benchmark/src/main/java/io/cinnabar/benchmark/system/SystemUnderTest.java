@@ -1,0 +1,34 @@
+package io.cinnabar.benchmark.system;
+
+import io.cinnabar.localcluster.ReplicaProcess;
+import io.cinnabar.protocol.admin.AdminRequest;
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A cluster that runs the inventory state machine. Replica ids start at 1. Thread-safe. */
+public interface SystemUnderTest extends AutoCloseable {
+    int getReplicaCount();
+
+    /** Opens a session with about {@code connectionCount} connections, or as few as it needs, that retries requests. */
+    Session openSession(int connectionCount);
+
+    /** Opens a session whose requests go to one replica, once, and are answered from that replica's own state. */
+    Session openReplicaSession(int replicaId);
+
+    /** Returns false if only the leader answers, so that {@link #openReplicaSession} is unsupported. */
+    boolean canFollowersAnswer();
+
+    /**
+     * Starts an action on one replica and returns its status, or fails promptly if the replica is down. The commit and
+     * applied indexes may be in any unit that is the same on every replica.
+     */
+    CompletableFuture<ReplicaStatus> administer(int replicaId, AdminRequest request);
+
+    /** Returns the process of each replica, or an empty list if the cluster was already running. */
+    List<ReplicaProcess> getProcesses();
+
+    /** Stops the cluster if this object started it. */
+    @Override
+    void close();
+}

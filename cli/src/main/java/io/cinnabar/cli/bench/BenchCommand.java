@@ -1,0 +1,111 @@
+package io.cinnabar.cli.bench;
+
+import io.cinnabar.benchmark.report.ShardResult;
+import io.cinnabar.benchmark.scenario.CheckpointUnderLoad;
+import io.cinnabar.benchmark.scenario.Failover;
+import io.cinnabar.benchmark.scenario.Scenario;
+import io.cinnabar.benchmark.scenario.SteadyLoad;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code cinnabar bench}, and the scenarios that have few flags of their own. */
+@Command(
+        name = "bench",
+        description = "Runs a benchmark scenario, by default on a local cluster of its own.",
+        synopsisSubcommandLabel = "SCENARIO",
+        subcommands = {
+            RejoinCommand.class,
+            SearchCommand.Throughput.class,
+            BenchCommand.Latency.class,
+            BenchCommand.LeaderLoss.class,
+            BenchCommand.Checkpoint.class,
+            SearchCommand.HotTrain.class,
+            SearchCommand.Reads.class,
+            SearchCommand.Overloaded.class,
+            BenchCommand.Soak.class,
+            BenchCommand.Merge.class
+        })
+@SuppressWarnings("NullAway.Init") // picocli injects the fields.
+public final class BenchCommand {
+    @Command(name = "latency", description = "Measures latency at a constant rate.")
+    static final class Latency extends ScenarioCommand {
+        @Option(
+                names = "--duration",
+                converter = Quantities.Time.class,
+                defaultValue = "60s",
+                description = "The measured time.")
+        Duration duration;
+
+        @Override
+        Scenario createScenario() {
+            return new SteadyLoad(spec.name(), duration, Duration.ofSeconds(10));
+        }
+    }
+
+    @Command(name = "soak", description = "Reports latency, memory and disk use for each minute of a long run.")
+    static final class Soak extends ScenarioCommand {
+        @Option(
+                names = "--duration",
+                converter = Quantities.Time.class,
+                defaultValue = "30m",
+                description = "The measured time.")
+        Duration duration;
+
+        @Override
+        Scenario createScenario() {
+            return new SteadyLoad(spec.name(), duration, Duration.ofMinutes(1));
+        }
+    }
+
+    @Command(name = "failover", description = "Loses the leader under load, and reports the longest gap.")
+    static final class LeaderLoss extends ScenarioCommand {
+        @Option(names = "--fault", description = "kill (SIGKILL), silent (SIGSTOP) or planned (SIGTERM).")
+        Failover.Fault fault = Failover.Fault.KILL;
+
+        @Option(names = "--repeat", description = "How many leaders to lose.")
+        int repeatCount = 3;
+
+        @Override
+        Scenario createScenario() {
+            return new Failover(fault, repeatCount);
+        }
+    }
+
+    @Command(name = "checkpoint", description = "Measures gaps and memory while the replicas store checkpoints.")
+    static final class Checkpoint extends ScenarioCommand {
+        @Option(names = "--repeat", description = "How many checkpoints to store.")
+        int repeatCount = 3;
+
+        @Override
+        Scenario createScenario() {
+            return new CheckpointUnderLoad(repeatCount);
+        }
+    }
+
+    @Command(name = "merge", description = "Merges the --result files of all shards into one report.")
+    static final class Merge implements Callable<Integer> {
+        @Spec
+        CommandSpec spec;
+
+        @Mixin
+        ReportOptions output;
+
+        @Parameters(paramLabel = "FILE", arity = "1..*", description = "One result file for each shard.")
+        List<Path> files;
+
+        @Override
+        public Integer call() {
+            return output.print(
+                    spec.commandLine(),
+                    ShardResult.merge(files.stream().map(ShardResult::read).toList()));
+        }
+    }
+}

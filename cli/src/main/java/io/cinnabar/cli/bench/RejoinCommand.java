@@ -1,0 +1,97 @@
+package io.cinnabar.cli.bench;
+
+import io.cinnabar.benchmark.scenario.Rejoin;
+import io.cinnabar.benchmark.scenario.RejoinSettings;
+import io.cinnabar.benchmark.scenario.RejoinSettings.Disk;
+import io.cinnabar.benchmark.scenario.RejoinSettings.SecondCrash;
+import io.cinnabar.benchmark.scenario.RemoteRejoin;
+import io.cinnabar.benchmark.scenario.Scenario;
+import io.cinnabar.recovery.RouteChoice;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code cinnabar bench rejoin}. */
+@Command(name = "rejoin", description = "Kills a replica under load, and times its rejoin.")
+@SuppressWarnings("NullAway.Init") // picocli injects the fields.
+final class RejoinCommand extends ScenarioCommand {
+    @Option(
+            names = "--disk",
+            split = ",",
+            defaultValue = "intact",
+            description = "What the replica restarts with: intact, old or empty. A list runs one cycle for each.")
+    List<Disk> disks;
+
+    @Option(names = "--route", description = "auto, replay or transfer.")
+    RouteChoice route = RouteChoice.AUTO;
+
+    @Option(names = "--leader", description = "Kill the leader, not a follower.")
+    boolean killsLeader;
+
+    @Option(names = "--backlog", converter = Quantities.Count.class, description = "Commands that the replica misses.")
+    long backlogCommandCount = 24_000_000;
+
+    @Option(
+            names = "--backlog-rate",
+            converter = Quantities.Count.class,
+            description = "Build the backlog at this rate, for quick iteration; 0 for the normal rate.")
+    long backlogRate;
+
+    @Option(
+            names = "--second-crash",
+            arity = "0..1",
+            fallbackValue = "source",
+            description = "Midway, kill the busiest source (if no value is given) or the replica itself (self).")
+    SecondCrash secondCrash = SecondCrash.NONE;
+
+    @Option(
+            names = "--quorum",
+            description = "At the instant of rejoin, kill a minority and check that commits continue.")
+    boolean provesQuorum;
+
+    @Option(names = "--repeat", description = "Cycles for each disk, on the same cluster.")
+    int repeatCount = 1;
+
+    @Option(
+            names = "--window",
+            converter = Quantities.Time.class,
+            defaultValue = "10s",
+            description = "For how long the replica must meet the criteria.")
+    Duration window;
+
+    @Option(
+            names = "--timeout",
+            converter = Quantities.Time.class,
+            defaultValue = "5m",
+            description = "The longest rejoin to wait for.")
+    Duration timeout;
+
+    @Option(names = "--replica", description = "With --cluster: the replica that you will kill and restart.")
+    int replicaId = 1;
+
+    @Option(
+            names = "--duration",
+            converter = Quantities.Time.class,
+            defaultValue = "200s",
+            description = "With --cluster: the load after the warm-up, which must cover the outage and the rejoin.")
+    Duration duration;
+
+    @Override
+    Scenario createScenario() {
+        if (clientPropertiesFile != null) {
+            return new RemoteRejoin(replicaId, duration, window);
+        }
+        return new Rejoin(new RejoinSettings(
+                disks,
+                repeatCount,
+                killsLeader,
+                route,
+                backlogCommandCount,
+                backlogRate,
+                secondCrash,
+                provesQuorum,
+                window,
+                timeout));
+    }
+}

@@ -1,0 +1,2 @@
+/** The commands {@code bench}, {@code demo} and {@code dev}. */
+package io.cinnabar.cli.bench;
