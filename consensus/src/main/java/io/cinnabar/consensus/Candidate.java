@@ -4,13 +4,14 @@ import io.cinnabar.consensus.RaftMessage.VotePhase;
 import io.cinnabar.consensus.RaftMessage.VoteResponse;
 
 /**
- * Collects votes (Raft section 5.2), under two more rules for disks that were rolled back unnoticed.
+ * Collects votes (Raft section 5.2), under three more rules for disks that may have been rolled back.
  *
  * <ul>
  *   <li>A vote counts only if the voter's restart epoch is that of its pre-vote. Otherwise the voter may know of a
  *       restart that has erased another vote of the same quorum.
  *   <li>If the majority depends on an {@link VotingState#UNCONFIRMED} replica, no reachable voter may refuse: it may
  *       hold an entry, or have seen a vote, that the unconfirmed replica has lost.
+ *   <li>If it depends on an {@link VotingState#UNCONFIRMED_COPY}, every replica must answer, with an unchanged epoch.
  * </ul>
  */
 final class Candidate extends Campaigner {
@@ -19,10 +20,11 @@ final class Candidate extends Campaigner {
         int confirmedVoteCount;
         int copyVoteCount;
         int silentCount;
-        /** The silent peers that granted the pre-vote. */
+        /** The silent peers that answered the pre-vote. */
         int expectedVoteCount;
 
         boolean isOpposed;
+        boolean hasChangedEpoch;
 
         void addVote(VotingState voterState) {
             voteCount++;
@@ -49,14 +51,18 @@ final class Candidate extends Campaigner {
         Tally tally = new Tally();
         tally.addVote(context.guard.getVotingState());
         for (int peerId : context.peerIds) {
-            VoteResponse preGrant = preVote.getGrant(peerId);
+            VoteResponse preResponse = preVote.getResponse(peerId);
             VoteResponse response = getResponse(peerId);
             if (response == null || response.votingState() == VotingState.PROBING) {
                 tally.silentCount++;
-                tally.expectedVoteCount += preGrant != null ? 1 : 0;
-            } else if (!response.isGranted()) {
+                tally.expectedVoteCount += preResponse != null ? 1 : 0;
+                continue;
+            }
+            boolean isSameEpoch = preResponse != null && preResponse.restartEpoch() == response.restartEpoch();
+            tally.hasChangedEpoch |= !isSameEpoch;
+            if (!response.isGranted()) {
                 tally.isOpposed |= response.votingState().isVoting();
-            } else if (preGrant != null && preGrant.restartEpoch() == response.restartEpoch()) {
+            } else if (isSameEpoch) {
                 tally.addVote(response.votingState());
             }
         }
@@ -75,9 +81,10 @@ final class Candidate extends Campaigner {
         if (tally.isOpposed || tally.voteCount < context.quorumSize) {
             return false;
         }
-        return tally.silentCount == 0
-                || (tally.voteCount - tally.copyVoteCount >= context.quorumSize
-                        && getMillisSinceQuorum() >= context.settings.graceMillis());
+        if (tally.voteCount - tally.copyVoteCount < context.quorumSize) {
+            return tally.silentCount == 0 && !tally.hasChangedEpoch;
+        }
+        return tally.silentCount == 0 || getMillisSinceQuorum() >= context.settings.graceMillis();
     }
 
     private boolean isLost(Tally tally) {

@@ -32,6 +32,7 @@ final class Leader implements RoleState {
     private boolean isBroadcastDue = true;
     private long broadcastMillis;
     private long appendMillis;
+    private long diskReadyMillis;
     private @Nullable FollowerProgress transferTarget;
     private long transferDeadlineMillis;
 
@@ -127,11 +128,25 @@ final class Leader implements RoleState {
         if (nowMillis >= transferDeadlineMillis) {
             transferTarget = null;
         }
+        transferIfDiskStalls();
         isBroadcastDue |= nowMillis - broadcastMillis >= settings.heartbeatMillis();
         boolean isIdle =
                 nowMillis - appendMillis >= settings.timeEntryMillis() && log.getCommitIndex() == log.getLastIndex();
         if (isIdle && canPropose()) {
             append(EntryType.TIME, EMPTY_PAYLOAD);
+        }
+    }
+
+    /** Hands over when only the local disk has kept this leader from accepting proposals for a long time. */
+    private void transferIfDiskStalls() {
+        if (log.getCommitIndex() < log.getLastIndex() || context.hasRoomAfter(log.getSyncedIndex())) {
+            diskReadyMillis = context.getNowMillis();
+        } else if (context.getNowMillis() - diskReadyMillis >= 2L * context.settings.electionTimeoutMillis()) {
+            for (FollowerProgress follower : followers) {
+                if (transferTarget == null && follower.getVotingMatchIndex() == log.getLastIndex()) {
+                    startTransfer(follower.getReplicaId());
+                }
+            }
         }
     }
 

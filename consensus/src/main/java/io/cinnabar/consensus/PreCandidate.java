@@ -1,6 +1,7 @@
 package io.cinnabar.consensus;
 
 import io.cinnabar.consensus.RaftMessage.VotePhase;
+import io.cinnabar.consensus.RaftMessage.VoteResponse;
 
 /** Asks whether an election could succeed, without changing any term, and collects the voters' restart epochs. */
 final class PreCandidate extends Campaigner {
@@ -18,15 +19,23 @@ final class PreCandidate extends Campaigner {
 
     @Override
     void countVotes() {
+        int answerCount = 1;
         int grantCount = 1;
+        int copyGrantCount = context.guard.getVotingState() == VotingState.UNCONFIRMED_COPY ? 1 : 0;
         for (int peerId : context.peerIds) {
-            grantCount += getGrant(peerId) != null ? 1 : 0;
+            answerCount += getResponse(peerId) != null ? 1 : 0;
+            VoteResponse grant = getGrant(peerId);
+            if (grant != null) {
+                grantCount++;
+                copyGrantCount += grant.votingState() == VotingState.UNCONFIRMED_COPY ? 1 : 0;
+            }
         }
-        if (grantCount < context.quorumSize) {
+        if (grantCount - (answerCount == context.replicaCount ? 0 : copyGrantCount) < context.quorumSize) {
             return;
         }
-        // Only these voters count in the election. A short wait for the rest keeps one slow disk from delaying it.
-        if (grantCount >= context.replicaCount - 1 || getMillisSinceQuorum() >= context.getStaggerMillis(1) / 2) {
+        // Only those that answered count in the election. Waiting briefly for more keeps one slow disk from delaying
+        // it.
+        if (answerCount >= context.replicaCount - 1 || getMillisSinceQuorum() >= context.getStaggerMillis(1) / 2) {
             context.becomeCandidate(this);
         }
     }

@@ -106,12 +106,15 @@ public final class Raft {
     /** Resends at once what the peer may have missed. Only an optimization, like {@link #onPeerDisconnected}. */
     public void onPeerConnected(int peerId) {
         context.requirePeer(peerId);
+        context.setConnected(peerId, true);
         guard.probeIfUnanswered(peerId);
         context.getRole().onPeerConnected(peerId);
     }
 
     /** Starts a pre-vote without waiting for the election timeout if the peer is the leader. */
     public void onPeerDisconnected(int peerId) {
+        context.requirePeer(peerId);
+        context.setConnected(peerId, false);
         if (context.getRole() instanceof Follower follower) {
             follower.onPeerDisconnected(peerId);
         }

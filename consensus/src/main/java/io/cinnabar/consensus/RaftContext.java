@@ -37,6 +37,7 @@ final class RaftContext {
     private final RaftOutput output;
     private final SplittableRandom random;
     private final ArrayDeque<DeferredMessage> deferredMessages = new ArrayDeque<>();
+    private final long[] drainDeadlinesMillis;
     private RoleState role;
     private boolean hasTicked;
     private long monotonicNanos;
@@ -68,6 +69,7 @@ final class RaftContext {
         for (int offset = 0; offset < peerIds.length; offset++) {
             peerIds[offset] = offset + 1 < replicaId ? offset + 1 : offset + 2;
         }
+        drainDeadlinesMillis = new long[replicaCount + 1];
         random = new SplittableRandom(seed);
         // Mixed, so that the id ranges of two starts do not overlap even if their incarnations are consecutive.
         lastUniqueId = new SplittableRandom(incarnation).nextLong();
@@ -159,6 +161,11 @@ final class RaftContext {
         }
     }
 
+    /** Messages that arrive just after a disconnect were sent before it, so they do not show that the peer is live. */
+    void setConnected(int peerId, boolean isConnected) {
+        drainDeadlinesMillis[peerId] = isConnected ? 0 : getNowMillis() + settings.heartbeatMillis();
+    }
+
     long getLeaderCommitIndex() {
         return leaderCommitIndex;
     }
@@ -208,6 +215,9 @@ final class RaftContext {
         role = follower;
         leaderlessElectionCount = 0;
         follower.onLeaderContact(leaderId);
+        if (getNowMillis() < drainDeadlinesMillis[leaderId]) {
+            follower.onPeerDisconnected(leaderId);
+        }
         return follower;
     }
 

@@ -126,14 +126,22 @@ final class RestartGuard {
         long witnessedCounter = response.witnessedCounter();
         highestWitnessedCounter = Math.max(highestWitnessedCounter, witnessedCounter);
         if (witnessedCounter > counterAtStart) {
-            if (isConfirmed || metadata.getDiskState() == DiskState.FORCED) {
-                restoreCounter();
-            } else if (metadata.getDiskState() != DiskState.STALE) {
-                becomeStale("replica %d has seen counter=%d, but its disk had counter=%d"
-                        .formatted(from, witnessedCounter, counterAtStart));
-            }
+            handleRollback(from, witnessedCounter);
         }
         evaluateProbe();
+    }
+
+    private void handleRollback(int witnessId, long witnessedCounter) {
+        String reason = "replica %d has seen counter=%d, but its disk had counter=%d"
+                .formatted(witnessId, witnessedCounter, counterAtStart);
+        DiskState diskState = metadata.getDiskState();
+        if (isConfirmed || diskState == DiskState.FORCED) {
+            restoreCounter();
+        } else if (diskState == DiskState.COPY) {
+            setStale(DiskState.STALE, reason); // This incarnation has been stale from its start.
+        } else if (diskState == DiskState.INTACT) {
+            becomeStale(reason);
+        }
     }
 
     private void evaluateProbe() {

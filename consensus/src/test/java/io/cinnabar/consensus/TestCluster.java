@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** A seeded, single-threaded cluster that advances in steps of 1 ms and checks safety after each step. */
@@ -20,7 +21,7 @@ final class TestCluster {
 
     record Packet(int from, int to, RaftMessage message) {}
 
-    private record Delivery(long dueMillis, long sequence, Packet packet) {}
+    private record Delivery(long dueMillis, long sequence, Consumer<Raft> event) {}
 
     final RaftSettings settings;
     final SplittableRandom random;
@@ -42,7 +43,7 @@ final class TestCluster {
     private final List<Packet> heldPackets = new ArrayList<>();
     private Predicate<Packet> holdFilter = _ -> false;
     private boolean[][] isBlocked;
-    private long packetCount;
+    private long deliveryCount;
     private long proposalCount;
 
     TestCluster(int replicaCount) {
@@ -69,7 +70,7 @@ final class TestCluster {
         } else if (!isBlocked[from][to] && random.nextDouble() >= lossRate) {
             do {
                 int extraMillis = random.nextInt(random.nextDouble() < longDelayRate ? 3_000 : jitterMillis + 1);
-                inboxes.get(to - 1).add(new Delivery(nowMillis + delayMillis + extraMillis, packetCount++, packet));
+                deliver(packet, delayMillis + extraMillis);
             } while (random.nextDouble() < duplicationRate);
         }
     }
@@ -85,9 +86,7 @@ final class TestCluster {
 
     /** Delivers the held packets that match {@code filter} in the next step, across any partition. */
     void deliverHeld(Predicate<Packet> filter) {
-        for (Packet packet : heldPackets.stream().filter(filter).toList()) {
-            inboxes.get(packet.to() - 1).add(new Delivery(nowMillis, packetCount++, packet));
-        }
+        heldPackets.stream().filter(filter).forEach(packet -> deliver(packet, 0));
         heldPackets.removeIf(filter);
     }
 
@@ -112,14 +111,26 @@ final class TestCluster {
     /** Stops a replica and closes its connections. */
     void kill(TestReplica victim) {
         victim.losePower();
-        getReachablePeers(victim).forEach(peer -> peer.raft.onPeerDisconnected(victim.id));
+        notifyPeers(victim, raft -> raft.onPeerDisconnected(victim.id));
     }
 
     void restart(TestReplica replica, TestDisk disk) {
         kill(replica);
         replica.disk = disk;
         replica.start();
-        getReachablePeers(replica).forEach(peer -> peer.raft.onPeerConnected(replica.id));
+        notifyPeers(replica, raft -> raft.onPeerConnected(replica.id));
+    }
+
+    private void notifyPeers(TestReplica replica, Consumer<Raft> event) {
+        getReachablePeers(replica).forEach(peer -> schedule(peer.id, delayMillis, event));
+    }
+
+    private void schedule(int replicaId, long afterMillis, Consumer<Raft> event) {
+        inboxes.get(replicaId - 1).add(new Delivery(nowMillis + afterMillis, deliveryCount++, event));
+    }
+
+    private void deliver(Packet packet, long afterMillis) {
+        schedule(packet.to(), afterMillis, raft -> raft.receive(packet.from(), packet.message()));
     }
 
     void restart(TestReplica replica) {
@@ -198,9 +209,9 @@ final class TestCluster {
                 replica.completeWrites();
             }
             while (!inbox.isEmpty() && inbox.element().dueMillis() <= nowMillis) {
-                Packet packet = inbox.remove().packet();
+                Delivery delivery = inbox.remove();
                 if (replica.isRunning()) {
-                    replica.raft.receive(packet.from(), packet.message());
+                    delivery.event().accept(replica.raft);
                 }
             }
             if (replica.isRunning()) {
@@ -213,7 +224,7 @@ final class TestCluster {
     /** Stands in for the recovery module: fetches committed entries or a snapshot from any reachable peer. */
     private void pullIfBehind(TestReplica replica) {
         Raft raft = replica.raft;
-        raft.setCatchingUp(raft.isBehindLeaderTail());
+        raft.setCatchingUp(replica.isCatchingUp || raft.isBehindLeaderTail());
         if (!raft.isBehindLeaderTail() || random.nextInt(4) != 0) {
             return;
         }

@@ -22,6 +22,7 @@ final class TestReplica implements RaftOutput {
     long wallOffsetMillis;
     int syncMillis = 1;
     boolean isPaused;
+    boolean isCatchingUp;
 
     private final TestCluster cluster;
     private final ArrayDeque<Write> logWrites = new ArrayDeque<>();

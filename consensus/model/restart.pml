@@ -1,0 +1,373 @@
+/*
+ * Raft's election and commit rules with the restart rules of docs/consensus.md. Run it with ./check.
+ *
+ * Checked: a term has at most one leader, and a leader holds every entry committed in an earlier term.
+ *
+ * Abstractions, each of which only adds behaviour:
+ *  - A request and its response are one step, and a requester keeps responses however old they get. This covers
+ *    delayed votes and acknowledgements, also of earlier incarnations. A partition is a step that is not taken.
+ *  - Every pre-vote succeeds, and no timeout has a length.
+ *  - The rollback counter is a choice: a peer may expose a rollback at any time, or never.
+ * Not modelled: unsynced writes, the transfer of only a part of the leader's log, snapshots, reads, and liveness.
+ */
+
+#ifndef N
+#define N 3 /* replicas: 3 or 5 */
+#endif
+#ifndef MAX_TERM
+#define MAX_TERM 3
+#endif
+#ifndef ELECTIONS
+#define ELECTIONS 2
+#endif
+#ifndef DISK_FAULTS
+#define DISK_FAULTS 1
+#endif
+#ifndef FAULT_KINDS
+#define FAULT_KINDS 7 /* a sum of 1 (empty or damaged disk), 2 (copy) and 4 (block-level rollback) */
+#endif
+#ifndef CRASHES
+#define CRASHES 0 /* restarts with an intact disk */
+#endif
+#ifndef APPENDS
+#define APPENDS 2 /* entries beside the first of each term */
+#endif
+
+#define QUORUM (N / 2 + 1)
+#define MINORITY (N / 2)
+#define ALL ((1 << N) - 1)
+#define NOBODY N
+#define BIT(i) (1 << (i))
+#define HAS(set, i) (((set) >> (i)) & 1)
+#define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
+
+/*
+ * A log is a set of entries: a term owns TERM_BITS consecutive bits. By the log matching property, the log with the
+ * larger number is the more recent one.
+ */
+#define TERM_BITS 3
+#define FIRST_ENTRY(t) BIT(((t) - 1) * TERM_BITS)
+#define ENTRIES_OF(log, t) ((log) >> (((t) - 1) * TERM_BITS))
+#define CONTAINS(log, entries) (((log) & (entries)) == (entries))
+
+mtype = { FOLLOWER, CANDIDATE, LEADER, PROBING, STALE, COPY, UNCONFIRMED, UNCONFIRMED_COPY, CONFIRMED };
+
+/* On disk. */
+byte term[N] = 1;
+byte votedFor[N] = NOBODY;
+short log[N] = 1;
+
+/* In memory; STALE and COPY also survive a restart. */
+mtype role[N] = FOLLOWER;
+mtype state[N] = CONFIRMED;
+byte probeAnswers[N];
+short joinLog[N]; /* what the replica must hold, committed, to be confirmed in its current term */
+
+/* A candidate's tally, as sets of replicas. */
+byte sameEpoch[N], answered[N], votes[N], confirmedVotes[N], copyVotes[N];
+bool isOpposed[N], hasChangedEpoch[N];
+
+/* A leader's acknowledgements: the entries of term t that replica p holds are at [t * N + p]. */
+byte acknowledged[(MAX_TERM + 1) * N];
+
+/* History and bounds, which no rule reads. */
+short electedLog[MAX_TERM + 1], committedLog[MAX_TERM + 1];
+byte lostData;   /* replicas that lost data and are not confirmed yet */
+byte rolledBack; /* those among them that cannot tell */
+byte intactProbeAnswers[N], intactVoteAnswers[N];
+bool hasRolledBackVote[N];
+byte usedCount = 1;
+byte electionCount, diskFaultCount, crashCount, appendCount;
+hidden int i, entries, holders;
+
+#ifdef STALE_REPLICA_VOTES
+#define IS_VOTING(p) (state[p] != PROBING)
+#else
+#define IS_VOTING(p) (state[p] == UNCONFIRMED || state[p] == UNCONFIRMED_COPY || state[p] == CONFIRMED)
+#endif
+
+/*
+ * The one assumption: if a probe or an election relies on a replica whose rollback is hidden, a majority of replicas
+ * that have lost no data answers before the grace period ends.
+ */
+#ifdef UNDECIDABLE_CASE
+#define MAY_END_GRACE(answers, reliesOnRollback, intactAnswers) (COUNT(answers) >= QUORUM)
+#else
+#define MAY_END_GRACE(answers, reliesOnRollback, intactAnswers) \
+    (COUNT(answers) >= QUORUM && (!(reliesOnRollback) || COUNT(intactAnswers) >= QUORUM))
+#endif
+
+/* Symmetry reduction: replicas that have taken no step are interchangeable, so they are used in order. */
+#define MAY_USE(p) (p < N && p <= usedCount)
+inline use(p) {
+    usedCount = (p == usedCount -> usedCount + 1 : usedCount)
+}
+
+inline leaveRole(p) {
+    if
+    :: role[p] == LEADER -> for (i : 0 .. N - 1) { acknowledged[term[p] * N + i] = 0 }
+    :: else
+    fi;
+    role[p] = FOLLOWER;
+    sameEpoch[p] = 0; answered[p] = 0; votes[p] = 0; confirmedVotes[p] = 0; copyVotes[p] = 0; isOpposed[p] = false;
+    hasChangedEpoch[p] = false; intactVoteAnswers[p] = 0; hasRolledBackVote[p] = false
+}
+
+inline observeTerm(p, newTerm) {
+    if
+    :: newTerm > term[p] -> leaveRole(p); term[p] = newTerm; votedFor[p] = NOBODY; joinLog[p] = 0
+    :: else
+    fi
+}
+
+/* A vote of p no longer counts in the elections that have already started. */
+inline changeEpoch(p) {
+#ifdef NO_RESTART_EPOCH
+    skip
+#else
+    for (i : 0 .. N - 1) { sameEpoch[i] = sameEpoch[i] & ~BIT(p) }
+#endif
+}
+
+inline setState(p, newState) {
+    state[p] = newState;
+    probeAnswers[p] = (state[p] == PROBING || state[p] == COPY -> BIT(p) : 0);
+    intactProbeAnswers[p] = 0
+}
+
+inline confirm(p) {
+    printf("%d is confirmed\n", p);
+    setState(p, CONFIRMED); joinLog[p] = 0;
+    lostData = lostData & ~BIT(p); rolledBack = rolledBack & ~BIT(p)
+}
+
+/* Elections. */
+
+inline addVote(c, p) {
+    votes[c] = votes[c] | BIT(p);
+    hasRolledBackVote[c] = hasRolledBackVote[c] || HAS(rolledBack, p);
+    confirmedVotes[c] = confirmedVotes[c] | (state[p] == CONFIRMED -> BIT(p) : 0);
+    copyVotes[c] = copyVotes[c] | (state[p] == UNCONFIRMED_COPY -> BIT(p) : 0)
+}
+
+#define MAY_CAMPAIGN(c) (IS_VOTING(c) && role[c] != LEADER && term[c] < MAX_TERM && electionCount < ELECTIONS)
+inline campaign(c) {
+    printf("%d campaigns\n", c);
+    electionCount++;
+    observeTerm(c, term[c] + 1);
+    role[c] = CANDIDATE; votedFor[c] = c; sameEpoch[c] = ALL & ~BIT(c); answered[c] = BIT(c);
+    intactVoteAnswers[c] = BIT(c) & ~lostData;
+    addVote(c, c)
+}
+
+#define MAY_REQUEST_VOTE(c, p) \
+    (role[c] == CANDIDATE && !HAS(answered[c], p) && term[p] <= term[c] && state[p] != PROBING)
+inline requestVote(c, p) {
+    printf("%d requests the vote of %d\n", c, p);
+    observeTerm(p, term[c]);
+    answered[c] = answered[c] | BIT(p);
+    hasChangedEpoch[c] = hasChangedEpoch[c] || !HAS(sameEpoch[c], p);
+    intactVoteAnswers[c] = intactVoteAnswers[c] | (BIT(p) & ~lostData);
+    if
+    :: IS_VOTING(p) && (votedFor[p] == NOBODY || votedFor[p] == c) && log[c] >= log[p] ->
+        votedFor[p] = c;
+        if
+        :: HAS(sameEpoch[c], p) -> addVote(c, p)
+        :: else
+        fi
+    :: else ->
+#if defined(NO_OPPOSITION)
+        skip
+#elif defined(OPPOSITION_BY_LOG_ONLY)
+        isOpposed[c] = isOpposed[c] || (IS_VOTING(p) && log[c] < log[p])
+#else
+        isOpposed[c] = isOpposed[c] || IS_VOTING(p)
+#endif
+    fi;
+    sameEpoch[c] = sameEpoch[c] & ~BIT(p)
+}
+
+#if defined(COPY_VOTES_AFTER_GRACE)
+#define MAY_COUNT_COPIES(c) MAY_END_GRACE(answered[c], hasRolledBackVote[c], intactVoteAnswers[c])
+#elif defined(COPY_IGNORES_RESTARTS)
+#define MAY_COUNT_COPIES(c) (answered[c] == ALL)
+#else
+#define MAY_COUNT_COPIES(c) (answered[c] == ALL && !hasChangedEpoch[c])
+#endif
+#define IS_UNOPPOSED(c) (!isOpposed[c] && COUNT(votes[c]) >= QUORUM && (MAY_COUNT_COPIES(c) \
+    || (COUNT(votes[c] & ~copyVotes[c]) >= QUORUM \
+        && MAY_END_GRACE(answered[c], hasRolledBackVote[c], intactVoteAnswers[c]))))
+#define IS_ELECTED(c) (role[c] == CANDIDATE && (COUNT(confirmedVotes[c]) >= QUORUM || IS_UNOPPOSED(c)))
+inline becomeLeader(c) {
+    printf("%d becomes the leader\n", c);
+    assert(electedLog[term[c]] == 0);
+    for (i : 1 .. term[c] - 1) { assert(CONTAINS(log[c], committedLog[i])) }
+    leaveRole(c);
+    confirm(c);
+    role[c] = LEADER;
+    log[c] = log[c] | FIRST_ENTRY(term[c]);
+    electedLog[term[c]] = log[c]
+}
+
+/* Replication. */
+
+#define MAY_APPEND(l) (role[l] == LEADER && appendCount < APPENDS && ENTRIES_OF(log[l], term[l]) < BIT(TERM_BITS - 1))
+inline append(l) {
+    printf("%d appends\n", l);
+    appendCount++;
+    log[l] = log[l] | (ENTRIES_OF(log[l], term[l]) + 1) * FIRST_ENTRY(term[l])
+}
+
+inline commit(l) {
+    for (entries : 1 .. ENTRIES_OF(log[l], term[l])) {
+        holders = 1;
+        for (i : 0 .. N - 1) { holders = holders + (acknowledged[term[l] * N + i] >= entries -> 1 : 0) }
+        if
+        :: holders >= QUORUM ->
+            committedLog[term[l]] = committedLog[term[l]] | electedLog[term[l]] | entries * FIRST_ENTRY(term[l])
+        :: else
+        fi
+    }
+    for (i : term[l] + 1 .. MAX_TERM) { assert(electedLog[i] == 0 || CONTAINS(electedLog[i], committedLog[term[l]])) }
+}
+
+#define MAY_REPLICATE(l, p) (role[l] == LEADER && term[p] <= term[l])
+inline replicate(l, p) {
+    printf("%d replicates to %d\n", l, p);
+    observeTerm(p, term[l]);
+    leaveRole(p);
+    log[p] = log[l];
+    if
+    :: IS_VOTING(p) -> acknowledged[term[l] * N + p] = ENTRIES_OF(log[l], term[l]); commit(l)
+    :: else
+    fi
+}
+
+/* The leader learns of the incarnation of p. A stale one needs an entry that is created now. */
+#ifdef RELEASE_WITHOUT_NEW_ENTRY
+#define NEEDS_ENTRY(p) false
+#else
+#define NEEDS_ENTRY(p) (state[p] == STALE || state[p] == COPY)
+#endif
+#define MAY_JOIN(l, p) (role[l] == LEADER && state[p] != CONFIRMED \
+    && (term[p] < term[l] || (term[p] == term[l] && joinLog[p] == 0)) && (!NEEDS_ENTRY(p) || MAY_APPEND(l)))
+inline join(l, p) {
+    printf("%d sets the join index of %d\n", l, p);
+    observeTerm(p, term[l]);
+    if
+    :: NEEDS_ENTRY(p) -> append(l)
+    :: else
+    fi;
+#ifdef JOIN_AT_COMMIT_INDEX
+    joinLog[p] = (NEEDS_ENTRY(p) -> log[l] : committedLog[term[l]])
+#else
+    joinLog[p] = log[l]
+#endif
+}
+
+/* The model does not make a stale replica wait for its probe, which only restores the counter. */
+#define IS_CAUGHT_UP(p) (state[p] != PROBING && joinLog[p] != 0 \
+    && CONTAINS(log[p], joinLog[p]) && CONTAINS(committedLog[term[p]], joinLog[p]))
+
+/* Restarts. */
+
+inline restart(p, newState) {
+    printf("%d restarts\n", p);
+    leaveRole(p);
+    changeEpoch(p);
+    setState(p, newState); joinLog[p] = 0
+}
+
+#define STATE_AFTER_CRASH(p) \
+    (state[p] == STALE -> STALE : (state[p] == COPY || state[p] == UNCONFIRMED_COPY -> COPY : PROBING))
+
+/* The disk returns to any term, without its vote, and to any prefix of its log. */
+#define MAY_LOSE_DATA(p) (diskFaultCount < DISK_FAULTS && COUNT(lostData | BIT(p)) <= MINORITY)
+inline loseData(p) {
+    diskFaultCount++;
+    if
+    :: FAULT_KINDS & 1 -> state[p] = STALE; rolledBack = rolledBack & ~BIT(p)
+    :: FAULT_KINDS & 2 -> state[p] = COPY; rolledBack = rolledBack & ~BIT(p)
+    :: FAULT_KINDS & 4 -> state[p] = PROBING; rolledBack = rolledBack | BIT(p)
+    fi;
+    d_step { restart(p, state[p]) }
+    lostData = lostData | BIT(p);
+    votedFor[p] = NOBODY;
+    do
+    :: term[p] > 1 -> term[p]--
+    :: break
+    od;
+    log[p] = log[p] & (FIRST_ENTRY(term[p] + 1) - 1);
+    do
+    :: log[p] > 1 ->
+        d_step {
+            i = 0;
+            do
+            :: log[p] >> (i + 1) -> i++
+            :: else -> break
+            od;
+            log[p] = log[p] & ~BIT(i)
+        }
+    :: break
+    od;
+    printf("%d has lost data: term=%d log=%d state=%d\n", p, term[p], log[p], state[p])
+}
+
+#define MAY_PROBE(p, peer) ((state[p] == PROBING || state[p] == COPY) && !HAS(probeAnswers[p], peer))
+inline probe(p, peer) {
+    printf("%d probes %d\n", p, peer);
+    changeEpoch(peer);
+#ifndef PROBE_IGNORES_TERM
+    observeTerm(p, term[peer]);
+#endif
+    probeAnswers[p] = probeAnswers[p] | BIT(peer);
+    intactProbeAnswers[p] = intactProbeAnswers[p] | (BIT(peer) & ~lostData)
+}
+
+#define IS_PROBE_COMPLETE(p) (probeAnswers[p] == ALL \
+    || (state[p] == PROBING && MAY_END_GRACE(probeAnswers[p], HAS(rolledBack, p), intactProbeAnswers[p])))
+inline completeProbe(p) {
+    printf("%d completes its probe\n", p);
+    setState(p, (state[p] == COPY -> UNCONFIRMED_COPY : UNCONFIRMED))
+}
+
+#define STEPS_WITH(p) \
+    :: d_step { self < usedCount && MAY_USE(p) && p != self && MAY_REQUEST_VOTE(self, p) -> use(p); requestVote(self, p) } \
+    :: d_step { self < usedCount && MAY_USE(p) && p != self && MAY_REPLICATE(self, p) -> use(p); replicate(self, p) } \
+    :: d_step { self < usedCount && MAY_USE(p) && p != self && MAY_JOIN(self, p) -> join(self, p) } \
+    :: d_step { self < usedCount && MAY_USE(p) && p != self && MAY_PROBE(self, p) -> use(p); probe(self, p) }
+
+proctype Replica(byte self) {
+end:
+    do
+    :: d_step { MAY_USE(self) && MAY_CAMPAIGN(self) -> use(self); campaign(self) }
+    :: d_step { IS_ELECTED(self) -> becomeLeader(self) }
+    :: d_step { MAY_APPEND(self) -> append(self) }
+    :: d_step { IS_CAUGHT_UP(self) -> confirm(self) }
+    :: d_step { IS_PROBE_COMPLETE(self) -> completeProbe(self) }
+    :: d_step {
+        MAY_USE(self) && crashCount < CRASHES ->
+        use(self); crashCount++; restart(self, STATE_AFTER_CRASH(self))
+    }
+    :: atomic { MAY_USE(self) && MAY_LOSE_DATA(self) -> use(self); loseData(self) }
+    :: d_step { /* A witness exposes the rollback. */
+        (FAULT_KINDS & 1) && HAS(rolledBack, self) ->
+        rolledBack = rolledBack & ~BIT(self); leaveRole(self); setState(self, STALE); joinLog[self] = 0
+    }
+    STEPS_WITH(0)
+    STEPS_WITH(1)
+    STEPS_WITH(2)
+#if N == 5
+    STEPS_WITH(3)
+    STEPS_WITH(4)
+#endif
+    od
+}
+
+/* Replica 0 leads term 1, whose first entry every replica holds. */
+init {
+    atomic {
+        role[0] = LEADER; electedLog[1] = 1; committedLog[1] = 1;
+        for (i : 0 .. N - 1) { acknowledged[N + i] = (i == 0 -> 0 : 1); run Replica(i) }
+    }
+}

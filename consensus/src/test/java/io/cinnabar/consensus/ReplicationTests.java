@@ -1,0 +1,185 @@
+package io.cinnabar.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.consensus.RaftMessage.AppendRequest;
+import io.cinnabar.storage.EntryType;
+import io.cinnabar.storage.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReplicationTests {
+    private static final RaftSettings SMALL = RaftSettings.DEFAULTS.withMemoryScale(10_000);
+    private static final byte[] PAYLOAD = new byte[1_000];
+
+    @Test
+    void followersApplyOneNetworkDelayAfterTheLeaderWhoseDiskIsSlow() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica leader = cluster.waitUntilStable();
+        leader.syncMillis = 100_000;
+        cluster.delayMillis = 5;
+
+        long index = cluster.propose(leader);
+        long leaderMillis = cluster.runUntil(() -> leader.appliedIndex >= index);
+        long followerMillis =
+                cluster.runUntil(() -> cluster.replicas.stream().allMatch(replica -> replica.appliedIndex >= index));
+
+        assertThat(leaderMillis).isLessThanOrEqualTo(12);
+        assertThat(followerMillis).isEqualTo(5);
+        assertThat(leader.raft.getSyncedIndex()).isLessThan(index);
+    }
+
+    /** Failure scenario 5. */
+    @Test
+    void restartedFollowerDoesNotApplyAnUncommittedEntry() {
+        TestCluster cluster = new TestCluster(5);
+        TestReplica leader = cluster.waitUntilStable();
+        TestReplica follower = cluster.getOthers(List.of(leader)).getFirst();
+        long term = leader.raft.getTerm();
+        cluster.isolate(List.of(leader, follower));
+        long index = cluster.propose(leader);
+        cluster.runUntil(() -> follower.disk.getLastIndex() >= index);
+
+        cluster.restart(follower);
+        cluster.runUntil(() -> cluster.getLeader() != null && cluster.getLeader() != leader);
+        long laterIndex = cluster.commit(cluster.getLeader());
+        assertThat(follower.appliedIndex).isLessThan(index);
+        assertThat(leader.appliedIndex).isLessThan(index);
+
+        cluster.heal();
+        cluster.runUntil(() -> follower.appliedIndex >= laterIndex && leader.appliedIndex >= laterIndex);
+        assertThat(cluster.history.getEntry(index).term()).isGreaterThan(term);
+    }
+
+    @Test
+    void leaderWithoutAQuorumBoundsItsPendingAndInFlightBytes() {
+        TestCluster cluster = new TestCluster(3, 1, SMALL);
+        TestReplica leader = cluster.waitUntilStable();
+        List<TestReplica> followers = cluster.getOthers(List.of(leader));
+        followers.forEach(follower -> follower.syncMillis = 100_000);
+        long firstIndex = leader.raft.getLastIndex();
+
+        for (int count = 0; count < 100; count++) {
+            leader.raft.propose(EntryType.COMMANDS, PAYLOAD);
+            cluster.step();
+        }
+
+        assertThat(leader.raft.getLastIndex() - firstIndex).isBetween(18L, 20L);
+        assertThat(followers.getFirst().raft.getLastIndex() - firstIndex).isBetween(9L, 11L);
+    }
+
+    /** Failure scenario 13. */
+    @Test
+    void pausedFollowerCostsBoundedMemoryAndThenPulls() {
+        TestCluster cluster = new TestCluster(3, 1, SMALL);
+        TestReplica leader = cluster.waitUntilStable();
+        TestReplica follower = cluster.getOthers(List.of(leader)).getFirst();
+        follower.isPaused = true;
+
+        for (int count = 0; count < 1_000; count++) {
+            assertThat(leader.raft.propose(EntryType.COMMANDS, PAYLOAD)).isNotEqualTo(Raft.REFUSED);
+            cluster.step();
+            assertThat(leader.raft.getLastIndex() - leader.raft.getFirstCachedIndex())
+                    .isLessThan(count < 100 ? 100 : 20);
+        }
+        follower.isPaused = false;
+        cluster.runUntil(follower.raft::isBehindLeaderTail);
+        cluster.runUntil(() -> !follower.raft.isBehindLeaderTail());
+
+        cluster.kill(cluster.getOthers(List.of(leader, follower)).getFirst());
+        cluster.commit(leader);
+    }
+
+    @Test
+    void followerThatIsCatchingUpGetsOnlyHeartbeats() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica leader = cluster.waitUntilStable();
+        TestReplica follower = cluster.getOthers(List.of(leader)).getFirst();
+        follower.isCatchingUp = true;
+        cluster.run(5);
+
+        long index = cluster.commit(leader);
+        cluster.runUntil(() -> follower.raft.getLeaderCommitIndex() >= index);
+        assertThat(follower.raft.getLastIndex()).isLessThan(index);
+
+        follower.isCatchingUp = false;
+        assertThat(cluster.runUntil(() -> follower.appliedIndex >= index)).isLessThan(5);
+    }
+
+    @Test
+    void pulledEntriesAreRefusedUntilSyncedAndEvictedAlthoughUnapplied() {
+        TestReplica replica = new TestCluster(3, 1, SMALL).replicas.getFirst();
+        Raft raft = replica.raft;
+        List<LogEntry> entries = new ArrayList<>();
+        for (int index = 1; index <= 201; index++) {
+            entries.add(new LogEntry(index, 1, 0, EntryType.COMMANDS, PAYLOAD));
+        }
+
+        assertThat(raft.appendCommitted(4, entries.subList(0, 200))).isTrue();
+        assertThat(raft.appendCommitted(4, entries.subList(200, 201))).isFalse();
+        raft.flush();
+        raft.onMetadataSynced(1);
+        raft.flush();
+        assertThat(raft.getFirstCachedIndex()).isEqualTo(1);
+        raft.onLogSynced(1);
+        raft.flush();
+
+        assertThat(raft.getTerm()).isEqualTo(4);
+        assertThat(raft.getFirstCachedIndex()).isGreaterThan(120);
+        assertThat(raft.appendCommitted(4, entries.subList(190, 201))).isTrue();
+        assertThat(raft.getCommitIndex()).isEqualTo(201);
+    }
+
+    /** Failure scenario 2. */
+    @Test
+    void crashBetweenACheckpointAndTheLogResetIsRecovered() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica oldLeader = cluster.waitUntilStable();
+        cluster.isolate(List.of(oldLeader));
+        for (int count = 0; count < 20; count++) {
+            cluster.propose(oldLeader);
+        }
+        cluster.runUntil(() -> cluster.getLeader() != null && cluster.getLeader() != oldLeader);
+        TestReplica leader = cluster.getLeader();
+        cluster.commit(leader);
+
+        cluster.installSnapshot(oldLeader, leader);
+        cluster.restart(oldLeader);
+
+        assertThat(oldLeader.raft.getLastIndex()).isEqualTo(leader.appliedIndex);
+        assertThat(oldLeader.raft.getTerm()).isEqualTo(leader.raft.getTerm());
+        cluster.heal();
+        long index = cluster.commit(leader);
+        cluster.runUntil(() -> oldLeader.disk.getLastIndex() >= index && oldLeader.appliedIndex >= index);
+    }
+
+    @Test
+    void snapshotKeepsTheAcknowledgedEntriesAfterIt() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica leader = cluster.waitUntilStable();
+        TestReplica follower = cluster.getOthers(List.of(leader)).getFirst();
+        long index = cluster.propose(leader);
+        cluster.propose(leader);
+        cluster.runUntil(() -> follower.raft.getLastIndex() > index);
+
+        follower.raft.installSnapshot(leader.raft.getTerm(), TestDisk.toPoint(leader.raft.getEntry(index)));
+
+        assertThat(follower.raft.getCommitIndex()).isEqualTo(index);
+        assertThat(follower.raft.getLastIndex()).isEqualTo(index + 1);
+    }
+
+    /** Raft figure 8: the checkpoint's entry of term 2 was committed in term 4, which the crash has erased. */
+    @Test
+    void deposedLeaderCannotExtendACheckpointThatItContradicts() {
+        TestReplica replica = new TestCluster(5).replicas.getFirst();
+        replica.disk.checkpoint = TestDisk.toPoint(new LogEntry(2, 2, 0, EntryType.TIME, PAYLOAD));
+        Raft raft = new Raft(SMALL, 1, 5, 1, replica.disk.createRestartState(), replica, 1);
+        List<LogEntry> entries =
+                List.of(new LogEntry(2, 3, 0, EntryType.TIME, PAYLOAD), new LogEntry(3, 3, 0, EntryType.TIME, PAYLOAD));
+
+        raft.receive(5, new AppendRequest(3, 1, 1, 1, 1, 0, 0, 0, entries));
+
+        assertThat(raft.getLastIndex()).isEqualTo(2);
+    }
+}
