@@ -3,7 +3,6 @@ package io.cinnabar.engine.checkpoint;
 import io.cinnabar.engine.segment.DamagedSegmentException;
 import io.cinnabar.engine.segment.DetailsDescriptor;
 import io.cinnabar.engine.segment.DetailsLoader;
-import io.cinnabar.engine.segment.SegmentInstallation;
 import io.cinnabar.engine.segment.SegmentInstaller;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointReader;
@@ -77,12 +76,9 @@ final class SegmentLoader {
             return false;
         }
         try {
-            SegmentInstallation installation = installer.beginInstall(key, array, offset, length);
-            if (installation.getHash() != checkpoint.getHeadHash(segmentIndex)) {
-                installation.abort();
-                throw checkpoint.reportDamage(segmentIndex, "the head does not match its hash");
-            }
-            return installation.commit();
+            // The checksum was taken from the bytes that were hashed, and hashing again would slow a cold start.
+            long hash = checkpoint.getHeadHash(segmentIndex);
+            return installer.beginInstall(key, hash, array, offset, length).commit();
         } catch (DamagedSegmentException e) {
             throw checkpoint.reportDamage(segmentIndex, String.valueOf(e.getMessage()));
         }

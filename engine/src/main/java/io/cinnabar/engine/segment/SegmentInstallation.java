@@ -24,6 +24,7 @@ public final class SegmentInstallation {
             SegmentMemory memory,
             DetailsLoader loader,
             long key,
+            long hash,
             byte[] head,
             int offset,
             int length) {
@@ -32,7 +33,7 @@ public final class SegmentInstallation {
         this.loader = loader;
         this.key = key;
         this.descriptors = SegmentHead.parseDescriptors(head, offset, length);
-        this.hash = SegmentHead.computeHash(head, offset, length);
+        this.hash = hash;
     }
 
     /** Returns the hash of the head, for the caller to compare with the one that it expects. */

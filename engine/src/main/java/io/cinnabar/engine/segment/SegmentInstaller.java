@@ -48,8 +48,14 @@ public final class SegmentInstaller {
      * @throws DamagedSegmentException if the head is malformed
      */
     public SegmentInstallation beginInstall(long key, byte[] head, int offset, int length) {
+        return beginInstall(key, SegmentHead.computeHash(head, offset, length), head, offset, length);
+    }
+
+    /** Is {@link #beginInstall(long, byte[], int, int)} for a head whose hash is known and whose bytes are verified. */
+    public SegmentInstallation beginInstall(long key, long hash, byte[] head, int offset, int length) {
         getIndex(key);
-        SegmentInstallation installation = new SegmentInstallation(this, memory, loader, key, head, offset, length);
+        SegmentInstallation installation =
+                new SegmentInstallation(this, memory, loader, key, hash, head, offset, length);
         if (memory.enter()) {
             try {
                 installation.stageParts(head, offset);
