@@ -104,13 +104,28 @@ final class Batch implements Comparable<Batch> {
         }
     }
 
-    /** Passes each request the result that {@code results} holds for it. */
+    /** Returns the reads whose result is empty: the replica skipped them to bound the size of its response. */
+    BitSet findSkippedReads(ByteReader results) {
+        BitSet skipped = new BitSet(0);
+        ByteReader reader = new ByteReader(results.getArray(), results.getOffset(), results.getRemaining());
+        for (int index = 0; type == FrameType.READS && index < callbacks.length; index++) {
+            int length = reader.readInt();
+            reader.skip(length);
+            skipped.set(index, length == 0);
+        }
+        return skipped;
+    }
+
+    /** Passes each request, except the skipped reads, the result that {@code results} holds for it. */
     void completeWithResults(ByteReader results) {
         ByteReader result = new ByteReader(results.getArray());
         for (int index = 0; index < callbacks.length; index++) {
             Object value;
             try {
                 int length = results.readInt();
+                if (length == 0 && type == FrameType.READS) {
+                    continue;
+                }
                 result.wrap(results.getArray(), results.skip(length), length);
                 ResultCode code = ResultCode.read(result);
                 value = code == ResultCode.EXECUTED ? operations[index].decodeResult(result) : createFailure(code);
@@ -132,17 +147,14 @@ final class Batch implements Comparable<Batch> {
         }
     }
 
-    /** Returns a batch of the other requests, with this one's history, after an attempt that submitted nothing. */
-    Batch excludeRequests(List<InvalidRequest> invalidRequests) {
-        unresolvedAttemptCount--;
-        BitSet excluded = new BitSet();
-        invalidRequests.forEach(request -> excluded.set(request.index()));
+    /** Returns a batch of the requests at {@code indexes}, with this one's deadlines and history. */
+    Batch selectRequests(BitSet indexes) {
         ByteWriter envelopes = new ByteWriter();
         List<Operation<?>> keptOperations = new ArrayList<>();
         List<ResultCallback<?>> keptCallbacks = new ArrayList<>();
         for (int index = 0, offset = 0; index < operations.length; index++) {
             int length = Envelope.getLength(payload, offset);
-            if (!excluded.get(index)) {
+            if (indexes.get(index)) {
                 envelopes.writeBytes(payload, offset, length);
                 keptOperations.add(operations[index]);
                 keptCallbacks.add(callbacks[index]);

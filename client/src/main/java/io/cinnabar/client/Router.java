@@ -12,6 +12,7 @@ import io.cinnabar.protocol.wire.FrameType;
 import io.cinnabar.protocol.wire.InvalidRequest;
 import io.cinnabar.protocol.wire.ServingState;
 import io.cinnabar.protocol.wire.Welcome;
+import java.util.BitSet;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -175,10 +176,11 @@ final class Router {
             batch.completeWithValue(status);
         } else if (type == FrameType.RESULTS && batch.type != FrameType.ADMIN) {
             logClock.observe(reader.readLong(), nowNanos);
+            BitSet skipped = batch.findSkippedReads(reader);
             endpoint.removeAttempt(attempt);
             endpoint.consecutiveFailureCount = 0;
             attemptTimeout.recordLatency(nowNanos - attempt.sendNanos());
-            finish(batch);
+            finishExcept(batch, skipped, nowNanos);
             batch.completeWithResults(reader);
         } else {
             throw new MalformedMessageException("frame type=%s does not answer type=%s".formatted(type, batch.type));
@@ -202,13 +204,24 @@ final class Router {
     }
 
     private void excludeRequests(Batch batch, List<InvalidRequest> invalidRequests, long nowNanos) {
-        Batch remainder = batch.excludeRequests(invalidRequests);
-        forget(batch);
-        queue.release(invalidRequests.size(), batch.payload.length - remainder.payload.length);
-        if (remainder.getCount() > 0) {
-            start(remainder, nowNanos);
-        }
+        BitSet valid = new BitSet();
+        valid.set(0, batch.getCount());
+        invalidRequests.forEach(request -> valid.clear(request.index()));
+        batch.recordRefusal(invalidRequests.get(0).refusal());
+        finishExcept(batch, valid, nowNanos);
         invalidRequests.forEach(batch::failRequest);
+    }
+
+    /** Finishes {@code batch}, and sends the requests at {@code resentIndexes} again as a new one. */
+    private void finishExcept(Batch batch, BitSet resentIndexes, long nowNanos) {
+        if (resentIndexes.isEmpty()) {
+            finish(batch);
+            return;
+        }
+        Batch remainder = batch.selectRequests(resentIndexes);
+        forget(batch);
+        queue.release(batch.getCount() - remainder.getCount(), batch.payload.length - remainder.payload.length);
+        start(remainder, nowNanos);
     }
 
     /** Follows an attempt that ended without results. */

@@ -136,6 +136,25 @@ final class RouterTests {
     }
 
     @Test
+    void resendsOnlyTheReadsThatTheReplicaSkipped() {
+        CompletableFuture<String> skipped = fixture.enqueue(false);
+        CompletableFuture<String> answered = fixture.submit(false);
+        ByteWriter results = new ByteWriter()
+                .writeLong(RouterFixture.LOG_TIME)
+                .writeInt(0)
+                .writeInt(1)
+                .writeEnum(ResultCode.EXECUTED);
+        fixture.respond(fixture.takeRequest(), FrameType.RESULTS, results);
+        assertThat(answered).isCompleted();
+        assertThat(skipped).isNotDone();
+
+        SentFrame remainder = fixture.takeRequest();
+        assertThat(remainder.countRequests()).isEqualTo(1);
+        fixture.answer(remainder, ResultCode.EXECUTED);
+        assertThat(skipped).isCompletedWithValue(RouterFixture.RESULT);
+    }
+
+    @Test
     void malformedResponseLeavesTheRequestToBeRetried() {
         CompletableFuture<String> future = fixture.submit(true);
         SentFrame first = fixture.takeRequest();

@@ -27,6 +27,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Creates event loops and TCP sockets: with epoll where its native library is available, otherwise with NIO. */
 public final class Transport {
@@ -112,5 +113,12 @@ public final class Transport {
                     "cannot listen on address=%s: %s".formatted(address, binding.cause()), binding.cause());
         }
         return binding.channel();
+    }
+
+    /** Precedes {@link #shutDown}, so that no connection is accepted for an event loop that has stopped. */
+    public static void stopListening(@Nullable Channel serverChannel) {
+        if (serverChannel != null && serverChannel.isOpen()) {
+            serverChannel.close().awaitUninterruptibly();
+        }
     }
 }

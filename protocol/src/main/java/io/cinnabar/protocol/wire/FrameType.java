@@ -12,7 +12,10 @@ public enum FrameType {
     COMMANDS,
     /** Read envelopes. */
     READS,
-    /** The replica's log time as an i64, then for each request an i32 length and its result. */
+    /**
+     * The replica's log time as an i64, then for each request an i32 length and its result. A read with an empty result
+     * was skipped to bound the response, and must be sent again.
+     */
     RESULTS,
     /** One {@code Refusal} byte that applies to the whole request frame. */
     REFUSED,

@@ -19,6 +19,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Accepts the connections of the binary client protocol, and passes their valid requests to a handler. */
 public final class ClientListener implements AutoCloseable {
@@ -35,6 +36,7 @@ public final class ClientListener implements AutoCloseable {
 
     private final Context context;
     private final EventLoopGroup eventLoops;
+    private volatile @Nullable Channel serverChannel;
 
     private ClientListener(Context context) {
         this.context = context;
@@ -82,6 +84,7 @@ public final class ClientListener implements AutoCloseable {
     /** Closes every connection. Clients send whatever is unanswered to another replica. */
     @Override
     public void close() {
+        Transport.stopListening(serverChannel);
         Transport.shutDown(eventLoops);
     }
 
@@ -91,7 +94,7 @@ public final class ClientListener implements AutoCloseable {
             supervisors.put(
                     eventLoop, new ConnectionSupervisor(context, eventLoop, new RequestValidator(stateMachines.get())));
         }
-        Transport.listen(address.resolveClientAddress(), eventLoops, new ChannelInitializer<>() {
+        serverChannel = Transport.listen(address.resolveClientAddress(), eventLoops, new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
                 Objects.requireNonNull(supervisors.get(channel.eventLoop())).addConnection(channel);

@@ -36,6 +36,7 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     private final Map<Integer, Peer> peers = new HashMap<>();
     private final long processId = ThreadLocalRandom.current().nextLong() ^ System.currentTimeMillis();
     private volatile @Nullable PeerListener listener;
+    private volatile @Nullable Channel serverChannel;
     private volatile boolean isClosed;
 
     /** Creates a transport that drops every message until {@link #start}. */
@@ -65,7 +66,7 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     /** Listens on this replica's peer port, and dials every peer. */
     public void start(PeerListener peerListener) throws IOException {
         listener = peerListener;
-        Transport.listen(
+        serverChannel = Transport.listen(
                 configuration.getAddress(replicaId).resolvePeerAddress(), bulkLoops, new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -88,6 +89,7 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
+        Transport.stopListening(serverChannel);
         Transport.shutDown(bulkLoops);
         Transport.shutDown(controlLoops);
     }
