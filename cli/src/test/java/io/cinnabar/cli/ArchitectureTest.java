@@ -1,0 +1,95 @@
+package io.cinnabar.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("io.cinnabar");
+
+    private static final List<String> MODULES_FROM_TOP = List.of(
+            "cli",
+            "benchmark",
+            "verification",
+            "localcluster",
+            "timetable",
+            "server",
+            "client",
+            "inventory",
+            "recovery",
+            "engine",
+            "consensus",
+            "storage",
+            "protocol");
+
+    @Test
+    void dependenciesPointDown() {
+        for (int index = 1; index < MODULES_FROM_TOP.size(); index++) {
+            noClasses()
+                    .that()
+                    .resideInAnyPackage(toPackages(MODULES_FROM_TOP.get(index)))
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAnyPackage(
+                            toPackages(MODULES_FROM_TOP.subList(0, index).toArray(String[]::new)))
+                    .check(CLASSES);
+        }
+    }
+
+    @Test
+    void replicationKnowsNothingOfTrains() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(toPackages("server.replica", "recovery", "engine", "consensus", "storage"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(toPackages("inventory", "protocol.inventory"))
+                .check(CLASSES);
+    }
+
+    @Test
+    void inventoryKnowsNothingOfReplication() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(toPackages("inventory"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(toPackages("recovery", "consensus", "storage"))
+                .check(CLASSES);
+    }
+
+    @Test
+    void simulatedCodeUsesNoClockThreadOrSocket() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(toPackages("server.replica", "inventory", "recovery", "engine", "consensus"))
+                .should()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .orShould()
+                .callMethod(Thread.class, "start")
+                .orShould()
+                .dependOnClassesThat()
+                .belongToAnyOf(Executors.class, LockSupport.class, ThreadLocalRandom.class)
+                .orShould()
+                .dependOnClassesThat()
+                .resideInAnyPackage("io.netty..", "java.net..", "java.nio.file..")
+                .check(CLASSES);
+    }
+
+    private static String[] toPackages(String... modules) {
+        return List.of(modules).stream()
+                .map(module -> "io.cinnabar." + module + "..")
+                .toArray(String[]::new);
+    }
+}
