@@ -44,13 +44,15 @@ final class EarlyScheduler implements Scheduler {
 
     @Override
     public void schedule(Batch batch) {
+        int activeCount = activeWorkerCount.update(window.getAccessCount());
+        boolean isResized = activeCount != mapping.getActiveCount();
+        mapping.setActiveCount(activeCount);
         mapping.assignWorkers(batch, queues);
         enqueue(batch);
-        int activeCount = activeWorkerCount.update(window.getAccessCount());
         accessesSincePlan += batch.getAccessCount();
-        if (activeCount != mapping.getActiveCount() || accessesSincePlan >= planInterval) {
+        if (isResized || accessesSincePlan >= planInterval) {
             accessesSincePlan = 0;
-            plan(activeCount, batch);
+            plan(batch);
         }
     }
 
@@ -61,10 +63,10 @@ final class EarlyScheduler implements Scheduler {
         }
     }
 
-    private void plan(int activeCount, Batch lastBatch) {
+    private void plan(Batch lastBatch) {
         Batch handoffs = new Batch(window.getNextSequence(), HANDOFF_SOURCE, 0, null);
         handoffs.segmentsById = lastBatch.segmentsById;
-        mapping.plan(activeCount, (segmentId, oldWorker, newWorker) -> {
+        mapping.plan((segmentId, oldWorker, newWorker) -> {
             if (activity.getLastSequence(segmentId) > window.getCompletedSequence()) {
                 activity.setLastSequence(segmentId, handoffs.sequence);
                 addHandoffAccess(handoffs, 0, segmentId, oldWorker);

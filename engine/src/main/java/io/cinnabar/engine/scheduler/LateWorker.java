@@ -30,15 +30,15 @@ final class LateWorker extends Worker {
             }
         }
 
-        /** Queues ready operations on one worker. If that worker is busy, an idle one is woken to steal them. */
+        /** Queues ready operations on one worker. Wakes an idle worker for each, since they steal. */
         void submit(int workerIndex, LongArrayList references) {
             if (references.isEmpty()) {
                 return;
             }
             workers[workerIndex].ready.addAll(references);
-            boolean isWoken = workers[workerIndex].wake();
-            for (int index = 0; index < activeCount && !isWoken; index++) {
-                isWoken = workers[index].wake();
+            int wokenCount = workers[workerIndex].wake() ? 1 : 0;
+            for (int index = 0; index < activeCount && wokenCount < references.size(); index++) {
+                wokenCount += workers[index].wake() ? 1 : 0;
             }
         }
     }

@@ -42,10 +42,14 @@ final class SegmentMapping {
         return activeCount;
     }
 
+    /** Movable segments follow at once, and pinned ones at the next plan. */
+    void setActiveCount(int count) {
+        activeCount = count;
+    }
+
     /** Pins the hot segments anew. A segment keeps its worker if that fits, and otherwise takes the least loaded. */
-    void plan(int newActiveCount, MoveListener listener) {
+    void plan(MoveListener listener) {
         ensureCapacity();
-        activeCount = newActiveCount;
         for (int id : pinnedIds) {
             entriesById[id] = (byte) getWorker(id);
         }
