@@ -22,6 +22,7 @@ import java.security.cert.CertificateException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,7 @@ final class ClientDriver implements Network {
         this.tlsContext = certificateAuthority == null ? null : threads.getTlsContext(certificateAuthority);
         this.eventLoop = threads.assignEventLoop();
         this.queue = new RequestQueue(settings, () -> Transport.tryExecute(eventLoop, drainTask));
-        this.router = new Router(settings, this, queue);
+        this.router = new Router(settings, this, queue, new SplittableRandom());
     }
 
     RequestQueue getQueue() {

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** What the client knows about one address, and the attempts that await an answer from it. */
@@ -53,11 +54,13 @@ final class Endpoint {
     /** In the order of {@link Attempt#timerStartNanos}. */
     private final Map<Integer, Attempt> attempts = new LinkedHashMap<>();
 
+    private final RandomGenerator random;
     private int nextFrameId = 1;
     private int inFlightCount;
     private long inFlightBytes;
 
-    Endpoint(int index, String address) {
+    Endpoint(int index, String address, RandomGenerator random) {
+        this.random = random;
         this.index = index;
         this.address = address;
     }
@@ -95,7 +98,7 @@ final class Endpoint {
 
     /** Enters {@code newState} for a time that grows with each failure since the last result. */
     void backOff(State newState, long nowNanos) {
-        enterState(newState, nowNanos + BACKOFF.drawDelayNanos(++consecutiveFailureCount));
+        enterState(newState, nowNanos + BACKOFF.drawDelayNanos(++consecutiveFailureCount, random));
     }
 
     /** Returns the frame id of the new attempt. */

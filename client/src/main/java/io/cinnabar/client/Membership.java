@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,13 +23,15 @@ final class Membership {
     static final int MAX_ENDPOINT_COUNT = Long.SIZE;
 
     private final ClientSettings settings;
+    private final RandomGenerator random;
     private final List<Endpoint> endpoints = new ArrayList<>();
     private UUID clusterId;
     private List<String> members = List.of();
     private int rotationIndex;
 
-    Membership(ClientSettings settings) {
+    Membership(ClientSettings settings, RandomGenerator random) {
         this.settings = settings;
+        this.random = random;
         this.clusterId = Objects.requireNonNullElse(settings.clusterId(), ClientHello.ANY_CLUSTER);
         settings.addresses().stream().distinct().forEach(this::addEndpoint);
     }
@@ -137,10 +139,10 @@ final class Membership {
     }
 
     private Endpoint addEndpoint(String address) {
-        Endpoint endpoint = new Endpoint(endpoints.size(), address);
+        Endpoint endpoint = new Endpoint(endpoints.size(), address, random);
         endpoints.add(endpoint);
         // A random start keeps clients that each send one request from all choosing the same replica.
-        rotationIndex = ThreadLocalRandom.current().nextInt(endpoints.size());
+        rotationIndex = random.nextInt(endpoints.size());
         return endpoint;
     }
 }

@@ -16,6 +16,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 
 /**
  * Decides where each batch goes, and when it is retried or fails. It has no I/O, thread or clock of its own: events
@@ -45,11 +46,11 @@ final class Router {
 
     private long nextSequence;
 
-    Router(ClientSettings settings, Network network, RequestQueue queue) {
+    Router(ClientSettings settings, Network network, RequestQueue queue, RandomGenerator random) {
         this.settings = settings;
         this.network = network;
         this.queue = queue;
-        this.membership = new Membership(settings);
+        this.membership = new Membership(settings, random);
         this.attemptTimeout = new AttemptTimeout(settings);
     }
 

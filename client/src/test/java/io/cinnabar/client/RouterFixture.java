@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -56,7 +57,7 @@ final class RouterFixture implements Network {
     private final ClientSettings settings =
             ClientSettings.builder().addresses(MEMBERS).build();
     private final RequestQueue queue = new RequestQueue(settings, () -> {});
-    private final Router router = new Router(settings, this, queue);
+    private final Router router = new Router(settings, this, queue, new Random(1));
     private long nowNanos;
     private long dueNanos;
 

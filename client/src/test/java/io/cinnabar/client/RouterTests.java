@@ -182,7 +182,7 @@ final class RouterTests {
     @Test
     void everyCommandEndsAndNoneThatMayBeAppliedIsReportedAsNotApplied() {
         Set<String> outcomes = new HashSet<>();
-        for (int seed = 0; seed < 2000; seed++) {
+        for (int seed = 0; seed < 3000; seed++) {
             Random random = new Random(seed);
             RouterFixture run = new RouterFixture();
             CompletableFuture<String> future = run.submit(true);
@@ -198,6 +198,8 @@ final class RouterTests {
                     continue;
                 }
                 SentFrame request = unanswered.remove(random.nextInt(unanswered.size()));
+                // Some runs only refuse, since a long run almost surely contains any fault that it allows.
+                action = seed % 4 == 0 ? 7 : action;
                 mayBeApplied |= action == 4 || action == 5;
                 switch (action) {
                     case 4 -> run.closeConnection(request.endpoint());
@@ -211,7 +213,9 @@ final class RouterTests {
             assertThat(failure.isOutcomeUnknown()).as("seed=%d", seed).isEqualTo(mayBeApplied);
             outcomes.add(failure.getReason() + " " + mayBeApplied);
         }
-        assertThat(outcomes).hasSize(4);
+        assertThat(outcomes)
+                .containsExactlyInAnyOrder(
+                        "TIMEOUT true", "TIMEOUT false", "DEADLINE_EXCEEDED true", "DEADLINE_EXCEEDED false");
     }
 
     private static CinnabarException getFailure(CompletableFuture<?> future) {

@@ -13,6 +13,7 @@ import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -186,7 +187,7 @@ final class Lane {
             isDialPending = true;
             eventLoop.schedule(
                     () -> Transport.resolve(peer.dialAddress, eventLoop, this::dial),
-                    DIAL_BACKOFF.drawDelayNanos(dialFailureCount),
+                    DIAL_BACKOFF.drawDelayNanos(dialFailureCount, ThreadLocalRandom.current()),
                     TimeUnit.NANOSECONDS);
         }
     }
