@@ -3,6 +3,7 @@ package io.cinnabar.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.consensus.RaftMessage.AppendRequest;
+import io.cinnabar.consensus.RaftMessage.AppendResponse;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import java.util.ArrayList;
@@ -28,6 +29,46 @@ class ReplicationTests {
         assertThat(leaderMillis).isLessThanOrEqualTo(12);
         assertThat(followerMillis).isEqualTo(5);
         assertThat(leader.raft.getSyncedIndex()).isLessThan(index);
+    }
+
+    /** Raft figure 8. */
+    @Test
+    void entryOfAnEarlierTermIsNotCommittedByCounting() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica oldLeader = cluster.waitUntilStable();
+        cluster.hold(packet -> packet.message() instanceof AppendResponse);
+        long index = cluster.propose(oldLeader);
+        cluster.run(10);
+        cluster.kill(oldLeader);
+        cluster.runUntil(() -> cluster.getLeader() != null);
+        cluster.run(10);
+        Raft raft = cluster.getLeader().raft;
+
+        for (long matchIndex : new long[] {index, index + 1}) {
+            assertThat(raft.getCommitIndex()).isLessThan(index);
+            raft.receive(
+                    oldLeader.id,
+                    new AppendResponse(
+                            raft.getTerm(), 1, 1, matchIndex, AppendResponse.NOT_REJECTED, VotingState.CONFIRMED, false, 0));
+            raft.flush();
+        }
+
+        assertThat(raft.getCommitIndex()).isEqualTo(index + 1);
+    }
+
+    @Test
+    void syncOfAReplacedEntryDoesNotCountForItsReplacement() {
+        TestReplica replica = new TestCluster(3).replicas.getFirst();
+        LogTail log = new LogTail(replica.disk.createRestartState(), replica);
+        for (long term = 1; term <= 2; term++) {
+            log.merge(List.of(new LogEntry(1, term, 0, EntryType.TIME, PAYLOAD)));
+            log.flush();
+        }
+
+        log.onSynced(1);
+        assertThat(log.getSyncedIndex()).isZero();
+        log.onSynced(2);
+        assertThat(log.getSyncedIndex()).isEqualTo(1);
     }
 
     /** Failure scenario 5. */
