@@ -233,8 +233,8 @@ public final class Raft {
     }
 
     /**
-     * While true, the leader sends only heartbeats and this replica does not campaign; it still votes. Clear it once
-     * no peer has more committed entries, since uncommitted ones arrive only from the leader.
+     * While true, the leader sends only heartbeats, and this replica neither campaigns nor stops being stale; it still
+     * votes. Clear it once no peer has more committed entries, since uncommitted ones arrive only from the leader.
      */
     public void setCatchingUp(boolean isCatchingUp) {
         context.setCatchingUp(isCatchingUp);

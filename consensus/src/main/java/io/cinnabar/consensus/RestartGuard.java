@@ -153,7 +153,9 @@ final class RestartGuard {
 
     /** Reports that this replica durably holds the leader's log through the join index of its incarnation. */
     void onCaughtUp() {
-        if (isProbeComplete && !isAwaitingRepair) {
+        // A log can be complete while the checkpoint that it continues is still being replaced.
+        boolean isRepairing = isAwaitingRepair || (getVotingState() == VotingState.STALE && context.isCatchingUp());
+        if (isProbeComplete && !isRepairing) {
             confirm();
         }
     }

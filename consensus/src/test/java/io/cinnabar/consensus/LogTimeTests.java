@@ -10,7 +10,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LogTimeTests {
     private static final long HOUR_MILLIS = 3_600_000;
 
-    /** Failure scenario 12. */
     @ParameterizedTest
     @CsvSource({"1, true", "3, true", "3, false", "5, true", "5, false"})
     void oneWrongClockChangesTheRateByAtMostOnePercent(int replicaCount, boolean isLeaderWrong) {

@@ -11,7 +11,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@link TestReplica} also checks every read index against the commit index at the time of its request. */
 class ReadIndexTests {
-    /** Failure scenario 10. */
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void delayedResponsesDoNotConfirmALaterRead(int replicaCount) {

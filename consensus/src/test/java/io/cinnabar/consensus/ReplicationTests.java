@@ -49,7 +49,14 @@ class ReplicationTests {
             raft.receive(
                     oldLeader.id,
                     new AppendResponse(
-                            raft.getTerm(), 1, 1, matchIndex, AppendResponse.NOT_REJECTED, VotingState.CONFIRMED, false, 0));
+                            raft.getTerm(),
+                            1,
+                            1,
+                            matchIndex,
+                            AppendResponse.NOT_REJECTED,
+                            VotingState.CONFIRMED,
+                            false,
+                            0));
             raft.flush();
         }
 
@@ -71,7 +78,6 @@ class ReplicationTests {
         assertThat(log.getSyncedIndex()).isEqualTo(1);
     }
 
-    /** Failure scenario 5. */
     @Test
     void restartedFollowerDoesNotApplyAnUncommittedEntry() {
         TestCluster cluster = new TestCluster(5);
@@ -110,7 +116,6 @@ class ReplicationTests {
         assertThat(followers.getFirst().raft.getLastIndex() - firstIndex).isBetween(9L, 11L);
     }
 
-    /** Failure scenario 13. */
     @Test
     void pausedFollowerCostsBoundedMemoryAndThenPulls() {
         TestCluster cluster = new TestCluster(3, 1, SMALL);
@@ -172,7 +177,6 @@ class ReplicationTests {
         assertThat(raft.getCommitIndex()).isEqualTo(201);
     }
 
-    /** Failure scenario 2. */
     @Test
     void crashBetweenACheckpointAndTheLogResetIsRecovered() {
         TestCluster cluster = new TestCluster(3);

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Failure scenario 14 and its relatives. {@link TestHistory} fails any test that loses a committed entry. */
+/** Replicas that return with lost or outdated state. {@link TestHistory} fails any test that loses a committed entry. */
 class RestartTests {
     private static final int WITNESS_MILLIS = 500;
 
@@ -254,6 +254,23 @@ class RestartTests {
 
         cluster.installSnapshot(victim, cluster.getLeader());
         assertThat(cluster.runUntil(victim::isConfirmed)).isLessThan(100);
+    }
+
+    @Test
+    void staleReplicaIsNotReleasedWhileItIsCatchingUp() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica leader = cluster.waitUntilStable();
+        TestReplica victim = cluster.getOthers(List.of(leader)).getFirst();
+        victim.isCatchingUp = true;
+        cluster.restart(victim, new TestDisk());
+        cluster.run(200);
+
+        cluster.installSnapshot(victim, leader);
+        cluster.run(200);
+        assertThat(victim.raft.getVotingState()).isEqualTo(VotingState.STALE);
+
+        victim.isCatchingUp = false;
+        assertThat(cluster.runUntil(victim::isConfirmed)).isLessThan(10);
     }
 
     @Test
