@@ -182,8 +182,9 @@ public final class CheckpointLoader implements DetailsLoader, AutoCloseable {
     }
 
     private void startHeads(SegmentInstaller target, int[] segmentIndexes) {
-        headQueue.addGroups(checkpoint.groupByHeadLocation(segmentIndexes));
-        for (int i = 0; i < Math.min(settings.headTaskCount(), segmentIndexes.length); i++) {
+        int newTaskCount =
+                headQueue.addGroups(checkpoint.groupByHeadLocation(segmentIndexes), settings.headTaskCount());
+        for (int i = 0; i < newTaskCount; i++) {
             SegmentLoader loader = new SegmentLoader(checkpoint, batchBytes);
             submit(() -> loadNextHeads(target, loader));
         }

@@ -19,6 +19,7 @@ final class HeadQueue {
     private final BitSet isQueuedSingly = new BitSet();
     private final ArrayDeque<Group> promotedGroups = new ArrayDeque<>();
     private final ArrayDeque<Group> groups = new ArrayDeque<>();
+    private int consumerCount;
 
     private static final class Group {
         final int[] segmentIndexes;
@@ -34,7 +35,8 @@ final class HeadQueue {
         groupsBySegment = new Group[segmentCount];
     }
 
-    synchronized void addGroups(List<int[]> newGroups) {
+    /** Returns how many more consumers to start, each of which must call {@link #takeGroup} until it returns null. */
+    synchronized int addGroups(List<int[]> newGroups, int maxConsumerCount) {
         for (int[] segmentIndexes : newGroups) {
             Group group = new Group(segmentIndexes);
             groups.add(group);
@@ -42,6 +44,9 @@ final class HeadQueue {
                 groupsBySegment[segmentIndex] = group;
             }
         }
+        int newConsumerCount = Math.min(newGroups.size(), maxConsumerCount - consumerCount);
+        consumerCount += newConsumerCount;
+        return newConsumerCount;
     }
 
     /** Does nothing for a head that was not added or is already being loaded. */
@@ -76,6 +81,7 @@ final class HeadQueue {
                 return group.segmentIndexes;
             }
         }
+        consumerCount--;
         return null;
     }
 }

@@ -85,7 +85,12 @@ class CheckpointLoaderTest {
                 Checkpoint checkpoint = replica.store.acquire()) {
             long[] keys = replica.loader.getKeys();
             replica.loader.attach(replica.installer, keys);
-            replica.loader.loadHeads(Arrays.copyOfRange(keys, 10, keys.length));
+            replica.loader.loadHeads(Arrays.copyOfRange(keys, 10, 20));
+            replica.runTicks(50);
+            for (int segmentIndex = 20; segmentIndex < keys.length; segmentIndex++) {
+                replica.loader.loadHeads(new long[] {keys[segmentIndex]});
+            }
+            assertThat(replica.backgroundTasks).hasSize(CheckpointSettings.TINY.headTaskCount());
             replica.loader.demand(keys[0], true);
             replica.runTicks(50);
             assertThat(replica.installer.getPendingCount()).isEqualTo(10);
