@@ -5,6 +5,7 @@ import io.cinnabar.cli.bench.DemoCommand;
 import io.cinnabar.cli.bench.DevCommand;
 import io.cinnabar.cli.server.FormatCommand;
 import io.cinnabar.cli.server.StartCommand;
+import io.cinnabar.cli.verify.VerifyCommand;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -46,6 +47,7 @@ public final class Main {
         subcommands.put("demo", () -> new DemoCommand());
         subcommands.put("dev", () -> new DevCommand());
         subcommands.put("bench", () -> new BenchCommand());
+        subcommands.put("verify", () -> new VerifyCommand());
         subcommands.put("help", () -> new CommandLine.HelpCommand());
         return subcommands;
     }

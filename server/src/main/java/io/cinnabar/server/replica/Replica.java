@@ -30,6 +30,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private final ReplicaEnvironment environment;
     private final ReplicaSettings settings;
     private final ReplicaStorage storage;
+    private final ReplicaObserver observer;
     private final Executor core;
     private final RaftEffects raftEffects;
     private final Raft raft;
@@ -49,10 +50,15 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private int repairCount;
     private @Nullable Runnable drainListener;
 
-    private Replica(ReplicaEnvironment environment, ReplicaSettings settings, ReplicaStorage storage) {
+    private Replica(
+            ReplicaEnvironment environment,
+            ReplicaSettings settings,
+            ReplicaStorage storage,
+            ReplicaObserver observer) {
         this.environment = environment;
         this.settings = settings;
         this.storage = storage;
+        this.observer = observer;
         startMillis = environment.wallClock().getAsLong() - environment.uptimeMillis();
         core = new FlushingExecutor(environment.executors().core(), this::flush);
         reads = new ReadPipeline(settings.requests());
@@ -63,7 +69,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 environment.getReplicaId(), environment.incarnation(), raft, environment.transport());
         commands = new CommandPipeline(environment.incarnation(), settings.requests(), proposals, latencyMonitor);
         requests = new RequestPath(commands, reads, core, environment.nanoClock());
-        state = new StateHolder(environment, settings, storage.checkpoints(), core, this::repairState);
+        state = new StateHolder(environment, settings, storage.checkpoints(), core, observer, this::repairState);
         markers = new MarkerScheduler(
                 settings.maintenance(), settings.log().retentionBytes(), proposals, this::getHeadBytes);
         disk = new DiskMonitor(
@@ -86,7 +92,11 @@ public final class Replica implements RequestHandler, AutoCloseable {
 
     /** Opens the data directory, with blocking I/O. The caller then calls {@link #tick} and connects the peers. */
     public static Replica open(ReplicaEnvironment environment, ReplicaSettings settings) {
-        Replica replica = new Replica(environment, settings, ReplicaStorage.open(environment, settings));
+        return open(environment, settings, ReplicaObserver.NONE);
+    }
+
+    public static Replica open(ReplicaEnvironment environment, ReplicaSettings settings, ReplicaObserver observer) {
+        Replica replica = new Replica(environment, settings, ReplicaStorage.open(environment, settings), observer);
         replica.core.execute(() -> {
             replica.raft.tick(environment.getNanos(), environment.wallClock().getAsLong());
             replica.recovery.start();
@@ -178,6 +188,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private void flush() {
         long nowNanos = environment.getNanos();
         if (leadership.pollNewLeader(nowNanos)) {
+            observer.onLeaderKnown(raft.getTerm(), raft.getLeaderId());
             commands.resendAll(nowNanos);
         }
         sendRequests(nowNanos);
@@ -233,7 +244,8 @@ public final class Replica implements RequestHandler, AutoCloseable {
         return state.getEngine().getMemoryUsage().mutableBytes();
     }
 
-    private ReplicaStatus getStatus() {
+    /** Core executor only; other threads use {@link #administer}. */
+    public ReplicaStatus getStatus() {
         Engine engine = state.getEngine();
         LogPoint applied = engine.isStarted() ? engine.getAppliedPoint() : LogPoint.ORIGIN;
         return new ReplicaStatus(
@@ -272,6 +284,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
 
         @Override
         public void dispatch(LogEntry entry) {
+            observer.onEntryDispatched(entry);
             logTime = entry.logTime();
             state.getEngine().dispatch(entry, commands.claimEntry(entry, environment.nanoClock()));
             markers.onDispatched(entry);

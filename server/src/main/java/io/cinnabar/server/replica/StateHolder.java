@@ -25,6 +25,7 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     private final ReplicaEnvironment environment;
     private final ReplicaSettings settings;
     private final Executor core;
+    private final ReplicaObserver observer;
     private final Consumer<String> damageListener;
     private final Checkpointer checkpointer;
     private final DigestMonitor digestMonitor;
@@ -38,10 +39,12 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
             ReplicaSettings settings,
             CheckpointStore store,
             Executor core,
+            ReplicaObserver observer,
             Consumer<String> damageListener) {
         this.environment = environment;
         this.settings = settings;
         this.core = core;
+        this.observer = observer;
         this.damageListener = damageListener;
         digestMonitor = new DigestMonitor(
                 environment.getReplicaId(), environment.getReplicaCount(), environment.transport(), damageListener);
@@ -131,7 +134,9 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     }
 
     private void recordDigest(LogPoint point, long digest) {
-        digestMonitor.addLocalDigest(new StateDigest(point.index(), point.position(), digest));
+        StateDigest stateDigest = new StateDigest(point.index(), point.position(), digest);
+        observer.onDigestComputed(stateDigest);
+        digestMonitor.addLocalDigest(stateDigest);
     }
 
     private Engine createEngine() {

@@ -91,9 +91,7 @@ public final class MemoryFileSystem implements FileSystem {
         openHandleCount = 0;
         isCrashed = false;
         isLocked = false;
-        crashOperation = NEVER;
-        failureOperation = NEVER;
-        failingSyncPrefix = null;
+        cancelFaults();
     }
 
     /** Restarts, and keeps a random subset of the unsynced sectors and directory operations. */
@@ -151,6 +149,18 @@ public final class MemoryFileSystem implements FileSystem {
     /** Restarts with an empty directory. */
     public synchronized void erase() {
         restore(new Image(Collections.emptySortedMap()), RestoreMode.REPLACE_DIRECTORY);
+    }
+
+    /** Cancels the faults that are scheduled and have not happened. */
+    public synchronized void cancelFaults() {
+        crashOperation = NEVER;
+        failureOperation = NEVER;
+        failingSyncPrefix = null;
+    }
+
+    /** Returns whether the crash that {@link #crashAfter} scheduled has happened. */
+    public synchronized boolean isCrashed() {
+        return isCrashed;
     }
 
     public synchronized long getOperationCount() {

@@ -1,0 +1,10 @@
+package io.cinnabar.cli.verify;
+
+import picocli.CommandLine.Command;
+
+/** Groups the commands that test the guarantees. */
+@Command(
+        name = "verify",
+        description = "Tests the guarantees under faults. Exits with a nonzero status on a violation.",
+        subcommands = {SimulateCommand.class})
+public final class VerifyCommand {}

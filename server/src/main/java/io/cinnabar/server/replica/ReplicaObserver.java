@@ -1,0 +1,17 @@
+package io.cinnabar.server.replica;
+
+import io.cinnabar.protocol.admin.StateDigest;
+import io.cinnabar.storage.LogEntry;
+
+/** Receives, on the core executor, the decisions of a replica that a checker compares with those of the others. */
+public interface ReplicaObserver {
+    ReplicaObserver NONE = new ReplicaObserver() {};
+
+    /** The replica has become the leader of {@code term}, or has learned who is. */
+    default void onLeaderKnown(long term, int leaderId) {}
+
+    /** The replica holds the entry to be committed, and executes it. */
+    default void onEntryDispatched(LogEntry entry) {}
+
+    default void onDigestComputed(StateDigest digest) {}
+}

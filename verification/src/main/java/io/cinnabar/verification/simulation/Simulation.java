@@ -1,0 +1,83 @@
+package io.cinnabar.verification.simulation;
+
+import io.cinnabar.verification.simulation.check.Counter;
+import io.cinnabar.verification.simulation.check.Counters;
+import io.cinnabar.verification.simulation.check.Invariant;
+import io.cinnabar.verification.simulation.check.Violation;
+import io.cinnabar.verification.simulation.client.ProgressChecker;
+import io.cinnabar.verification.simulation.client.SimulatedClient;
+import io.cinnabar.verification.simulation.client.Workload;
+import io.cinnabar.verification.simulation.cluster.EventQueue;
+import io.cinnabar.verification.simulation.cluster.MachineProfile;
+import io.cinnabar.verification.simulation.cluster.SimulatedCluster;
+import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
+import io.cinnabar.verification.simulation.cluster.SimulationContext;
+import io.cinnabar.verification.simulation.fault.FaultInjector;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One run: a cluster, clients and faults that are all drawn from one seed, then a check of progress without faults. */
+public final class Simulation {
+    private static final List<Integer> REPLICA_COUNTS = List.of(3, 3, 3, 5, 5, 5, 5, 7);
+
+    /**
+     * What a run did.
+     *
+     * @param fingerprint a hash of the times of all steps and of all digests; equal in every run of the seed
+     */
+    public record Outcome(
+            long seed,
+            long fingerprint,
+            Counters counters,
+            @Nullable Violation violation) {}
+
+    private Simulation() {}
+
+    public static Outcome runSeed(long seed) {
+        return runSeed(seed, null);
+    }
+
+    /** Runs the seed on the calling thread, and passes a line for each fault to {@code traceListener}. */
+    public static Outcome runSeed(long seed, @Nullable Consumer<String> traceListener) {
+        SimulationContext context = SimulationContext.create(seed, traceListener);
+        Violation violation = null;
+        try (SimulatedCluster cluster = new SimulatedCluster(
+                context, context.drawElement(REPLICA_COUNTS), () -> MachineProfile.draw(context))) {
+            runCluster(cluster);
+        } catch (Violation e) {
+            violation = e;
+        } catch (RuntimeException e) {
+            violation = new Violation(Invariant.NO_UNEXPECTED_EXCEPTION, e.toString(), e);
+        }
+        context.counters().add(Counter.STEPS, context.events().getStepCount());
+        return new Outcome(seed, context.events().getFingerprint(), context.counters(), violation);
+    }
+
+    private static void runCluster(SimulatedCluster cluster) {
+        SimulationContext context = cluster.getContext();
+        if (context.drawChance(0.5)) {
+            cluster.getNetwork().setBulkBytesPerSecond(context.drawLogUniform(100_000, 2_000_000));
+        }
+        cluster.getMachines().forEach(SimulatedMachine::start);
+        Workload workload =
+                new Workload(context, (int) context.drawLogUniform(2, 24), (int) context.drawLogUniform(16, 2048));
+        int clientCount = context.random().nextInt(2, 7);
+        long intervalNanos =
+                clientCount * context.drawLogUniform(8 * EventQueue.MILLISECOND, 60 * EventQueue.MILLISECOND);
+        List<SimulatedClient> clients = Stream.generate(() -> new SimulatedClient(cluster, workload, intervalNanos))
+                .limit(clientCount)
+                .toList();
+        if (context.drawChance(0.9)) {
+            context.events().runFor(context.random().nextLong(500, 1500) * EventQueue.MILLISECOND);
+        }
+        FaultInjector faults = new FaultInjector(cluster);
+        context.events().runFor(context.drawLogUniform(2 * EventQueue.SECOND, 8 * EventQueue.SECOND));
+        faults.stop();
+        if (context.drawChance(0.3)) {
+            clients.forEach(SimulatedClient::stop); // Recovery must not depend on traffic.
+        }
+        ProgressChecker.checkProgress(cluster, cluster.getMachines());
+    }
+}

@@ -1,0 +1,28 @@
+package io.cinnabar.verification.simulation.check;
+
+import java.util.Locale;
+
+/** What a simulation checks. */
+public enum Invariant {
+    ONE_LEADER_PER_TERM,
+    /** All replicas execute the same entry at an index, whatever crashed in between. */
+    ONE_COMMITTED_LOG,
+    /** A reply is the oracle's result of an entry that was committed while the attempt was open. */
+    REPLY_MATCHES_ORACLE,
+    /** A read is the oracle's result at a position that was the latest at some time while the read was open. */
+    READ_MATCHES_ORACLE,
+    DIGEST_MATCHES_ORACLE,
+    /** Every execution of a request id has the result of the first. */
+    APPLIED_ONCE,
+    /** A command whose attempts were all refused as not applied never reaches the log. */
+    REFUSAL_IS_FINAL,
+    NO_SEAT_SOLD_TWICE,
+    /** A replica stops only for an injected crash, I/O error or full disk. */
+    NO_UNEXPECTED_EXCEPTION,
+    /** Once faults stop, every replica serves, votes and reaches the oracle's digest. */
+    PROGRESS;
+
+    public Violation createViolation(String format, Object... arguments) {
+        return new Violation(this, String.format(Locale.ROOT, format, arguments), null);
+    }
+}

@@ -1,0 +1,162 @@
+package io.cinnabar.verification.simulation.check;
+
+import io.cinnabar.engine.CommandBatch;
+import io.cinnabar.engine.SweepEntry;
+import io.cinnabar.engine.SynchronousEngine;
+import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.ResultCode;
+import io.cinnabar.protocol.admin.StateDigest;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Result;
+import io.cinnabar.storage.LogEntry;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The one committed log and its sequential execution. The first replica that executes an index defines its entry, so
+ * the oracle is never behind a reply, and its index at the start of a request bounds that request's position from below.
+ */
+public final class Oracle implements AutoCloseable {
+    private final Counters counters;
+    private final SynchronousEngine engine = new SynchronousEngine(InventoryStateMachine.create());
+    private final SeatLedger ledger;
+    private final List<LogEntry> log = new ArrayList<>();
+    private final Map<Long, Integer> leaderIdsByTerm = new HashMap<>();
+    private final Map<Long, StateDigest> digestsByIndex = new HashMap<>();
+    private final List<TrackedCommand> commands = new ArrayList<>();
+    private final List<TrackedRead> openReads = new ArrayList<>();
+    private final ByteWriter result = new ByteWriter();
+    private long position;
+
+    public Oracle(Counters counters) {
+        this.counters = counters;
+        ledger = new SeatLedger(counters);
+    }
+
+    public long getLastIndex() {
+        return log.size();
+    }
+
+    public long getLogTime() {
+        return log.isEmpty() ? 0 : log.getLast().logTime();
+    }
+
+    public LogEntry getEntry(long index) {
+        return log.get(Math.toIntExact(index - 1));
+    }
+
+    /** Gives the command a request id, and a deadline {@code windowMillis} after the current log time. */
+    public TrackedCommand trackCommand(Command<?> command, long windowMillis) {
+        ByteWriter writer = new ByteWriter();
+        command.encode(writer, 1, commands.size(), getLogTime() + windowMillis);
+        commands.add(new TrackedCommand(command, writer.finish()));
+        return commands.getLast();
+    }
+
+    /** Collects the results that the query may return, until {@link #closeRead}. */
+    public TrackedRead openRead(Query<?> query) {
+        TrackedRead read = new TrackedRead(query, getLastIndex());
+        openReads.add(read);
+        executeRead(read);
+        return read;
+    }
+
+    public void closeRead(TrackedRead read) {
+        openReads.remove(read);
+    }
+
+    public void checkLeader(long term, int leaderId) {
+        Integer knownLeaderId = leaderIdsByTerm.putIfAbsent(term, leaderId);
+        if (knownLeaderId == null) {
+            counters.increment(Counter.ELECTIONS);
+        } else if (knownLeaderId != leaderId) {
+            throw Invariant.ONE_LEADER_PER_TERM.createViolation(
+                    "term=%d has leaders %d and %d", term, knownLeaderId, leaderId);
+        }
+    }
+
+    /** Checks an entry that a replica executes, and executes it too if it is new. */
+    public void checkEntry(int replicaId, LogEntry entry) {
+        if (entry.index() <= getLastIndex()) {
+            LogEntry expected = getEntry(entry.index());
+            if (entry.term() != expected.term()
+                    || entry.logTime() != expected.logTime()
+                    || entry.type() != expected.type()
+                    || !Arrays.equals(entry.payload(), expected.payload())) {
+                throw Invariant.ONE_COMMITTED_LOG.createViolation(
+                        "replicaId=%d executes %s, expected %s", replicaId, describe(entry), describe(expected));
+            }
+        } else if (entry.index() == getLastIndex() + 1 && entry.logTime() >= getLogTime()) {
+            executeEntry(entry);
+        } else {
+            throw Invariant.ONE_COMMITTED_LOG.createViolation(
+                    "replicaId=%d executes %s, which does not follow index=%d with logTime=%d",
+                    replicaId, describe(entry), getLastIndex(), getLogTime());
+        }
+    }
+
+    public boolean isExpectedDigest(StateDigest digest) {
+        return digest.equals(digestsByIndex.get(digest.index()));
+    }
+
+    @Override
+    public void close() {
+        engine.close();
+    }
+
+    private void executeEntry(LogEntry entry) {
+        log.add(entry);
+        counters.increment(Counter.COMMITS);
+        switch (entry.type()) {
+            case COMMANDS -> executeCommands(entry);
+            case SWEEP -> engine.sweep(SweepEntry.getBucket(entry.payload()), entry.logTime(), entry.index());
+            case CHECKPOINT, DIGEST ->
+                digestsByIndex.put(entry.index(), new StateDigest(entry.index(), position, engine.computeDigest()));
+            default -> {}
+        }
+        openReads.forEach(this::executeRead);
+    }
+
+    private void executeCommands(LogEntry entry) {
+        byte[] payload = entry.payload();
+        int offset = CommandBatch.HEADER_BYTES;
+        for (int commandIndex = 0; commandIndex < CommandBatch.getCount(payload); commandIndex++) {
+            result.truncate(0);
+            engine.executeCommand(payload, offset, entry.logTime(), entry.index(), commandIndex, result);
+            recordResult(commands.get((int) Envelope.getRequestIdLow(payload, offset)), entry, result.toByteArray());
+            offset += Envelope.getLength(payload, offset);
+            position++;
+        }
+    }
+
+    private void recordResult(TrackedCommand tracked, LogEntry entry, byte[] resultBytes) {
+        ByteReader reader = new ByteReader(resultBytes);
+        ResultCode code = ResultCode.read(reader);
+        if (tracked.recordExecution(entry.index(), resultBytes)) {
+            Result<?> decoded = tracked.getCommand().decodeResult(reader);
+            if (decoded.isAccepted()) {
+                ledger.recordCommand(tracked.getCommand(), decoded.getValue(), entry.logTime());
+            }
+        } else if (code == ResultCode.EXECUTED) {
+            counters.increment(Counter.DEDUPLICATED_COMMANDS);
+        }
+    }
+
+    private void executeRead(TrackedRead read) {
+        result.truncate(0);
+        engine.executeRead(read.getEnvelope(), 0, getLogTime(), result);
+        read.allowResult(result.toByteArray());
+    }
+
+    private static String describe(LogEntry entry) {
+        return "[index=%d term=%d logTime=%d type=%s]"
+                .formatted(entry.index(), entry.term(), entry.logTime(), entry.type());
+    }
+}

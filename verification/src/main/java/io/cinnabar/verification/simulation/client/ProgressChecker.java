@@ -1,0 +1,86 @@
+package io.cinnabar.verification.simulation.client;
+
+import io.cinnabar.protocol.admin.AdminRequest;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.verification.simulation.check.Invariant;
+import io.cinnabar.verification.simulation.cluster.EventQueue;
+import io.cinnabar.verification.simulation.cluster.SimulatedCluster;
+import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
+import io.cinnabar.verification.simulation.cluster.SimulationContext;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Checks that a cluster without faults becomes fully healthy. */
+public final class ProgressChecker {
+    public static final long TIMEOUT_NANOS = 60 * EventQueue.SECOND;
+
+    private static final long POLL_NANOS = 50 * EventQueue.MILLISECOND;
+    private static final long RETRY_NANOS = EventQueue.SECOND;
+    private static final DepartureId DEPARTURE = Workload.createDepartureId("progress");
+
+    private final SimulatedCluster cluster;
+    private final SimulationContext context;
+    private final long endNanos;
+
+    private ProgressChecker(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        context = cluster.getContext();
+        endNanos = context.events().getNanos() + TIMEOUT_NANOS;
+    }
+
+    /** Waits until each of {@code machines} has answered a command and a read, votes, and has the oracle's digest. */
+    public static void checkProgress(SimulatedCluster cluster, List<SimulatedMachine> machines) {
+        ProgressChecker checker = new ProgressChecker(cluster);
+        machines.forEach(checker::checkRequests);
+        checker.checkDigests(machines);
+    }
+
+    private void checkRequests(SimulatedMachine machine) {
+        repeatUntilResults(
+                machine,
+                () -> Attempt.sendCommands(
+                        context,
+                        machine,
+                        List.of(context.oracle().trackCommand(Workload.createLoadCommand(DEPARTURE), 10_000))));
+        repeatUntilResults(
+                machine, () -> Attempt.sendReads(context, machine, List.of(new Query.GetDeparture(DEPARTURE))));
+    }
+
+    private void repeatUntilResults(SimulatedMachine machine, Supplier<Attempt> sender) {
+        while (true) {
+            if (machine.isServing()) {
+                Attempt attempt = sender.get();
+                if (context.events().runUntil(attempt::isAnswered, RETRY_NANOS) && attempt.hasResults()) {
+                    return;
+                }
+            }
+            waitForNextPoll(machine, "answers no request");
+        }
+    }
+
+    private void checkDigests(List<SimulatedMachine> machines) {
+        long startIndex = context.oracle().getLastIndex();
+        long requestNanos = 0;
+        for (SimulatedMachine machine : machines) {
+            while (!machine.isServing()
+                    || !machine.getStatus().isVoting()
+                    || machine.getChecker().getMatchingDigestIndex() <= startIndex) {
+                if (context.events().getNanos() >= requestNanos) {
+                    requestNanos = context.events().getNanos() + RETRY_NANOS;
+                    context.drawElement(machines).administer(AdminRequest.COMPUTE_DIGEST);
+                }
+                waitForNextPoll(machine, "does not vote or lacks the oracle's digest");
+            }
+        }
+    }
+
+    private void waitForNextPoll(SimulatedMachine machine, String problem) {
+        if (context.events().getNanos() > endNanos) {
+            throw Invariant.PROGRESS.createViolation(
+                    "replicaId=%d %s after %d s without faults:%s",
+                    machine.getId(), problem, TIMEOUT_NANOS / EventQueue.SECOND, cluster.describeReplicas());
+        }
+        context.events().runFor(POLL_NANOS);
+    }
+}

@@ -1,0 +1,169 @@
+package io.cinnabar.verification.simulation.client;
+
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Coach;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.LegRange;
+import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Receipt;
+import io.cinnabar.protocol.inventory.Result;
+import io.cinnabar.protocol.inventory.Seat;
+import io.cinnabar.protocol.inventory.Stop;
+import io.cinnabar.verification.simulation.cluster.SimulationContext;
+import java.time.LocalDate;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** Draws commands and reads of every kind over a few small departures, of which the first ones are the busiest. */
+public final class Workload {
+    public static final int STOP_COUNT = 5;
+    public static final int SEATS_PER_COACH = 12;
+
+    private static final LocalDate SERVICE_DATE = LocalDate.of(2027, 3, 1);
+    private static final List<Stop> STOPS = IntStream.range(0, STOP_COUNT)
+            .mapToObj(index -> new Stop("S" + index, "Stop " + index))
+            .toList();
+    private static final List<Coach> COACHES = List.of(
+            Coach.createNumbered("1", "first", SEATS_PER_COACH),
+            Coach.createNumbered("2", "second", SEATS_PER_COACH),
+            Coach.createNumbered("3", "second", SEATS_PER_COACH));
+
+    private final SimulationContext context;
+    private final SplittableRandom random;
+    private final List<DepartureId> departures;
+    private final ArrayDeque<Command<?>> plannedCommands = new ArrayDeque<>();
+    private final List<Receipt> receipts = new ArrayList<>();
+    private final int maxDetailsBytes;
+
+    public Workload(SimulationContext context, int departureCount, int maxDetailsBytes) {
+        this.context = context;
+        this.maxDetailsBytes = maxDetailsBytes;
+        random = context.random();
+        String prefix = "T" + random.nextInt(1000) + "-";
+        departures = IntStream.range(0, departureCount)
+                .mapToObj(index -> createDepartureId(prefix + index))
+                .toList();
+        departures.forEach(departure -> plannedCommands.add(createLoadCommand(departure)));
+    }
+
+    public static DepartureId createDepartureId(String train) {
+        return new DepartureId(train, SERVICE_DATE);
+    }
+
+    public static Command.LoadDeparture createLoadCommand(DepartureId departure) {
+        return new Command.LoadDeparture(new DepartureDefinition(departure, STOPS, COACHES));
+    }
+
+    Command<?> drawCommand() {
+        if (!plannedCommands.isEmpty()) {
+            return plannedCommands.remove();
+        }
+        int percentile = random.nextInt(100);
+        if (percentile < 3) {
+            return drawDepartureCommand();
+        }
+        if (percentile < 50 && !receipts.isEmpty()) {
+            return drawUpdate(receipts.remove(random.nextInt(receipts.size())));
+        }
+        BookingId id = new BookingId(random.nextLong(), random.nextLong());
+        return random.nextBoolean()
+                ? new Command.Buy(id, drawLines(), drawDetails())
+                : new Command.Hold(id, drawLines(), drawHoldMillis());
+    }
+
+    Query<?> drawQuery() {
+        return switch (random.nextInt(receipts.isEmpty() ? 3 : 5)) {
+            case 0 -> new Query.GetAvailability(List.of(drawRange(), drawRange(), drawRange()));
+            case 1 -> new Query.GetSeatMap(drawRange());
+            case 2 -> new Query.GetManifest(drawDeparture(), null, 8, random.nextBoolean());
+            default -> new Query.GetBooking(context.drawElement(receipts).reference());
+        };
+    }
+
+    /** Makes the booking of an accepted command a candidate for later commands and reads. */
+    void recordResult(Result<?> result) {
+        if (result.isAccepted()
+                && result.getValue() instanceof Receipt receipt
+                && (receipt.status() == BookingStatus.HELD || receipt.status() == BookingStatus.PURCHASED)) {
+            receipts.add(receipt);
+        }
+    }
+
+    private Command<?> drawDepartureCommand() {
+        DepartureId departure = context.drawElement(departures);
+        return switch (random.nextInt(4)) {
+            case 0 -> {
+                plannedCommands.add(new Command.RetireDeparture(departure));
+                yield new Command.SetSalesOpen(departure, false);
+            }
+            case 1 -> new Command.SetSeatsBlocked(departure, List.of(drawSeat()), random.nextBoolean());
+            default -> {
+                plannedCommands.add(new Command.SetSalesOpen(departure, true));
+                yield createLoadCommand(departure);
+            }
+        };
+    }
+
+    private Command<?> drawUpdate(Receipt receipt) {
+        BookingReference reference = receipt.reference();
+        int version = random.nextBoolean() ? receipt.version() : Command.ANY_VERSION;
+        int choice = random.nextInt(5);
+        if (receipt.status() == BookingStatus.HELD) {
+            return switch (choice) {
+                case 0 -> new Command.Release(reference, version);
+                case 1 -> new Command.Extend(reference, version, drawHoldMillis());
+                default -> new Command.Purchase(reference, version, drawDetails());
+            };
+        }
+        return switch (choice) {
+            case 0 -> new Command.EraseDetails(reference, version);
+            case 1, 2 ->
+                new Command.Exchange(reference, version, Set.of(), drawLines(), choice == 1 ? null : drawDetails());
+            default -> new Command.Cancel(reference, version, Set.of());
+        };
+    }
+
+    private List<LineRequest> drawLines() {
+        return random.nextInt(4) == 0 ? List.of(drawLine(), drawLine()) : List.of(drawLine());
+    }
+
+    private LineRequest drawLine() {
+        LegRange range = drawRange();
+        return random.nextBoolean()
+                ? new LineRequest.NamedSeats(range.departure(), range.fromStop(), range.toStop(), List.of(drawSeat()))
+                : new LineRequest.BestAvailable(
+                        range.departure(), range.fromStop(), range.toStop(), random.nextInt(2), random.nextInt(1, 3));
+    }
+
+    private LegRange drawRange() {
+        int fromStop = random.nextInt(STOP_COUNT - 1);
+        return new LegRange(drawDeparture(), fromStop, random.nextInt(fromStop + 1, STOP_COUNT));
+    }
+
+    private DepartureId drawDeparture() {
+        return departures.get(random.nextInt(1 + random.nextInt(departures.size())));
+    }
+
+    private Seat drawSeat() {
+        return new Seat(random.nextInt(COACHES.size()), random.nextInt(SEATS_PER_COACH));
+    }
+
+    private int drawHoldMillis() {
+        return (int) context.drawLogUniform(100, 20_000);
+    }
+
+    private byte[] drawDetails() {
+        byte[] details = new byte[random.nextInt(1 + random.nextInt(maxDetailsBytes + 1))];
+        random.nextBytes(details);
+        return details;
+    }
+}

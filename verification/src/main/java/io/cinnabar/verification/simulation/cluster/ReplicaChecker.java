@@ -1,0 +1,97 @@
+package io.cinnabar.verification.simulation.cluster;
+
+import io.cinnabar.protocol.admin.RecoveryStatus;
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.admin.StateDigest;
+import io.cinnabar.server.replica.ReplicaObserver;
+import io.cinnabar.storage.LogEntry;
+import io.cinnabar.verification.simulation.check.Counter;
+import io.cinnabar.verification.simulation.check.Counters;
+import io.cinnabar.verification.simulation.check.Invariant;
+
+/** Passes one replica's decisions to the oracle, and counts its checkpoints, recoveries and repairs. */
+public final class ReplicaChecker implements ReplicaObserver {
+    private final SimulationContext context;
+    private final int replicaId;
+    private long dispatchedIndex;
+    private long matchingDigestIndex;
+    private boolean mayBeDiverged;
+    private long corruptionIndex;
+    private long checkpointIndex;
+    private long planMillis = -1;
+    private int repairCount;
+
+    ReplicaChecker(SimulationContext context, int replicaId) {
+        this.context = context;
+        this.replicaId = replicaId;
+    }
+
+    /** Returns the entry that the current process passed to its engine last. */
+    public long getDispatchedIndex() {
+        return dispatchedIndex;
+    }
+
+    /** Returns the index of the current process's latest digest that equals the oracle's. */
+    public long getMatchingDigestIndex() {
+        return matchingDigestIndex;
+    }
+
+    /** Returns whether the replica executed a command wrongly, and has not shown a correct later digest since. */
+    public boolean mayBeDiverged() {
+        return mayBeDiverged;
+    }
+
+    @Override
+    public void onLeaderKnown(long term, int leaderId) {
+        context.trace("replica %d: term=%d leaderId=%d", replicaId, term, leaderId);
+        context.oracle().checkLeader(term, leaderId);
+    }
+
+    @Override
+    public void onEntryDispatched(LogEntry entry) {
+        dispatchedIndex = entry.index();
+        context.oracle().checkEntry(replicaId, entry);
+    }
+
+    @Override
+    public void onDigestComputed(StateDigest digest) {
+        context.counters().increment(Counter.DIGESTS);
+        context.events().addToFingerprint(digest.digest());
+        if (context.oracle().isExpectedDigest(digest)) {
+            matchingDigestIndex = Math.max(matchingDigestIndex, digest.index());
+            mayBeDiverged &= digest.index() <= corruptionIndex;
+        } else if (!mayBeDiverged) {
+            throw Invariant.DIGEST_MATCHES_ORACLE.createViolation("replicaId=%d computed %s", replicaId, digest);
+        }
+    }
+
+    void onStateCorrupted() {
+        context.counters().increment(Counter.DIVERGENCES);
+        mayBeDiverged = true;
+        corruptionIndex = context.oracle().getLastIndex();
+    }
+
+    void countEvents(ReplicaStatus status) {
+        Counters counters = context.counters();
+        if (status.checkpointIndex() > checkpointIndex) {
+            counters.increment(Counter.CHECKPOINTS);
+        }
+        checkpointIndex = status.checkpointIndex();
+        counters.add(Counter.REPAIRS, status.repairCount() - repairCount);
+        repairCount = status.repairCount();
+        for (RecoveryStatus.Event event : status.recovery().timeline()) {
+            if (event.name().equals("log_pulled") && event.millis() != planMillis) {
+                planMillis = event.millis();
+                boolean isTransfer = status.recovery().route().equals("transfer");
+                counters.increment(isTransfer ? Counter.TRANSFER_RECOVERIES : Counter.REPLAY_RECOVERIES);
+            }
+        }
+    }
+
+    void onProcessEnded() {
+        dispatchedIndex = 0;
+        matchingDigestIndex = 0;
+        planMillis = -1;
+        repairCount = 0;
+    }
+}

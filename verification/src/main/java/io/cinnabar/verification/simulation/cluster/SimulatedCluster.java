@@ -1,0 +1,74 @@
+package io.cinnabar.verification.simulation.cluster;
+
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.storage.metadata.DirectoryIdentity;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The formatted machines of one cluster and their network. No replica runs until it is started. */
+public final class SimulatedCluster implements AutoCloseable {
+    private final SimulationContext context;
+    private final List<SimulatedMachine> machines = new ArrayList<>();
+    private final SimulatedNetwork network;
+
+    public SimulatedCluster(SimulationContext context, int replicaCount, Supplier<MachineProfile> profiles) {
+        this.context = context;
+        network = new SimulatedNetwork(context, machines, replicaCount);
+        UUID clusterId = new UUID(context.random().nextLong(), context.random().nextLong());
+        for (int replicaId = 1; replicaId <= replicaCount; replicaId++) {
+            DirectoryIdentity identity = new DirectoryIdentity(clusterId, replicaId, replicaCount);
+            machines.add(new SimulatedMachine(context, network, identity, profiles.get()));
+        }
+    }
+
+    public SimulationContext getContext() {
+        return context;
+    }
+
+    public SimulatedNetwork getNetwork() {
+        return network;
+    }
+
+    public List<SimulatedMachine> getMachines() {
+        return Collections.unmodifiableList(machines);
+    }
+
+    public List<SimulatedMachine> listMachines(Predicate<SimulatedMachine> filter) {
+        return machines.stream().filter(filter).toList();
+    }
+
+    /** Returns the size of the largest minority. */
+    public int getToleratedFaultCount() {
+        return machines.size() / 2;
+    }
+
+    /** Returns the running replica that considers itself the leader of the highest term. */
+    public @Nullable SimulatedMachine findLeader() {
+        return machines.stream()
+                .filter(machine -> machine.isRunning() && machine.getStatus().role() == ReplicaStatus.Role.LEADER)
+                .max(Comparator.comparingLong(machine -> machine.getStatus().term()))
+                .orElse(null);
+    }
+
+    /** Describes every replica, for the message of a violation. */
+    public String describeReplicas() {
+        return machines.stream()
+                .map(machine -> "\n  "
+                        + (machine.isRunning() ? machine.getStatus() : "replica %d is down".formatted(machine.getId())))
+                .collect(Collectors.joining());
+    }
+
+    /** Frees the native memory of the replicas and of the oracle. */
+    @Override
+    public void close() {
+        machines.forEach(SimulatedMachine::kill);
+        context.oracle().close();
+    }
+}

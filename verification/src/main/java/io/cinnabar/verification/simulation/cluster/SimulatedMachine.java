@@ -1,0 +1,280 @@
+package io.cinnabar.verification.simulation.cluster;
+
+import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.protocol.admin.AdminRequest;
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.server.replica.PeerListener;
+import io.cinnabar.server.replica.Replica;
+import io.cinnabar.server.replica.ReplicaEnvironment;
+import io.cinnabar.server.replica.ReplicaStorage;
+import io.cinnabar.server.replica.RequestBatch;
+import io.cinnabar.storage.file.MemoryFileSystem;
+import io.cinnabar.storage.file.StorageException;
+import io.cinnabar.storage.metadata.DirectoryIdentity;
+import io.cinnabar.verification.simulation.check.Counter;
+import io.cinnabar.verification.simulation.check.Invariant;
+import io.cinnabar.verification.simulation.check.TrackedCommand;
+import io.cinnabar.verification.simulation.check.Violation;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The disk and clocks of one replica, and the process that runs on them, if any. */
+public final class SimulatedMachine {
+    private static final long START_WALL_MILLIS = 1_800_000_000_000L;
+
+    private record Process(Replica replica, SimulatedThreads threads, PeerListener listener) {}
+
+    private final SimulationContext context;
+    private final SimulatedNetwork network;
+    private final DirectoryIdentity identity;
+    private final MemoryFileSystem disk;
+    private final ReplicaChecker checker;
+    private MachineProfile profile;
+    private @Nullable Process process;
+    private @Nullable StorageException storageFailure;
+    private byte @Nullable [] corruptedEnvelope;
+    private Runnable exitListener = () -> {};
+    private long wallOffsetMillis;
+    private int startCount;
+
+    SimulatedMachine(
+            SimulationContext context, SimulatedNetwork network, DirectoryIdentity identity, MachineProfile profile) {
+        this.context = context;
+        this.network = network;
+        this.identity = identity;
+        this.profile = profile;
+        disk = new MemoryFileSystem(
+                "replica-" + identity.replicaId(), context.random().nextLong());
+        checker = new ReplicaChecker(context, identity.replicaId());
+        ReplicaStorage.format(disk, identity);
+    }
+
+    public int getId() {
+        return identity.replicaId();
+    }
+
+    public MemoryFileSystem getDisk() {
+        return disk;
+    }
+
+    public ReplicaChecker getChecker() {
+        return checker;
+    }
+
+    public MachineProfile getProfile() {
+        return profile;
+    }
+
+    /** Sets the profile of the next process. */
+    public void setProfile(MachineProfile profile) {
+        this.profile = profile;
+    }
+
+    /** Sets what runs after the process has ended by itself: at an injected crash or I/O error, or after draining. */
+    public void setExitListener(Runnable listener) {
+        exitListener = listener;
+    }
+
+    public void setWallOffsetMillis(long offsetMillis) {
+        context.trace("replica %d: wallOffsetMillis=%d", getId(), offsetMillis);
+        wallOffsetMillis = offsetMillis;
+    }
+
+    public int getStartCount() {
+        return startCount;
+    }
+
+    /** Returns the error that last ended a process. */
+    public @Nullable StorageException getStorageFailure() {
+        return storageFailure;
+    }
+
+    public boolean isRunning() {
+        return process != null;
+    }
+
+    /** Returns whether the process runs, and is neither paused nor stalled. */
+    public boolean isResponsive() {
+        return process != null
+                && !process.threads().isPaused()
+                && !process.threads().isStalled();
+    }
+
+    public boolean isServing() {
+        return process != null && process.replica().isServing();
+    }
+
+    public ReplicaStatus getStatus() {
+        return requireProcess().replica().getStatus();
+    }
+
+    /** Returns the number of tasks that the current process has run on an executor. */
+    public long getCompletedCount(ExecutorKind kind) {
+        return requireProcess().threads().getCompletedCount(kind);
+    }
+
+    /** Starts a process unless one is running. It may end at once, if a disk fault is scheduled. */
+    public void start() {
+        if (process == null) {
+            context.trace("replica %d: start", getId());
+            startCount++;
+            runTask(this::openReplica);
+        }
+    }
+
+    /** Kills the process, if any. Unsynced writes survive. */
+    public void kill() {
+        Process ended = process;
+        if (ended != null) {
+            context.trace("replica %d: stop", getId());
+            checker.countEvents(ended.replica().getStatus());
+            checker.onProcessEnded();
+            process = null;
+            corruptedEnvelope = null;
+            ended.threads().stop();
+            ended.replica().close();
+            network.onProcessEnded(getId());
+        }
+        disk.restart();
+    }
+
+    public void losePower() {
+        kill();
+        context.trace("replica %d: power loss", getId());
+        disk.losePower();
+    }
+
+    public void pause() {
+        context.trace("replica %d: pause", getId());
+        requireProcess().threads().pause();
+    }
+
+    public void resume() {
+        if (process != null && process.threads().isPaused()) {
+            context.trace("replica %d: resume", getId());
+            process.threads().resume();
+        }
+    }
+
+    public void stall(ExecutorKind kind, long durationNanos) {
+        context.trace("replica %d: stall executor=%s for %d ms", getId(), kind, durationNanos / EventQueue.MILLISECOND);
+        requireProcess().threads().stall(kind, durationNanos);
+    }
+
+    /** Shuts down as on SIGTERM, but without a timeout. */
+    public void drain() {
+        context.trace("replica %d: drain", getId());
+        Process draining = requireProcess();
+        draining.replica().drain(() -> draining.threads().schedule(ExecutorKind.CORE, 0, this::exit));
+    }
+
+    /** Makes the current process execute the command wrongly. The command must end with a booking's details. */
+    public void corruptExecution(TrackedCommand command) {
+        corruptedEnvelope = command.getEnvelope();
+    }
+
+    public void administer(AdminRequest request) {
+        if (process != null) {
+            process.replica().administer(request, _ -> {});
+        }
+    }
+
+    /** Passes the batch to the replica. Returns false if no process is running. */
+    public boolean submit(RequestBatch batch) {
+        Process target = process;
+        if (target != null) {
+            target.threads()
+                    .schedule(ExecutorKind.CORE, 0, () -> target.replica().submit(batch));
+        }
+        return target != null;
+    }
+
+    /** Runs {@code action} as a network thread of the process would, unless none is running. */
+    void notifyListener(Consumer<PeerListener> action) {
+        if (process != null) {
+            PeerListener listener = process.listener();
+            runTask(() -> action.accept(listener));
+        }
+    }
+
+    private void openReplica() {
+        EventQueue events = context.events();
+        long nanoOffset = context.random().nextLong(1_000_000 * EventQueue.SECOND);
+        SimulatedThreads threads = new SimulatedThreads(context, profile, this::runTask);
+        ReplicaEnvironment environment = new ReplicaEnvironment(
+                identity,
+                () -> new FaultyStateMachine(InventoryStateMachine.create(), this::shouldCorrupt),
+                disk,
+                network.createTransport(getId()),
+                threads.getExecutors(),
+                () -> nanoOffset + events.getNanos(),
+                () -> START_WALL_MILLIS + wallOffsetMillis + events.getNanos() / EventQueue.MILLISECOND,
+                0,
+                context.random().nextLong());
+        Replica replica = Replica.open(environment, profile.settings(), checker);
+        process = new Process(replica, threads, replica.getPeerListener());
+        scheduleTick(process, profile.tickNanos());
+        network.onProcessStarted(getId());
+    }
+
+    private boolean shouldCorrupt(byte[] envelope) {
+        if (!Arrays.equals(envelope, corruptedEnvelope)) {
+            return false;
+        }
+        context.trace("replica %d: wrong execution", getId());
+        corruptedEnvelope = null;
+        checker.onStateCorrupted();
+        return true;
+    }
+
+    private void scheduleTick(Process target, long intervalNanos) {
+        target.threads().schedule(ExecutorKind.CORE, intervalNanos, () -> {
+            target.replica().tick();
+            checker.countEvents(target.replica().getStatus());
+            scheduleTick(target, intervalNanos);
+        });
+    }
+
+    private void runTask(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException e) {
+            if (!disk.isCrashed()) {
+                handleFailure(e);
+                return;
+            }
+        }
+        if (disk.isCrashed()) {
+            context.counters().increment(Counter.CRASHES_IN_WRITE);
+            exit();
+        }
+    }
+
+    private void handleFailure(RuntimeException failure) {
+        Throwable cause = failure.getCause() instanceof StorageException ? failure.getCause() : failure;
+        String message = String.valueOf(cause.getMessage());
+        boolean isIoError = message.endsWith("Input/output error");
+        if (!(cause instanceof StorageException exception)
+                || !(isIoError || message.endsWith("No space left on device"))) {
+            throw new Violation(
+                    Invariant.NO_UNEXPECTED_EXCEPTION, "replicaId=%d threw %s".formatted(getId(), failure), failure);
+        }
+        context.trace("replica %d: %s", getId(), message);
+        context.counters().increment(isIoError ? Counter.IO_ERRORS : Counter.FULL_DISKS);
+        storageFailure = exception;
+        exit();
+    }
+
+    private void exit() {
+        kill();
+        exitListener.run();
+    }
+
+    private Process requireProcess() {
+        if (process == null) {
+            throw new IllegalStateException("replicaId=%d is not running".formatted(getId()));
+        }
+        return process;
+    }
+}

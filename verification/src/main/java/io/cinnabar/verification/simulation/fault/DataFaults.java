@@ -1,0 +1,177 @@
+package io.cinnabar.verification.simulation.fault;
+
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.storage.file.MemoryFileSystem;
+import io.cinnabar.storage.file.MemoryFileSystem.Image;
+import io.cinnabar.storage.file.MemoryFileSystem.RestoreMode;
+import io.cinnabar.verification.simulation.check.Counter;
+import io.cinnabar.verification.simulation.check.TrackedCommand;
+import io.cinnabar.verification.simulation.client.Attempt;
+import io.cinnabar.verification.simulation.client.Workload;
+import io.cinnabar.verification.simulation.cluster.ExecutorKind;
+import io.cinnabar.verification.simulation.cluster.SimulatedCluster;
+import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
+import io.cinnabar.verification.simulation.cluster.SimulationContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The faults that destroy data that a replica had synced or computed. At most a minority of the replicas is affected at
+ * a time, counted from the fault until the replica durably trusts its disk again.
+ */
+final class DataFaults {
+    private static final String METADATA_FILE = "metadata";
+    private static final int MAX_IMAGE_COUNT = 3;
+
+    /** Of two metadata writes that follow the release of a replica, the second certainly records it. */
+    private static final int WRITES_AFTER_RELEASE = 3;
+
+    private static final class Victim {
+        /** A flipped bit may stay unnoticed for any time, so the replica stays a victim until its disk is erased. */
+        boolean hasLatentDamage;
+
+        boolean isRollbackHidden;
+        int servingStartCount;
+        long servingWriteCount;
+    }
+
+    private final SimulatedCluster cluster;
+    private final SimulationContext context;
+    private final Map<Integer, Victim> victimsById = new TreeMap<>();
+    private final Map<Integer, List<Image>> imagesById = new TreeMap<>();
+
+    DataFaults(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        context = cluster.getContext();
+    }
+
+    boolean isVictim(SimulatedMachine machine) {
+        return victimsById.containsKey(machine.getId());
+    }
+
+    boolean canAffect(SimulatedMachine machine) {
+        return isVictim(machine) || victimsById.size() < cluster.getToleratedFaultCount();
+    }
+
+    /** Returns whether a replica has been rolled back in a way that only its peers can reveal. */
+    boolean hasHiddenRollback() {
+        return victimsById.values().stream().anyMatch(victim -> victim.isRollbackHidden);
+    }
+
+    void releaseRecoveredVictims() {
+        for (SimulatedMachine machine : cluster.listMachines(this::isVictim)) {
+            Victim victim = getVictim(machine);
+            if (!machine.isServing()
+                    || !machine.getStatus().isVoting()
+                    || machine.getStatus().lagEntries() > 0) {
+                continue;
+            }
+            long writeCount = machine.getCompletedCount(ExecutorKind.METADATA);
+            if (victim.servingStartCount != machine.getStartCount()) {
+                victim.servingStartCount = machine.getStartCount();
+                victim.servingWriteCount = writeCount;
+            } else if (writeCount >= victim.servingWriteCount + WRITES_AFTER_RELEASE) {
+                victim.isRollbackHidden = false;
+                if (!victim.hasLatentDamage) {
+                    context.trace("replica %d: no longer counts as faulty", machine.getId());
+                    victimsById.remove(machine.getId());
+                }
+            }
+        }
+    }
+
+    /** Copies the directory for a later restore. A copy of damaged data would bring the damage back unnoticed. */
+    void copyDisk(SimulatedMachine machine) {
+        List<Image> images = imagesById.computeIfAbsent(machine.getId(), _ -> new ArrayList<>());
+        if (images.size() < MAX_IMAGE_COUNT && !(isVictim(machine) && getVictim(machine).hasLatentDamage)) {
+            context.trace("replica %d: copy the disk", machine.getId());
+            images.add(machine.getDisk().copy());
+        }
+    }
+
+    void eraseDisk(SimulatedMachine machine) {
+        machine.kill();
+        context.trace("replica %d: erase the disk", machine.getId());
+        context.counters().increment(Counter.ERASURES);
+        machine.getDisk().erase();
+        getVictim(machine).hasLatentDamage = false;
+    }
+
+    /**
+     * Restores an earlier copy, if there is one. A rollback that leaves no trace on the disk happens only if {@code
+     * isHiddenAllowed}.
+     */
+    void restoreDisk(SimulatedMachine machine, RestoreMode mode, boolean isHiddenAllowed) {
+        List<Image> images = imagesById.getOrDefault(machine.getId(), List.of());
+        if (images.isEmpty()) {
+            return;
+        }
+        Image image = context.drawElement(images);
+        boolean isHidden = switch (mode) {
+            case REPLACE_DIRECTORY -> false;
+            case OVERWRITE_IN_PLACE -> !isMetadataReplacedSince(image, machine.getDisk());
+            case ROLL_BACK_BLOCKS -> true;
+        };
+        if (isHidden && !isHiddenAllowed) {
+            return;
+        }
+        machine.kill();
+        context.trace(
+                "replica %d: restore copy %d, mode=%s isHidden=%b",
+                machine.getId(), images.indexOf(image), mode, isHidden);
+        context.counters()
+                .increment(
+                        switch (mode) {
+                            case REPLACE_DIRECTORY -> Counter.DIRECTORY_RESTORES;
+                            case OVERWRITE_IN_PLACE -> Counter.IN_PLACE_RESTORES;
+                            case ROLL_BACK_BLOCKS -> Counter.BLOCK_ROLLBACKS;
+                        });
+        machine.getDisk().restore(image, mode);
+        getVictim(machine).isRollbackHidden |= isHidden;
+    }
+
+    void flipBit(SimulatedMachine machine) {
+        String name = machine.getDisk().flipRandomBit();
+        if (name != null) {
+            context.trace("replica %d: flip a bit in file=%s", machine.getId(), name);
+            context.counters().increment(Counter.BIT_FLIPS);
+            getVictim(machine).hasLatentDamage = true;
+        }
+    }
+
+    /** Makes the replica store wrong details for a booking that no client reads, so that only digests can tell. */
+    void corruptState(SimulatedMachine machine) {
+        DepartureId departure = Workload.createDepartureId("unread");
+        Command.Buy purchase = new Command.Buy(
+                new BookingId(0, context.random().nextLong()),
+                List.of(new LineRequest.BestAvailable(departure, 0, 1, 1, 1)),
+                new byte[16]);
+        List<TrackedCommand> commands = Stream.<Command<?>>of(Workload.createLoadCommand(departure), purchase)
+                .map(command -> context.oracle().trackCommand(command, 10_000))
+                .toList();
+        List<SimulatedMachine> correctMachines =
+                cluster.listMachines(other -> !isVictim(other) && !other.equals(machine) && other.isServing());
+        if (!correctMachines.isEmpty()) {
+            machine.corruptExecution(commands.getLast());
+            getVictim(machine).hasLatentDamage = true;
+            Attempt.sendCommands(context, context.drawElement(correctMachines), commands);
+        }
+    }
+
+    private Victim getVictim(SimulatedMachine machine) {
+        return victimsById.computeIfAbsent(machine.getId(), _ -> new Victim());
+    }
+
+    private static boolean isMetadataReplacedSince(Image image, MemoryFileSystem disk) {
+        MemoryFileSystem.FileImage metadata = image.files().get(METADATA_FILE);
+        return metadata != null
+                && !(disk.exists(METADATA_FILE)
+                        && disk.getIdentity(METADATA_FILE).equals(metadata.identity()));
+    }
+}

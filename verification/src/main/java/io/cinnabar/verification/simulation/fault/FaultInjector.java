@@ -1,0 +1,291 @@
+package io.cinnabar.verification.simulation.fault;
+
+import io.cinnabar.protocol.admin.AdminRequest;
+import io.cinnabar.storage.file.MemoryFileSystem;
+import io.cinnabar.storage.file.MemoryFileSystem.RestoreMode;
+import io.cinnabar.verification.simulation.check.Counter;
+import io.cinnabar.verification.simulation.cluster.EventQueue;
+import io.cinnabar.verification.simulation.cluster.ExecutorKind;
+import io.cinnabar.verification.simulation.cluster.MachineProfile;
+import io.cinnabar.verification.simulation.cluster.SimulatedCluster;
+import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
+import io.cinnabar.verification.simulation.cluster.SimulatedNetwork;
+import io.cinnabar.verification.simulation.cluster.SimulatedNetwork.LinkState;
+import io.cinnabar.verification.simulation.cluster.SimulatedNetwork.Noise;
+import io.cinnabar.verification.simulation.cluster.SimulationContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Injects faults at random times. Each seed enables a random subset of the kinds, so that some seeds concentrate on a
+ * few. Any number of replicas may crash, pause or be cut off at once; {@link DataFaults} limits the loss of data. While
+ * a hidden rollback is unresolved no fault is added, since more than a minority of faults then makes it undecidable.
+ */
+public final class FaultInjector {
+    private enum Fault {
+        NETWORK_NOISE,
+        PARTITION,
+        ONE_WAY_PARTITION,
+        CONNECTION_RESET,
+        PAUSE,
+        EXECUTOR_STALL,
+        CRASH,
+        CRASH_IN_WRITE,
+        POWER_LOSS,
+        CLUSTER_POWER_LOSS,
+        DRAIN,
+        LEADERSHIP_TRANSFER,
+        IO_ERROR,
+        FULL_DISK,
+        CLOCK_JUMP,
+        BIT_FLIP,
+        ERASURE,
+        RESTORE,
+        DIVERGENCE
+    }
+
+    private static final long MILLISECOND = EventQueue.MILLISECOND;
+    private static final long DRAIN_TIMEOUT_NANOS = 2 * EventQueue.SECOND;
+    private static final long MAX_CLOCK_JUMP_MILLIS = 7_200_000;
+
+    private final SimulatedCluster cluster;
+    private final SimulationContext context;
+    private final SplittableRandom random;
+    private final SimulatedNetwork network;
+    private final DataFaults dataFaults;
+    private final List<Fault> faults = new ArrayList<>();
+    private final long intervalNanos;
+    private int networkFaultCount;
+    private boolean isStopped;
+
+    /** Starts to inject faults, and to restart the replicas that they stop. */
+    public FaultInjector(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        context = cluster.getContext();
+        random = context.random();
+        network = cluster.getNetwork();
+        dataFaults = new DataFaults(cluster);
+        intervalNanos = context.drawLogUniform(60 * MILLISECOND, 700 * MILLISECOND);
+        for (int count = (int) context.drawLogUniform(2, 40); count > 0; count--) {
+            faults.add(context.drawElement(List.of(Fault.values())));
+        }
+        context.trace("faults=%s", faults);
+        cluster.getMachines().forEach(machine -> machine.setExitListener(() -> handleExit(machine)));
+        scheduleFault();
+    }
+
+    /** Ends all faults and starts every replica. Damage stays, and so do wrong wall clocks. */
+    public void stop() {
+        context.trace("faults stop");
+        isStopped = true;
+        network.heal();
+        network.setNoise(Noise.NONE);
+        for (SimulatedMachine machine : cluster.getMachines()) {
+            cancelDiskFaults(machine);
+            machine.resume();
+            machine.start();
+        }
+    }
+
+    private void scheduleFault() {
+        context.events().schedule(random.nextLong(2 * intervalNanos), () -> {
+            if (!isStopped) {
+                dataFaults.releaseRecoveredVictims();
+                if (!dataFaults.hasHiddenRollback()) {
+                    injectFault(context.drawElement(faults), drawTarget());
+                }
+                scheduleFault();
+            }
+        });
+    }
+
+    /** Prefers the leader and recovering replicas, where a fault interrupts the most. */
+    private SimulatedMachine drawTarget() {
+        SimulatedMachine leader = cluster.findLeader();
+        List<SimulatedMachine> recovering =
+                cluster.listMachines(machine -> machine.isRunning() && !machine.isServing());
+        int choice = random.nextInt(4);
+        if (choice == 0 && leader != null) {
+            return leader;
+        }
+        return context.drawElement(choice == 1 && !recovering.isEmpty() ? recovering : cluster.getMachines());
+    }
+
+    private void injectFault(Fault fault, SimulatedMachine machine) {
+        switch (fault) {
+            case NETWORK_NOISE -> addNoise();
+            case PARTITION, ONE_WAY_PARTITION -> partition(machine, fault == Fault.ONE_WAY_PARTITION);
+            case CONNECTION_RESET -> {
+                count(Counter.CONNECTION_RESETS);
+                network.resetConnection(
+                        machine.getId(),
+                        context.drawElement(cluster.getMachines()).getId());
+            }
+            case CLUSTER_POWER_LOSS -> {
+                count(Counter.CLUSTER_POWER_LOSSES);
+                cluster.getMachines().forEach(this::losePower);
+            }
+            case POWER_LOSS -> losePower(machine);
+            case CRASH_IN_WRITE -> machine.getDisk().crashAfter(context.drawLogUniform(1, 64) - 1);
+            case IO_ERROR -> machine.getDisk().failAfter(context.drawLogUniform(1, 64) - 1);
+            case FULL_DISK -> fillDisk(machine);
+            case CLOCK_JUMP -> {
+                count(Counter.CLOCK_JUMPS);
+                machine.setWallOffsetMillis(
+                        (random.nextBoolean() ? 1 : -1) * context.drawLogUniform(1, MAX_CLOCK_JUMP_MILLIS));
+            }
+            case BIT_FLIP, ERASURE, RESTORE, DIVERGENCE -> injectDataFault(fault, machine);
+            case PAUSE, EXECUTOR_STALL, CRASH, DRAIN, LEADERSHIP_TRANSFER -> {
+                if (machine.isRunning()) {
+                    injectProcessFault(fault, machine);
+                }
+            }
+        }
+    }
+
+    private void injectProcessFault(Fault fault, SimulatedMachine machine) {
+        switch (fault) {
+            case PAUSE -> {
+                count(Counter.PAUSES);
+                machine.pause();
+                scheduleEnd(machine::resume);
+            }
+            case EXECUTOR_STALL -> {
+                count(Counter.EXECUTOR_STALLS);
+                machine.stall(context.drawElement(List.of(ExecutorKind.values())), drawDuration());
+            }
+            case DRAIN -> drain(machine);
+            case LEADERSHIP_TRANSFER -> {
+                count(Counter.LEADERSHIP_TRANSFERS);
+                int targetId = random.nextInt(cluster.getMachines().size() + 1);
+                machine.administer(new AdminRequest(AdminRequest.Action.TRANSFER_LEADERSHIP, targetId));
+            }
+            default -> crash(machine);
+        }
+    }
+
+    private void injectDataFault(Fault fault, SimulatedMachine machine) {
+        if (!dataFaults.canAffect(machine)) {
+            return;
+        }
+        switch (fault) {
+            case BIT_FLIP -> dataFaults.flipBit(machine);
+            case ERASURE -> dataFaults.eraseDisk(machine);
+            case RESTORE -> restoreDisk(machine);
+            default -> dataFaults.corruptState(machine);
+        }
+        if (!machine.isRunning()) {
+            scheduleStart(machine);
+        }
+    }
+
+    private void restoreDisk(SimulatedMachine machine) {
+        int faultyCount = cluster.listMachines(other -> other.equals(machine)
+                        || !other.isResponsive()
+                        || !other.isServing()
+                        || dataFaults.isVictim(other))
+                .size();
+        boolean isHiddenAllowed = networkFaultCount == 0 && faultyCount <= cluster.getToleratedFaultCount();
+        dataFaults.restoreDisk(machine, context.drawElement(List.of(RestoreMode.values())), isHiddenAllowed);
+        if (dataFaults.hasHiddenRollback()) {
+            cluster.getMachines().forEach(FaultInjector::cancelDiskFaults);
+        }
+        cluster.getMachines().forEach(dataFaults::copyDisk);
+    }
+
+    private void addNoise() {
+        network.setNoise(new Noise(drawProbability(), drawProbability(), drawProbability()));
+        scheduleNetworkRepair(() -> network.setNoise(Noise.NONE));
+    }
+
+    private void partition(SimulatedMachine machine, boolean isOneWay) {
+        count(isOneWay ? Counter.ONE_WAY_PARTITIONS : Counter.PARTITIONS);
+        double share = random.nextInt(3) / 3.0;
+        List<SimulatedMachine> drawn =
+                cluster.listMachines(other -> other.equals(machine) || context.drawChance(share));
+        List<SimulatedMachine> side =
+                random.nextBoolean() ? drawn : cluster.listMachines(other -> !drawn.contains(other));
+        network.partition(side, random.nextBoolean() ? LinkState.DROPPING : LinkState.HOLDING, isOneWay);
+        scheduleNetworkRepair(() -> network.partition(side, LinkState.OPEN, isOneWay));
+    }
+
+    private void scheduleNetworkRepair(Runnable repair) {
+        networkFaultCount++;
+        scheduleEnd(() -> {
+            networkFaultCount--;
+            repair.run();
+        });
+    }
+
+    private void fillDisk(SimulatedMachine machine) {
+        MemoryFileSystem disk = machine.getDisk();
+        context.trace("replica %d: fill the disk", machine.getId());
+        disk.setCapacityBytes(disk.getUsedBytes() + context.drawLogUniform(1, 64 * 1024));
+        scheduleEnd(() -> disk.setCapacityBytes(Long.MAX_VALUE));
+    }
+
+    private void drain(SimulatedMachine machine) {
+        count(Counter.DRAINS);
+        int startCount = machine.getStartCount();
+        machine.drain();
+        context.events().schedule(DRAIN_TIMEOUT_NANOS, () -> {
+            if (machine.isRunning() && machine.getStartCount() == startCount) {
+                crash(machine);
+            }
+        });
+    }
+
+    private void crash(SimulatedMachine machine) {
+        count(Counter.CRASHES);
+        machine.kill();
+        scheduleStart(machine);
+    }
+
+    private void losePower(SimulatedMachine machine) {
+        count(Counter.POWER_LOSSES);
+        machine.losePower();
+        scheduleStart(machine);
+    }
+
+    private void handleExit(SimulatedMachine machine) {
+        if (random.nextBoolean()) {
+            losePower(machine);
+        } else {
+            scheduleStart(machine);
+        }
+    }
+
+    /** A restart may change the replica's settings. */
+    private void scheduleStart(SimulatedMachine machine) {
+        context.events().schedule(drawDuration(), () -> {
+            if (!machine.isRunning() && context.drawChance(0.2)) {
+                machine.setProfile(MachineProfile.draw(context));
+            }
+            machine.start();
+        });
+    }
+
+    private void scheduleEnd(Runnable action) {
+        context.events().schedule(drawDuration(), action);
+    }
+
+    private long drawDuration() {
+        return context.drawChance(0.3)
+                ? context.drawLogUniform(MILLISECOND, 200 * MILLISECOND)
+                : random.nextLong(200, 2500) * MILLISECOND;
+    }
+
+    private double drawProbability() {
+        return random.nextBoolean() ? 0 : context.drawLogUniform(5, 400) / 1000.0;
+    }
+
+    private void count(Counter counter) {
+        context.counters().increment(counter);
+    }
+
+    private static void cancelDiskFaults(SimulatedMachine machine) {
+        machine.getDisk().cancelFaults();
+        machine.getDisk().setCapacityBytes(Long.MAX_VALUE);
+    }
+}

@@ -1,0 +1,2 @@
+/** Random faults within the fault model. */
+package io.cinnabar.verification.simulation.fault;
