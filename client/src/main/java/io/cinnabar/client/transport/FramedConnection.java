@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -153,6 +154,10 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        // Only a defect on this side is logged: the other side must not be able to fill the log.
+        if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+            System.getLogger(getClass().getName()).log(System.Logger.Level.ERROR, "closing channel=" + channel, cause);
+        }
         abort(cause);
     }
 

@@ -19,11 +19,9 @@ import io.cinnabar.protocol.wire.Welcome;
 import io.cinnabar.server.replica.RequestBatch;
 import io.cinnabar.server.security.Authenticator;
 import io.netty.channel.Channel;
-import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /**
  * The replica's side of one client connection. It stops reading while too much is unanswered or unsent, so TCP slows
@@ -114,17 +112,6 @@ final class ClientConnection extends FramedConnection {
             } catch (ConnectionException revoked) {
                 refuse(revoked);
             }
-        }
-    }
-
-    /** Logs only a defect of the replica: a client must not be able to fill the log. */
-    void logUnexpectedFailure() {
-        Throwable cause = getCloseCause();
-        if (cause != null
-                && !(cause instanceof IOException
-                        || cause instanceof ConnectionException
-                        || cause instanceof DecoderException)) {
-            LoggerFactory.getLogger(ClientConnection.class).error("closed client={}", channel.remoteAddress(), cause);
         }
     }
 

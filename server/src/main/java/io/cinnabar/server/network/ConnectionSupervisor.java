@@ -55,7 +55,6 @@ final class ConnectionSupervisor {
         connection.whenClosed(() -> {
             connections.remove(connection);
             awaitingPong.remove(connection);
-            connection.logUnexpectedFailure();
         });
         scheduleSweep();
     }
