@@ -1,0 +1,137 @@
+package io.cinnabar.inventory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.engine.SynchronousEngine;
+import io.cinnabar.engine.snapshot.Snapshot;
+import io.cinnabar.protocol.inventory.BookedLine;
+import io.cinnabar.protocol.inventory.Booking;
+import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Coach;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.Receipt;
+import io.cinnabar.protocol.inventory.Rejection;
+import io.cinnabar.protocol.inventory.Rejection.Cause;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class AfterSaleTest extends InventoryTestBase {
+    @Test
+    void cancellingLinesKeepsTheOthersAndTheirNumbers() {
+        BookingReference reference = buy(requestBest(TRAIN_A, 1), requestBest(TRAIN_B, 2), requestBest(TRAIN_B, 3))
+                .reference();
+        assertRejected(new Command.Cancel(reference, 0, Set.of(0, 3)), Cause.LINE_NOT_FOUND);
+        Receipt receipt = accept(new Command.Cancel(reference, 1, Set.of(0, 1)));
+        assertThat(receipt.reference().keys()).containsExactly(new BookingReference.Key(TRAIN_B.getSegmentKey(), 2));
+        assertThat(readBooking(reference).lines())
+                .extracting(BookedLine::lineNumber)
+                .containsExactly(2);
+        assertThat(readBooking(receipt.reference()).details()).isEqualTo(DETAILS);
+        assertThat(countFreeSeats(TRAIN_A)).isEqualTo(8);
+        assertThat(countFreeSeats(TRAIN_B)).isEqualTo(5);
+        assertThat(accept(new Command.Cancel(reference, 2, Set.of(2))).status()).isEqualTo(BookingStatus.CANCELLED);
+        assertRejected(new Command.Cancel(reference), Cause.BOOKING_NOT_FOUND);
+        assertThat(inventory.engine.getMemoryUsage().detailsBytes()).isZero();
+    }
+
+    @Test
+    void exchangeMovesALineWithTheDetailsAndMakesTheOldReferenceStale() {
+        BookingReference oldReference =
+                buy(requestBest(TRAIN_A, 1), requestBest(TRAIN_B, 1)).reference();
+        Receipt receipt =
+                accept(new Command.Exchange(oldReference, 1, Set.of(0), List.of(requestBest(TRAIN_C, 2)), null));
+        assertThat(receipt.addedLines()).extracting(BookedLine::lineNumber).containsExactly(0);
+        assertThat(countFreeSeats(TRAIN_A)).isEqualTo(8);
+        assertThat(inventory.readManifest(TRAIN_C).getFirst().details()).isEqualTo(DETAILS);
+        assertThat(assertRejected(new Command.Cancel(oldReference), Cause.STALE_REFERENCE))
+                .isEqualTo(new Rejection(Cause.STALE_REFERENCE, Rejection.NO_LINE, receipt.reference(), 2));
+    }
+
+    @Test
+    void exchangeMayReuseItsOwnSeatsAndReplaceTheDetails() {
+        BookingReference reference = buy(requestBest(TRAIN_A, 8)).reference();
+        Receipt receipt =
+                accept(new Command.Exchange(reference, 0, Set.of(), List.of(requestBest(TRAIN_A, 7)), new byte[] {1}));
+        assertThat(readBooking(receipt.reference()).details()).containsExactly(1);
+        assertThat(countFreeSeats(TRAIN_A)).isEqualTo(1);
+    }
+
+    @Test
+    void rejectedExchangeChangesNothing() {
+        BookingReference reference = buy(requestBest(TRAIN_A, 3)).reference();
+        Booking before = readBooking(reference);
+        assertRejected(
+                new Command.Exchange(
+                        reference, 0, Set.of(), List.of(requestBest(TRAIN_A, 2), requestBest(TRAIN_B, 9)), new byte[1]),
+                Cause.SOLD_OUT);
+        BookingReference unrelated = accept(new Command.Buy(reference.id(), List.of(requestBest(TRAIN_C, 1)), DETAILS))
+                .reference();
+        assertThat(assertRejected(
+                                new Command.Exchange(reference, 0, Set.of(), List.of(requestBest(TRAIN_C, 1)), null),
+                                Cause.DUPLICATE_BOOKING)
+                        .currentReference())
+                .isEqualTo(unrelated);
+        assertThat(readBooking(reference)).isEqualTo(before);
+        assertThat(countFreeSeats(TRAIN_A)).isEqualTo(5);
+    }
+
+    @Test
+    void erasureRemovesTheBytesOfLiveAndCancelledBookings() throws IOException {
+        List<BookingReference> others = new ArrayList<>();
+        for (int leg = 0; leg < 4; leg++) {
+            for (int count = 0; count < 4; count++) {
+                List<LineRequest> lines = List.of(new LineRequest.BestAvailable(TRAIN_A, leg, leg + 1, 0, 1));
+                others.add(accept(new Command.Buy(createBookingId(), lines, new byte[] {(byte) others.size()}))
+                        .reference());
+            }
+        }
+        BookingReference live =
+                buy(requestBest(TRAIN_A, 1), requestBest(TRAIN_B, 1)).reference();
+        assertThat(accept(new Command.EraseDetails(live, 1)).version()).isEqualTo(2);
+        assertThat(readBooking(live).details()).isEmpty();
+        assertThat(serializeState()).doesNotContain("Lovelace");
+
+        BookingReference cancelled = buy(requestBest(TRAIN_A, 1)).reference();
+        accept(new Command.Cancel(cancelled));
+        assertThat(serializeState()).contains("Lovelace");
+        assertRejected(new Command.EraseDetails(cancelled, 0), Cause.BOOKING_NOT_FOUND);
+        assertThat(serializeState()).doesNotContain("Lovelace");
+        for (int index = 0; index < others.size(); index++) {
+            assertThat(readBooking(others.get(index)).details()).containsExactly(index);
+        }
+    }
+
+    @Test
+    void garbageStaysBoundedUnderChurn() {
+        load(new DepartureDefinition(TRAIN_A, STOPS, List.of(Coach.createNumbered("1", "standard", 256))));
+        SplittableRandom random = new SplittableRandom(1);
+        List<BookingReference> live = new ArrayList<>();
+        for (int count = 0; count < 10_000; count++, inventory.now += 100) {
+            live.add(accept(new Command.Buy(createBookingId(), List.of(requestBest(TRAIN_A, 1)), new byte[496]))
+                    .reference());
+            if (live.size() == 256) {
+                accept(new Command.Cancel(live.remove(random.nextInt(live.size()))));
+                assertThat(inventory.engine.getMemoryUsage().detailsBytes()).isLessThanOrEqualTo(255 * 500 * 3 / 2);
+                assertThat(inventory.engine.getMemoryUsage().mutableBytes()).isLessThan(255 * 55 + 4000);
+            }
+        }
+    }
+
+    private String serializeState() throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (Snapshot snapshot = inventory.engine.openSnapshot()) {
+            SynchronousEngine.writeSnapshot(snapshot, new DataOutputStream(bytes));
+        }
+        return bytes.toString(StandardCharsets.ISO_8859_1);
+    }
+}

@@ -1,0 +1,146 @@
+package io.cinnabar.inventory;
+
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.Coach;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.LegRange;
+import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Receipt;
+import io.cinnabar.protocol.inventory.Result;
+import io.cinnabar.protocol.inventory.Seat;
+import io.cinnabar.protocol.inventory.Stop;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** Seeded operations of every kind on a few small departures, so that ids, seats and references often collide. */
+final class RandomTraffic {
+    static final List<DepartureId> DEPARTURES = IntStream.range(0, 4)
+            .mapToObj(index -> InventoryTestBase.createDepartureId("T" + index))
+            .toList();
+
+    private final SplittableRandom random;
+    private final List<BookingReference> references = new ArrayList<>();
+
+    RandomTraffic(long seed) {
+        random = new SplittableRandom(seed);
+        references.add(new BookingReference(createId(), DEPARTURES.getFirst()));
+    }
+
+    /** Keeps the reference of a receipt for later operations. */
+    void recordResult(Result<?> result) {
+        if (result.isAccepted() && result.getValue() instanceof Receipt receipt) {
+            references.add(receipt.reference());
+            if (references.size() > 40) {
+                references.remove(random.nextInt(references.size()));
+            }
+        }
+    }
+
+    Command<?> createCommand(long now) {
+        BookingReference reference = chooseReference();
+        int version = random.nextInt(10) == 0 ? random.nextInt(4) : Command.ANY_VERSION;
+        Set<Integer> lineNumbers = random.nextBoolean() ? Set.of() : Set.of(random.nextInt(2));
+        return switch (random.nextInt(20)) {
+            case 0, 1, 2, 3 -> new Command.Hold(createId(), createLines(), random.nextInt(1, 3000));
+            case 4, 5 -> new Command.Buy(createId(), createLines(), createDetails());
+            case 6, 7, 8 -> new Command.Purchase(reference, version, createDetails());
+            case 9 -> new Command.Extend(reference, version, random.nextInt(1, 3000));
+            case 10 -> new Command.Release(reference, version);
+            case 11, 12, 13, 14 -> new Command.Cancel(reference, version, lineNumbers);
+            case 15, 16, 17 ->
+                new Command.Exchange(
+                        reference, version, lineNumbers, createLines(), random.nextBoolean() ? null : createDetails());
+            case 18 -> new Command.EraseDetails(reference, version);
+            default -> createDepartureCommand(now);
+        };
+    }
+
+    Query<?> createQuery() {
+        return switch (random.nextInt(5)) {
+            case 0 -> new Query.GetBooking(chooseReference());
+            case 1 -> new Query.GetAvailability(List.of(createRange(), createRange()));
+            case 2 -> new Query.GetSeatMap(createRange());
+            case 3 ->
+                new Query.GetManifest(
+                        chooseDeparture(), random.nextBoolean() ? null : createId(), 5, random.nextBoolean());
+            default -> new Query.GetDeparture(chooseDeparture());
+        };
+    }
+
+    private Command<?> createDepartureCommand(long now) {
+        return switch (random.nextInt(10)) {
+            case 0, 1, 2, 3 -> new Command.LoadDeparture(createDefinition(now));
+            case 4, 5, 6, 7 -> new Command.SetSalesOpen(chooseDeparture(), random.nextInt(5) > 0);
+            case 8 -> new Command.SetSeatsBlocked(chooseDeparture(), List.of(createSeat()), random.nextBoolean());
+            default -> new Command.RetireDeparture(chooseDeparture());
+        };
+    }
+
+    private DepartureDefinition createDefinition(long now) {
+        List<Coach> coaches = new ArrayList<>(List.of(
+                Coach.createNumbered("1", "standard", random.nextInt(60, 70)),
+                Coach.createNumbered("2", "standard", 9),
+                Coach.createNumbered("3", "first", 8)));
+        Collections.rotate(coaches, random.nextInt(3));
+        List<Stop> stops = new ArrayList<>(InventoryTestBase.createStops(6));
+        if (random.nextInt(3) == 0) {
+            stops.add(
+                    random.nextInt(6),
+                    new Stop("S" + random.nextInt(8), "", Instant.ofEpochMilli(now), null, random.nextBoolean(), true));
+        }
+        return new DepartureDefinition(
+                chooseDeparture(), stops, coaches, null, Instant.ofEpochMilli(now + random.nextInt(60_000)));
+    }
+
+    private List<LineRequest> createLines() {
+        return IntStream.range(0, random.nextBoolean() ? 1 : random.nextInt(1, 4))
+                .mapToObj(index -> createLine())
+                .toList();
+    }
+
+    private LineRequest createLine() {
+        LegRange range = createRange();
+        return random.nextBoolean()
+                ? new LineRequest.BestAvailable(
+                        range.departure(), range.fromStop(), range.toStop(), random.nextInt(2), random.nextInt(1, 5))
+                : new LineRequest.NamedSeats(
+                        range.departure(), range.fromStop(), range.toStop(), List.of(createSeat()));
+    }
+
+    private LegRange createRange() {
+        int fromStop = random.nextInt(5);
+        return new LegRange(chooseDeparture(), fromStop, random.nextInt(fromStop + 1, 6));
+    }
+
+    private Seat createSeat() {
+        return new Seat(random.nextInt(3), random.nextInt(9));
+    }
+
+    private byte[] createDetails() {
+        byte[] details = new byte[random.nextInt(8) == 0 ? random.nextInt(3000) : random.nextInt(20)];
+        random.nextBytes(details);
+        return details;
+    }
+
+    private BookingId createId() {
+        return new BookingId(0, random.nextInt(500));
+    }
+
+    private DepartureId chooseDeparture() {
+        return DEPARTURES.get(random.nextInt(DEPARTURES.size()));
+    }
+
+    private BookingReference chooseReference() {
+        BookingReference reference = references.get(random.nextInt(references.size()));
+        return random.nextInt(8) == 0 ? new BookingReference(reference.id(), chooseDeparture()) : reference;
+    }
+}
