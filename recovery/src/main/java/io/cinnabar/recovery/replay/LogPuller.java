@@ -43,6 +43,7 @@ public final class LogPuller implements Fetch.Supplier {
     private int requestedStripeCount;
     private long completeStripeBytes;
     private long progressNanos;
+    private long requestNanos;
     private double entryBytes;
     private boolean isAppendEnabled;
     private boolean isClosed;
@@ -62,6 +63,7 @@ public final class LogPuller implements Fetch.Supplier {
         this.feed = feed;
         this.timeline = timeline;
         progressNanos = context.getNanos();
+        requestNanos = progressNanos - context.settings().probeIntervalNanos();
         this.entryBytes = Math.max(LogEntry.HEADER_BYTES, entryBytes);
         nextRequestIndex = firstIndex;
         nextOrderedIndex = firstIndex;
@@ -124,6 +126,12 @@ public final class LogPuller implements Fetch.Supplier {
         }
         long firstIndex = nextRequestIndex;
         long lastIndex = Math.min(source.getCommitIndex(), estimateLastIndex(firstIndex));
+        // Following the commit index closely takes many small requests, which a transfer has better uses for.
+        boolean isRecent = context.getNanos() - requestNanos < context.settings().probeIntervalNanos();
+        if (!isAppendEnabled && isRecent && lastIndex < estimateLastIndex(firstIndex)) {
+            return null;
+        }
+        requestNanos = context.getNanos();
         nextRequestIndex = lastIndex + 1;
         return new StripeFetch(firstIndex, lastIndex);
     }

@@ -39,6 +39,10 @@ public final class FetchServer {
     private final ArrayDeque<ByteWriter> idleBuffers = new ArrayDeque<>();
     private final Map<Integer, LogLease> logLeasesByPeerId = new TreeMap<>();
     private int activeTaskCount;
+    private long tickNanos;
+    private long servedBytes;
+    private long pacedNanos;
+    private double minBytesPerSecond = Double.POSITIVE_INFINITY;
 
     private record QueuedRequest(int peerId, FetchRequest request) {}
 
@@ -54,7 +58,8 @@ public final class FetchServer {
         this.log = log;
         this.snapshotLeases = snapshotLeases;
         this.stateDamageHandler = stateDamageHandler;
-        pacer = new Pacer(context.settings(), context.getNanos());
+        tickNanos = context.getNanos();
+        pacer = new Pacer(context.settings(), tickNanos);
     }
 
     /** Keeps the log from {@code firstIndex} on, until the peer falls silent. */
@@ -90,10 +95,25 @@ public final class FetchServer {
         if (!logLeasesByPeerId.isEmpty()) {
             long leaseNanos = context.settings().leaseNanos();
             logLeasesByPeerId.values().removeIf(lease -> nowNanos - lease.renewalNanos() > leaseNanos);
-        } else {
-            idleBuffers.clear();
+            minBytesPerSecond = Math.min(minBytesPerSecond, pacer.getBytesPerSecond());
+            pacedNanos += queue.isEmpty() || pacer.isSendAllowed() ? 0 : nowNanos - tickNanos;
+        } else if (servedBytes > 0) {
+            finishServing();
         }
+        tickNanos = nowNanos;
         startTasks();
+    }
+
+    private void finishServing() {
+        LOG.info(
+                "Served recovering peers: bytes={} pacedMillis={} minBytesPerSecond={}",
+                servedBytes,
+                pacedNanos / 1_000_000,
+                (long) minBytesPerSecond);
+        idleBuffers.clear();
+        servedBytes = 0;
+        pacedNanos = 0;
+        minBytesPerSecond = Double.POSITIVE_INFINITY;
     }
 
     private void startTasks() {
@@ -133,6 +153,7 @@ public final class FetchServer {
         activeTaskCount--;
         if (isServed) {
             pacer.recordSent(buffer.getLength());
+            servedBytes += buffer.getLength();
         } else {
             refuse(queued.peerId(), queued.request());
         }

@@ -47,6 +47,10 @@ final class Pacer {
         }
     }
 
+    double getBytesPerSecond() {
+        return bytesPerSecond;
+    }
+
     boolean isSendAllowed() {
         return availableBytes > 0;
     }
