@@ -234,10 +234,13 @@ final class CatchUp implements Transfer.Listener {
         boolean canReplay = !isRepairNeeded && sources.hasEntry(host.getCommitIndex() + 1);
         boolean canTransfer = sources.canServeSnapshot();
         Gap gap = measureGap();
+        // A second transfer would discard the first one's state, and could end just as far behind.
+        boolean isTransferExhausted =
+                transferFailureCount >= MAX_TRANSFER_FAILURES || (isStateUsable && report.isTransferOpen());
         Route route = planner.chooseRoute(
                 gap,
                 canReplay && !(isReplayStalled && canTransfer),
-                canTransfer && !(canReplay && !isReplayStalled && transferFailureCount >= MAX_TRANSFER_FAILURES));
+                canTransfer && !(canReplay && !isReplayStalled && isTransferExhausted));
         if (route == Route.NONE) {
             if (!isRepairNeeded) {
                 ensureLocalState();

@@ -257,7 +257,9 @@ public final class Recovery implements AutoCloseable {
         if (catchUp.getTransfer() != null || !catchUp.isStateUsable()) {
             return 0;
         }
-        return isRecovering() ? CheckpointLoader.UNLIMITED : context.settings().detailsBytesPerSecond();
+        return report.isOpen() || isRecovering()
+                ? CheckpointLoader.UNLIMITED
+                : context.settings().detailsBytesPerSecond();
     }
 
     private void updateReport(LocalState state) {

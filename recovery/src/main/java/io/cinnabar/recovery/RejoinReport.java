@@ -30,6 +30,11 @@ final class RejoinReport {
         return isOpen;
     }
 
+    /** Returns whether the unfinished rejoin has already chosen a transfer. */
+    boolean isTransferOpen() {
+        return isOpen && route == Route.TRANSFER;
+    }
+
     void recordPlan(Route plannedRoute) {
         if (!isOpen) {
             isOpen = true;

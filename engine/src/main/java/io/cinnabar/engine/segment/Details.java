@@ -106,7 +106,8 @@ public final class Details {
 
     /** Allocates the tail of details that are being installed, up to {@code newLength}. */
     void reserveSuffix(int newLength) {
-        resizeTail(newLength - prefixLength);
+        // With no spare capacity, the first append after a transfer would copy the whole suffix.
+        resizeTail(SegmentMemory.getGrownCapacity(newLength - prefixLength));
         length = newLength;
     }
 

@@ -127,7 +127,8 @@ public final class LogPuller implements Fetch.Supplier {
         long firstIndex = nextRequestIndex;
         long lastIndex = Math.min(source.getCommitIndex(), estimateLastIndex(firstIndex));
         // Following the commit index closely takes many small requests, which a transfer has better uses for.
-        boolean isRecent = context.getNanos() - requestNanos < context.settings().probeIntervalNanos();
+        boolean isRecent =
+                context.getNanos() - requestNanos < context.settings().probeIntervalNanos();
         if (!isAppendEnabled && isRecent && lastIndex < estimateLastIndex(firstIndex)) {
             return null;
         }
