@@ -1,0 +1,43 @@
+# Failover and log time
+
+## Failover
+
+Targets: a gap of at most 200 ms after a kill and 1 s after a silent loss, with no needless election under overload or
+at a round trip of 50 ms. A short election timeout would meet the first and miss the last, so the two cases are
+separate: a closed connection starts a pre-vote at once, and silence takes 500 ms. A false disconnect is harmless,
+because the other replicas refuse the pre-vote.
+
+All figures are simulated time, from the loss to the next leader's first commit: five replicas, syncs of 1-5 ms, 50
+seeds (`ElectionTests`). They say nothing about JVM pauses or real disks.
+
+| Loss | Round trip 2-6 ms | Round trip 50-54 ms |
+|---|---|---|
+| Killed | 20-51 ms | 240-279 ms |
+| Silent | 520-551 ms | 741-779 ms |
+
+At 50 ms the gap is the disconnect's half round trip plus pre-vote, vote and commit, so it exceeds 200 ms.
+
+- **Staggering by id** (10 ms) is too short to prevent split votes at 50 ms by itself, so a replica that grants a
+  pre-vote also postpones its own campaign. This is rate-limited, or a peer that can send but not receive would postpone
+  everyone forever. When the leader was killed about 100 ms after the cluster's first election, 6 of 50 runs at 50 ms
+  needed more than one term and took up to 860 ms; the rate limit is the likely cause.
+- **Failed first:** messages of the dead leader that arrived after its disconnect restarted the full timeout, giving 539
+  ms in the first seed instead of under 60. Messages within one heartbeat of a disconnect no longer count as a sign of life.
+- **Pauses:** timeouts use a clock that advances by at most 100 ms per tick, so a replica that was itself paused does
+  not suspect its peers.
+
+## Log time
+
+One wrong clock must neither expire all holds nor freeze expiry, and the cluster must come back from hours of downtime
+with the right time.
+
+| Option | Result |
+|---|---|
+| The leader's wall clock, never decreasing | One forward jump expires everything and then freezes time. Not built. |
+| Monotonic time, slewed by 1% toward the leader's wall clock | Five hours of downtime take 500 hours to correct. Not built. |
+| A step only at an election, to the voters' time | One slow clock in a bare majority loses the only chance. Not built. |
+| Slew toward, or step forward to, the time that a majority of clocks has reached | Chosen. Votes and acknowledgements carry the wall clock. |
+
+With a leader's or follower's clock an hour ahead or behind, 60 s of elapsed time are 59.3-60.7 s of log time (the bounds
+that `LogTimeTests` asserts). Peers' readings are not extrapolated: after a pause, the extrapolation would overshoot by
+the length of the pause, and log time cannot go back.
