@@ -24,9 +24,11 @@ import java.util.function.Consumer;
 public final class Demo {
     private static final int REPLICA_COUNT = 5;
     private static final long SEED = 1;
-    private static final Duration WARM_UP = Duration.ofSeconds(4);
+    private static final Duration WARM_UP = Duration.ofSeconds(8);
     private static final Duration OUTAGE = Duration.ofSeconds(12);
-    private static final Duration WINDOW = Duration.ofSeconds(5);
+    
+/** Shorter than the benchmark's 10 s, which a laptop with other work may never pass without a stall. */
+private static final Duration WINDOW = Duration.ofSeconds(2);
 
     private Demo() {}
 

@@ -95,7 +95,7 @@ final class LoadThread implements AutoCloseable {
     }
 
     private int sendDueRequests(Schedule current, long sentCount, long nowNanos) {
-        long freeCount = current.maxInFlightCount() - source.getInFlightCount();
+        int freeCount = current.maxInFlightCount() - source.getInFlightCount();
         long maxCount = Math.min(Math.min(STEP_COUNT, freeCount), current.requestCount() - sentCount);
         int count = 0;
         for (; count < maxCount; count++) {

@@ -8,8 +8,10 @@ import io.cinnabar.benchmark.workload.Workload;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Measures one rejoin of one replica, by {@link RejoinCriteria}. Create it while that replica is still healthy. */
@@ -75,15 +77,21 @@ public final class RejoinMeter implements AutoCloseable {
         return monitor.isHealthySince(nanos);
     }
 
-    /** Waits until a whole window has met the criteria, for a process that was started at {@code startNanos}. */
-    public RejoinTimes waitForRejoin(long startNanos, Duration timeout) {
+    /**
+     * Waits until a whole window has met the criteria, for a process that was started at {@code startNanos}. If that takes long, tells {@code progress} which of them are not met.
+     */
+    public RejoinTimes waitForRejoin(long startNanos, Duration timeout, Consumer<String> progress) {
         RejoinCriteria criteria = new RejoinCriteria(
                 window.toNanos(), RejoinCriteria.computeLatencyLimitNanos(normalProbeP99Nanos), prober != null);
-        String description = "replicaId=%d meets the rejoin criteria with a probe p99 of at most %.1f ms"
-                .formatted(replicaId, EpochClock.toMillis(criteria.latencyLimitNanos()));
-        return observer.waitForValue(description, timeout, () -> {
+        long[] nextNoticeNanos = {startNanos + 2 * window.toNanos()};
+        return observer.waitForValue("replicaId=%d meets the rejoin criteria".formatted(replicaId), timeout, () -> {
             EpochClock.sleep(EVALUATION_PERIOD);
-            return evaluate(criteria, startNanos);
+            Optional<RejoinTimes> times = evaluate(criteria, startNanos);
+            if (times.isEmpty() && EpochClock.getNanos() > nextNoticeNanos[0]) {
+                progress.accept(describeLatestWindow(criteria));
+                nextNoticeNanos[0] += window.toNanos();
+            }
+            return times;
         });
     }
 
@@ -116,6 +124,25 @@ public final class RejoinMeter implements AutoCloseable {
         long probeP99Nanos = computeP99Nanos(probes, rejoinNanos, rejoinNanos + window.toNanos());
         return Optional.of(new RejoinTimes(
                 startNanos, servingNanos, votingNanos, Math.max(rejoinNanos, servingNanos), probeP99Nanos));
+    }
+
+    private String describeLatestWindow(RejoinCriteria criteria) {
+        long startNanos = EpochClock.getNanos() - window.toNanos();
+        List<Probe> probes = getProbes().stream()
+                .filter(probe -> probe.intendedNanos() >= startNanos)
+                .toList();
+        List<StatusSample> samples = monitor.getSamplesFrom(startNanos);
+        return String.format(
+                Locale.ROOT,
+                "Not rejoined yet: member in %d of %d samples, lag up to %.0f ms, %d of %d probes answered, p99 %.1f ms (limit %.1f ms)",
+                samples.stream().filter(StatusSample::isMember).count(),
+                samples.size(),
+                EpochClock.toMillis(
+                        samples.stream().mapToLong(StatusSample::lagNanos).max().orElse(0)),
+                probes.stream().filter(Probe::isAnswered).count(),
+                probes.size(),
+                EpochClock.toMillis(computeP99Nanos(probes, startNanos, Long.MAX_VALUE)),
+                EpochClock.toMillis(criteria.latencyLimitNanos()));
     }
 
     private List<Probe> getProbes() {

@@ -6,6 +6,8 @@ import io.cinnabar.benchmark.metrics.Interval;
 import io.cinnabar.benchmark.metrics.Latency;
 import io.cinnabar.benchmark.metrics.Timeline;
 import io.cinnabar.benchmark.metrics.Window;
+import io.cinnabar.benchmark.workload.Violations;
+import java.util.Arrays;
 import java.util.List;
 
 /** The fields that describe the load in a window, whatever the scenario. */
@@ -23,9 +25,7 @@ public final class LoadSummary {
         Interval sum = timeline.summarize(window);
         long judgedCount = sum.getCompletedCount() - (areFailuresExpected ? sum.getFailedCount() : 0);
         Report report = new Report()
-                .putValue(
-                        Report.VALID,
-                        judgedCount > 0 && sum.getThroughputCount() >= MIN_STATE_CHANGING_SHARE * judgedCount)
+                .putValue(Report.VALID, isValid(sum.getThroughputCount(), judgedCount))
                 .put("measured_seconds", EpochClock.toSeconds(window.endNanos() - window.startNanos()))
                 .put("offered_per_second", Math.round(window.offeredRate()))
                 .put("commands_per_second", Math.round(window.toRate(sum.getThroughputCount())))
@@ -59,6 +59,24 @@ public final class LoadSummary {
             report.putShare("top_%d_share".formatted(departureCount), count, totalCount);
         }
         return report;
+    }
+
+    public static Report describeVerification(long bookingCount, Violations violations) {
+        return new Report()
+                .put(ShardResult.VERIFIED_BOOKINGS, bookingCount)
+                .put(ShardResult.VIOLATION_COUNT, violations.getCount())
+                .putValue("violations", violations.getMessages())
+                .putValue(Report.VERIFIED, violations.getCount() == 0);
+    }
+
+    /** Returns whether enough of {@code commandCount} commands count as throughput. */
+    public static boolean isValid(long throughputCount, long commandCount) {
+        return commandCount > 0 && throughputCount >= MIN_STATE_CHANGING_SHARE * commandCount;
+    }
+
+    public static double computeMedian(double[] values) {
+        double[] sorted = Arrays.stream(values).sorted().toArray();
+        return (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
     }
 
     private static Report describeMix(Interval sum) {

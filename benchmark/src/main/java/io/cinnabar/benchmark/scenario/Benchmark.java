@@ -1,6 +1,7 @@
 package io.cinnabar.benchmark.scenario;
 
 import io.cinnabar.benchmark.metrics.EpochClock;
+import io.cinnabar.benchmark.metrics.Timeline;
 import io.cinnabar.benchmark.report.LoadSummary;
 import io.cinnabar.benchmark.report.Report;
 import io.cinnabar.benchmark.report.ShardResult;
@@ -38,16 +39,12 @@ public final class Benchmark {
 
     private static Report measureAndVerify(BenchmarkRun run, Scenario scenario) {
         long firstTerm = run.getObserver().fetchLeaderStatus().term();
-        Scenario.Measurement measurement = scenario.measure(run);
+        Scenario.Measurement measurement = measureAndWriteSeries(run, scenario);
         ReplicaStatus leader = run.getObserver().fetchLeaderStatus();
         long residentBytes = run.getResidentBytes();
-        long loadEndNanos = EpochClock.getNanos();
+
         run.getGenerator().drain();
         run.getGenerator().close();
-        Path seriesFile = run.getSettings().seriesFile();
-        if (seriesFile != null) {
-            run.getSeries().writeCsv(seriesFile, run.getLoadStartNanos(), loadEndNanos);
-        }
 
         List<Long> commandCounts = run.getWorkload().listCommandCountsByDeparture();
         long commandCount = commandCounts.stream().mapToLong(Long::longValue).sum();
@@ -82,17 +79,26 @@ public final class Benchmark {
         return report;
     }
 
+    /** The series is written after a failure too, since it often shows the cause. */
+    private static Scenario.Measurement measureAndWriteSeries(BenchmarkRun run, Scenario scenario) {
+        try {
+            return scenario.measure(run);
+        } finally {
+            Path seriesFile = run.getSettings().seriesFile();
+            if (seriesFile != null) {
+                run.getSeries()
+                        .writeCsv(
+                                seriesFile,
+                                run.getLoadStartNanos(),
+                                EpochClock.getNanos() - 2 * Timeline.INTERVAL_NANOS);
+            }
+        }
+    }
+
     /** Waits until the holds of a stopped workload have expired, and returns how many bookings it has verified. */
     static long verifyWorkload(SystemUnderTest system, Workload workload) {
         EpochClock.sleep(EXPIRY_DELAY);
         return new StateVerifier(workload, () -> system.openSession(0)).verifyState();
-    }
-
-    static Report describeViolations(Violations violations) {
-        return new Report()
-                .put(ShardResult.VIOLATION_COUNT, violations.getCount())
-                .putValue("violations", violations.getMessages())
-                .putValue(Report.VERIFIED, violations.getCount() == 0);
     }
 
     private static Report describeSettings(BenchmarkRun run, Scenario scenario) {
@@ -113,8 +119,8 @@ public final class Benchmark {
         run.log("Verifying");
         run.getObserver().waitUntilAllServe();
         Violations violations = run.getWorkload().getViolations();
-        Report report =
-                new Report().put(ShardResult.VERIFIED_BOOKINGS, verifyWorkload(run.getSystem(), run.getWorkload()));
+        long bookingCount = verifyWorkload(run.getSystem(), run.getWorkload());
+        Report report = new Report();
         if (run.getSettings().workload().shardIndex() == 0) {
             List<StateDigest> digests = DigestVerifier.compareDigests(
                     run.getObserver(), run.getSystem().getReplicaCount(), violations);
@@ -125,6 +131,6 @@ public final class Benchmark {
                                     .map(digest -> HexFormat.of().toHexDigits(digest.digest()))
                                     .toList());
         }
-        return report.putAll(describeViolations(violations));
+        return report.putAll(LoadSummary.describeVerification(bookingCount, violations));
     }
 }

@@ -1,6 +1,7 @@
 package io.cinnabar.benchmark.scenario;
 
 import io.cinnabar.benchmark.load.LoadGenerator;
+import io.cinnabar.benchmark.load.PreloadEstimator;
 import io.cinnabar.benchmark.metrics.EpochClock;
 import io.cinnabar.benchmark.metrics.Series;
 import io.cinnabar.benchmark.metrics.Timeline;

@@ -64,10 +64,10 @@ public record Overload(RateSearch saturationSearch, double factor, Duration dura
         Interval lightSum = lightTimeline.summarize(window);
         Report fields = new Report()
                 .put("peak_commands_per_second", Math.round(peakRate))
-                .putShare("peak_share", window.toRate(sum.getThroughputCount()), peakRate)
-                .putShare("completed_share", window.toRate(sum.getCompletedCount()), window.offeredRate())
+                .put("peak_share", window.toRate(sum.getThroughputCount()) / Math.max(1, peakRate))
+                .put("completed_share", window.toRate(sum.getCompletedCount()) / window.offeredRate())
                 .put("refusal_p99_ms", sum.getPercentileMillis(Latency.FAILED_COMMAND, 99))
-                .putShare("light_client_share", window.toRate(lightSum.getThroughputCount()), LIGHT_RATE)
+                .put("light_client_share", window.toRate(lightSum.getThroughputCount()) /  LIGHT_RATE)
                 .put("light_client_p99_ms", lightSum.getPercentileMillis(Latency.COMMAND, 99))
                 .put("resident_bytes_before", residentBytesBefore);
         return new Measurement(window, fields);

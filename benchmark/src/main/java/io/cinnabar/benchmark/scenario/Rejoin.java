@@ -1,5 +1,6 @@
 package io.cinnabar.benchmark.scenario;
 
+import io.cinnabar.benchmark.report.LoadSummary;
 import io.cinnabar.benchmark.report.Report;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,10 +27,9 @@ public record Rejoin(RejoinSettings settings) implements Scenario {
                 .orElseThrow();
         Report fields = new Report().putAll(worst.fields());
         if (cycles.size() > 1) {
-            double[] seconds = streamField(cycles, RejoinObservation.REJOIN_SECONDS)
-                    .sorted()
-                    .toArray();
-            fields.put("median_rejoin_seconds", (seconds[(seconds.length - 1) / 2] + seconds[seconds.length / 2]) / 2)
+            double[] seconds =
+                    streamField(cycles, RejoinObservation.REJOIN_SECONDS).toArray();
+            fields.put("median_rejoin_seconds", LoadSummary.computeMedian(seconds))
                     .put(
                             "worst_second_share",
                             streamField(cycles, "worst_second_share").min().orElseThrow())

@@ -76,7 +76,7 @@ final class RejoinObservation implements AutoCloseable {
      */
     Scenario.Measurement finish(long survivorStartNanos, long startNanos, long backlogCommandCount, Duration timeout) {
         run.getSeries().recordEvent(startNanos, "restart");
-        RejoinTimes times = meter.waitForRejoin(startNanos, timeout);
+        RejoinTimes times = meter.waitForRejoin(startNanos, timeout, line -> run.log("%s", line));
         run.getSeries().recordEvent(times.servingNanos(), "serving");
         run.getSeries().recordEvent(times.votingNanos(), "voting");
         run.getSeries().recordEvent(times.rejoinNanos(), "rejoined");

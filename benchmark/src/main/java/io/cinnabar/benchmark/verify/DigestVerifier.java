@@ -3,7 +3,6 @@ package io.cinnabar.benchmark.verify;
 import io.cinnabar.benchmark.system.ClusterObserver;
 import io.cinnabar.benchmark.workload.Violations;
 import io.cinnabar.protocol.admin.AdminRequest;
-import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.admin.StateDigest;
 import java.util.List;
 import java.util.Optional;
@@ -19,10 +18,13 @@ public final class DigestVerifier {
         List<StateDigest> digests = observer.waitForValue(
                 "every replica has a digest at one index",
                 ClusterObserver.RECOVERY_TIMEOUT,
-                () -> findCommonDigests(observer.fetchStatuses(), replicaCount, minIndex));
-        if (digests.stream().distinct().count() > 1) {
-            violations.add("the replicas' digests differ: " + digests);
-        }
+                () -> findCommonDigests(
+                        observer.fetchStatuses().stream()
+                                .flatMap(status -> status.digests().stream())
+                                .toList(),
+                        replicaCount,
+                        minIndex));
+        requireEqual(digests, violations);
         // A replica that repaired itself agrees by now, but it had diverged or was damaged.
         observer.fetchStatuses().stream()
                 .filter(status -> status.repairCount() > 0)
@@ -31,13 +33,16 @@ public final class DigestVerifier {
         return digests;
     }
 
-    private static Optional<List<StateDigest>> findCommonDigests(
-            List<ReplicaStatus> statuses, int replicaCount, long minIndex) {
-        List<StateDigest> all = statuses.stream()
-                .flatMap(status -> status.digests().stream())
-                .filter(digest -> digest.index() >= minIndex)
-                .toList();
+    static void requireEqual(List<StateDigest> digests, Violations violations) {
+        if (digests.stream().distinct().count() > 1) {
+            violations.add("the replicas' digests differ: " + digests);
+        }
+    }
+
+    /** Searches {@code all}, the digests of all replicas together, for an index that each of them has. */
+    static Optional<List<StateDigest>> findCommonDigests(List<StateDigest> all, int replicaCount, long minIndex) {
         return all.stream()
+                .filter(candidate -> candidate.index() >= minIndex)
                 .map(candidate -> all.stream()
                         .filter(digest -> digest.index() == candidate.index())
                         .toList())

@@ -61,7 +61,7 @@ final class BookingLedger {
 
     int allocateSlot(int partySize, int lineCount) {
         int slot = freeSlots.isEmpty() ? appendSlot() : freeSlots.removeAt(freeSlots.size() - 1);
-        long shape = (partySize << PARTY_SIZE_SHIFT) | (lineCount << LINE_COUNT_SHIFT);
+        int shape = (partySize << PARTY_SIZE_SHIFT) | (lineCount << LINE_COUNT_SHIFT);
         setHeader(slot, getHeader(slot) | shape | State.PENDING.ordinal());
         VarHandle.storeStoreFence(); // The header changes before the other words do.
         getChunk(slot)[getOffset(slot) + 1] = 0;

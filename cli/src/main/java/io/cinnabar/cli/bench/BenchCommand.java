@@ -29,6 +29,7 @@ import picocli.CommandLine.Spec;
             BenchCommand.Checkpoint.class,
             SearchCommand.HotTrain.class,
             SearchCommand.Reads.class,
+            ExecutionCommand.class,
             SearchCommand.Overloaded.class,
             BenchCommand.Soak.class,
             BenchCommand.Merge.class

@@ -1,4 +1,4 @@
-package io.cinnabar.benchmark.scenario;
+package io.cinnabar.benchmark.load;
 
 import io.cinnabar.benchmark.system.InProcessInventory;
 import io.cinnabar.benchmark.workload.PlannedCommand;
@@ -15,14 +15,14 @@ import java.util.stream.IntStream;
  * <p>Watching the cluster's size would stop too early: during a fast preload, much of it is stored results, which are
  * gone ten seconds later.
  */
-final class PreloadEstimator {
+public final class PreloadEstimator {
     private static final int SAMPLE_DEPARTURE_COUNT = 400;
     private static final int STEP_COUNT = 50;
 
     private PreloadEstimator() {}
 
     /** Returns the number of bookings that this shard must buy for the cluster to have {@code stateBytes}. */
-    static long estimateBookingCount(Workload workload, long stateBytes) {
+    public static long estimateBookingCount(Workload workload, long stateBytes) {
         List<DepartureDefinition> departures = workload.getDepartures();
         int sampleCount = Math.min(SAMPLE_DEPARTURE_COUNT, departures.size());
         List<DepartureDefinition> sample = IntStream.range(0, sampleCount)

@@ -1,0 +1,102 @@
+package io.cinnabar.benchmark.report;
+
+import static io.cinnabar.benchmark.metrics.EpochClock.NANOS_PER_MILLI;
+import static io.cinnabar.benchmark.metrics.EpochClock.NANOS_PER_SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import io.cinnabar.benchmark.metrics.Counter;
+import io.cinnabar.benchmark.metrics.Interval;
+import io.cinnabar.benchmark.metrics.Latency;
+import io.cinnabar.benchmark.metrics.Timeline;
+import io.cinnabar.benchmark.metrics.Window;
+import io.cinnabar.benchmark.workload.Violations;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReportTests {
+    /** Three seconds at 1,000 commands a second: 100 in each interval. */
+    private static final Window WINDOW = new Window(0, 3 * NANOS_PER_SECOND, 1000);
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void worstSecondFindsAStallThatStraddlesTwoWholeSeconds() {
+        Timeline timeline = createTimeline(index -> index >= 8 && index < 12 ? 0 : 100, 1);
+        assertThat(timeline.getWorstSecondShare(WINDOW)).isEqualTo(0.6);
+    }
+
+    @Test
+    void aRunWithManyRejectionsIsInvalid() {
+        Timeline timeline = createTimeline(_ -> 89, 1);
+        Interval rejections = new Interval();
+        rejections.add(Counter.REJECTED, 30 * 11);
+        timeline.add(0, rejections);
+
+        Report report = LoadSummary.describeWindow(timeline, WINDOW, false);
+        assertThat(report.getNumber("commands_per_second")).isEqualTo(890);
+        assertThat(report.isTrue(Report.VALID)).isFalse();
+    }
+
+    @Test
+    void aRateIsNotSustainedIfRequestsAreSlowOrMissing() {
+        RateStep step = new RateStep(WINDOW, 0, 50 * NANOS_PER_MILLI);
+        assertThat(step.isSustained(createTimeline(_ -> 100, 49))).isTrue();
+        assertThat(step.isSustained(createTimeline(_ -> 100, 50))).isFalse();
+        assertThat(step.isSustained(createTimeline(_ -> 98, 1))).isFalse();
+    }
+
+    @Test
+    void mergeAddsRatesAndCombinesLatenciesAndVerdicts() {
+        Violations violations = new Violations();
+        violations.add("lost booking");
+        ShardResult fast = writeAndRead(0, createTimeline(_ -> 100, 1), new Violations());
+        ShardResult slow = writeAndRead(1, createTimeline(_ -> 100, 30), violations);
+
+        Report merged = ShardResult.merge(List.of(slow, fast));
+
+        assertThat(merged.getNumber("offered_per_second")).isEqualTo(2000);
+        assertThat(merged.getNumber("commands_per_second")).isEqualTo(2000);
+        assertThat(merged.getNumber("p99_ms")).isCloseTo(30, within(0.3));
+        assertThat(merged.getNumber(ShardResult.VERIFIED_BOOKINGS)).isEqualTo(14);
+        assertThat(merged.isSuccessful()).isFalse();
+        assertThatThrownBy(() -> ShardResult.merge(List.of(fast))).hasMessageContaining("shardIndexes=[0]");
+    }
+
+    private ShardResult writeAndRead(int shardIndex, Timeline timeline, Violations violations) {
+        Report report = LoadSummary.describeVerification(7, violations).put("connections", 5);
+        Path file = directory.resolve(shardIndex + ".json");
+        List<RateStep> steps = List.of(new RateStep(WINDOW, 0, 50 * NANOS_PER_MILLI));
+        new ShardResult(
+                        ShardResult.VERSION,
+                        shardIndex,
+                        2,
+                        0.5,
+                        report.getFields(),
+                        WINDOW,
+                        steps,
+                        List.of(10L),
+                        100,
+                        timeline.encode())
+                .write(file);
+        return ShardResult.read(file);
+    }
+
+    private static Timeline createTimeline(IntUnaryOperator countByIndex, long latencyMillis) {
+        Timeline timeline = new Timeline();
+        for (int index = 0; index < 30; index++) {
+            Interval interval = new Interval();
+            for (int count = countByIndex.applyAsInt(index); count > 0; count--) {
+                interval.increment(Counter.CHANGED);
+                interval.recordLatency(Latency.COMMAND, latencyMillis * NANOS_PER_MILLI);
+            }
+            timeline.add(index * Timeline.INTERVAL_NANOS, interval);
+        }
+        return timeline;
+    }
+}
