@@ -26,9 +26,9 @@ public final class Demo {
     private static final long SEED = 1;
     private static final Duration WARM_UP = Duration.ofSeconds(8);
     private static final Duration OUTAGE = Duration.ofSeconds(12);
-    
-/** Shorter than the benchmark's 10 s, which a laptop with other work may never pass without a stall. */
-private static final Duration WINDOW = Duration.ofSeconds(2);
+
+    /** Shorter than the benchmark's 10 s, which a laptop with other work may never pass without a stall. */
+    private static final Duration WINDOW = Duration.ofSeconds(2);
 
     private Demo() {}
 
@@ -67,7 +67,7 @@ private static final Duration WINDOW = Duration.ofSeconds(2);
                 size.stateBytes(),
                 size.commandRate(),
                 0,
-                BenchmarkSettings.chooseThreadCount(),
+                BenchmarkSettings.chooseThreadCount(false, 0),
                 0,
                 WARM_UP,
                 null,

@@ -10,6 +10,7 @@ public final class EpochClock {
     public static final long NANOS_PER_MILLI = 1_000_000;
     public static final long NANOS_PER_SECOND = 1_000_000_000;
 
+    @SuppressWarnings("TimeInStaticInitializer") // Read once, so that a step of the wall clock cannot distort a run.
     private static final long OFFSET_NANOS =
             Duration.between(Instant.EPOCH, Instant.now()).toNanos() - System.nanoTime();
 

@@ -34,7 +34,8 @@ public final class Report {
     }
 
     /** Puts {@code part / total}, or 0 if the total is 0. */
-    public Report putShare(String name, long part, long total) { return put(name, total == 0 ? 0 : (double) part / total);
+    public Report putShare(String name, long part, long total) {
+        return put(name, total == 0 ? 0 : (double) part / total);
     }
 
     public Report putRows(String name, List<Report> rows) {

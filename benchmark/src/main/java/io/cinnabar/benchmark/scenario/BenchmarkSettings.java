@@ -31,6 +31,9 @@ public record BenchmarkSettings(
         @Nullable Instant startTime,
         @Nullable Path seriesFile,
         @Nullable Path resultFile) {
+    /** Commands on different connections cannot share a frame, so they cost a thread much more. */
+    private static final int CONNECTIONS_PER_THREAD = 1000;
+
     public BenchmarkSettings {
         if (!(commandRate > 0)) {
             throw new IllegalArgumentException("commandRate=%s is not positive".formatted(commandRate));
@@ -45,8 +48,9 @@ public record BenchmarkSettings(
     }
 
     /** Returns a number of generator threads that leaves most of a shared machine to the replicas. */
-    public static int chooseThreadCount() {
-        return Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+    public static int chooseThreadCount(boolean isSaturating, int connectionCount) {
+        int neededCount = Math.max(isSaturating ? 6 : 4, connectionCount / CONNECTIONS_PER_THREAD);
+        return Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, neededCount);
     }
 
     double getReadRate(double commandsPerSecond) {

@@ -67,7 +67,7 @@ public record Overload(RateSearch saturationSearch, double factor, Duration dura
                 .put("peak_share", window.toRate(sum.getThroughputCount()) / Math.max(1, peakRate))
                 .put("completed_share", window.toRate(sum.getCompletedCount()) / window.offeredRate())
                 .put("refusal_p99_ms", sum.getPercentileMillis(Latency.FAILED_COMMAND, 99))
-                .put("light_client_share", window.toRate(lightSum.getThroughputCount()) /  LIGHT_RATE)
+                .put("light_client_share", window.toRate(lightSum.getThroughputCount()) / LIGHT_RATE)
                 .put("light_client_p99_ms", lightSum.getPercentileMillis(Latency.COMMAND, 99))
                 .put("resident_bytes_before", residentBytesBefore);
         return new Measurement(window, fields);

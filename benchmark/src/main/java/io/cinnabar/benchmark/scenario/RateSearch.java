@@ -59,7 +59,8 @@ public record RateSearch(
         double rate = run.getSettings().commandRate();
         while (failedRate > RESOLUTION * sustainedRate && failedRate > MIN_RATE) {
             // One stall fails a short trial, and would cap the whole search, so a failure is tried once more.
-            if (tryRate(run, rate, TRIAL_DURATION, steps) || tryRate(run, rate, TRIAL_DURATION, steps)) {
+            boolean isSustained = tryRate(run, rate, TRIAL_DURATION, steps);
+            if (isSustained || tryRate(run, rate, TRIAL_DURATION, steps)) {
                 sustainedRate = rate;
             } else {
                 failedRate = rate;

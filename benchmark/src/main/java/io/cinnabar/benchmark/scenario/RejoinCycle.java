@@ -219,7 +219,7 @@ final class RejoinCycle {
         Window window = run.waitForWindow(checkNanos, checkNanos + QUORUM_CHECK_DURATION.toNanos());
         long count = run.getTimeline().summarize(window).getThroughputCount();
         fields.putValue("quorum_commits_continued", count > 0)
-                .put("quorum_second_share", window.toRate(count) /  window.offeredRate());
+                .put("quorum_second_share", window.toRate(count) / window.offeredRate());
         if (count == 0) {
             run.getWorkload()
                     .getViolations()

@@ -53,8 +53,11 @@ abstract class ScenarioCommand implements Callable<Integer> {
     @Option(names = "--read-share", description = "Availability reads, as a share of all requests.")
     double readShare;
 
-    @Option(names = "--threads", description = "Generator threads.")
-    int threadCount = BenchmarkSettings.chooseThreadCount();
+    @Option(
+            names = "--threads",
+            description = "Generator threads. Default: 4, or 6 in a search; fewer on a small machine.")
+    @Nullable
+    Integer threadCount;
 
     @Option(
             names = "--connections",
@@ -123,7 +126,10 @@ abstract class ScenarioCommand implements Callable<Integer> {
                 workload.stateBytes,
                 workload.commandRate,
                 readShare,
-                threadCount,
+                threadCount == null
+                        ? BenchmarkSettings.chooseThreadCount(
+                                this instanceof SearchCommand, Math.toIntExact(connectionCount))
+                        : threadCount,
                 Math.toIntExact(connectionCount),
                 warmUp,
                 startEpochSeconds == null ? null : Instant.ofEpochSecond(startEpochSeconds),
