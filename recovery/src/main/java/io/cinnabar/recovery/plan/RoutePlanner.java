@@ -4,9 +4,9 @@ import io.cinnabar.recovery.RouteChoice;
 
 /** Chooses the route with the lower estimated time. Confined to the core thread. */
 public final class RoutePlanner {
-    // The initial rates were measured on one 32-core machine (journal/recovery.md). Only their ratio matters much.
-    private static final double INITIAL_REPLAY_BYTES_PER_SECOND = 400e6;
-    private static final double INITIAL_TRANSFER_BYTES_PER_SECOND = 1000e6;
+    // The initial rates were measured on one busy 32-core machine (journal/recovery.md). Their ratio matters most.
+    private static final double INITIAL_REPLAY_BYTES_PER_SECOND = 50e6;
+    private static final double INITIAL_TRANSFER_BYTES_PER_SECOND = 250e6;
 
     /** The marker's commit, the listing and the checkpoint's syncs. */
     private static final double TRANSFER_SETUP_SECONDS = 0.3;

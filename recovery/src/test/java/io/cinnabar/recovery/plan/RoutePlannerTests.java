@@ -22,7 +22,7 @@ class RoutePlannerTests {
 
     @Test
     void measuredRatesChangeTheChoice() {
-        for (int count = 0; count < 4; count++) {
+        for (int count = 0; count < 6; count++) {
             planner.recordRecovery(Route.TRANSFER, 100 * MB, 10_000_000_000L);
         }
         assertThat(planner.chooseRoute(createGap(500, 2400), true, true)).isEqualTo(Route.REPLAY);
