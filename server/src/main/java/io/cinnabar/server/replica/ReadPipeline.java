@@ -16,12 +16,12 @@ import java.util.TreeMap;
 final class ReadPipeline {
     private record Read(RequestBatch batch, RequestGroup group) {}
 
-    private record ConfirmedRound(long readIndex, List<Read> reads) {}
+    private record ConfirmedRead(long readIndex, RequestBatch batch, RequestGroup group) {}
 
     private final RequestSettings settings;
     private final AdmissionLimit limit;
     private final Map<Long, List<Read>> unconfirmedByRoundId = new TreeMap<>();
-    private final ArrayDeque<ConfirmedRound> confirmed = new ArrayDeque<>();
+    private final ArrayDeque<ConfirmedRead> confirmed = new ArrayDeque<>();
     private final ArrayDeque<RequestGroup> unanswered = new ArrayDeque<>();
     private List<Read> unrequested = new ArrayList<>();
     private long lastRoundId;
@@ -52,7 +52,7 @@ final class ReadPipeline {
     void onReadIndex(long roundId, long readIndex) {
         List<Read> reads = unconfirmedByRoundId.remove(roundId);
         if (reads != null) {
-            confirmed.add(new ConfirmedRound(readIndex, reads));
+            reads.forEach(read -> confirmed.add(new ConfirmedRead(readIndex, read.batch(), read.group())));
         }
     }
 
@@ -64,13 +64,11 @@ final class ReadPipeline {
     }
 
     void dispatchConfirmed(Engine engine, long dispatchedIndex) {
-        for (ConfirmedRound round; (round = confirmed.peek()) != null; confirmed.remove()) {
-            if (round.readIndex() > dispatchedIndex || !engine.hasReadCapacity()) {
+        for (ConfirmedRead read; (read = confirmed.peek()) != null; confirmed.remove()) {
+            if (read.readIndex() > dispatchedIndex || !engine.hasReadCapacity()) {
                 return;
             }
-            for (Read read : round.reads()) {
-                engine.dispatchReads(read.batch().envelopes(), 0, read.batch().count(), read.group()::complete);
-            }
+            engine.dispatchReads(read.batch().envelopes(), 0, read.batch().count(), read.group()::complete);
         }
     }
 
@@ -81,8 +79,9 @@ final class ReadPipeline {
             }
             oldest.refuse(Refusal.OVERLOADED);
         }
-        confirmed.removeIf(round -> round.reads().getLast().group().isAnswered()
-                && round.reads().getFirst().group().isAnswered());
+        while (!confirmed.isEmpty() && confirmed.getFirst().group().isAnswered()) {
+            confirmed.remove();
+        }
     }
 
     void refuseAll(Refusal refusal) {
