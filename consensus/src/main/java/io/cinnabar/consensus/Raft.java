@@ -242,10 +242,15 @@ public final class Raft {
 
     /**
      * Makes this replica stale because its stored state is damaged. It is not released before the next {@link
-     * #installSnapshot}, which discards the whole log and may lower the commit index, or a restart.
+     * #installSnapshot}, which discards the whole log and may lower the commit index. The mark survives restarts.
      */
     public void markDamaged() {
         guard.markDamaged();
+    }
+
+    /** Returns whether {@link #markDamaged} was called, in this or an earlier process, and no snapshot has followed. */
+    public boolean isAwaitingRepair() {
+        return guard.isAwaitingRepair();
     }
 
     /** Returns the entry, committed or not, or null if it is not in memory. Evicted entries are synced in the log. */

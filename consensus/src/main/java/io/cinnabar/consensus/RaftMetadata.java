@@ -15,7 +15,13 @@ public final class RaftMetadata {
         COPY,
         STALE,
         /** Declared usable by the operator, whatever the peers have witnessed. */
-        FORCED
+        FORCED,
+        /** Stale, and the stored state is wrong although its checksums may be right, so it must be replaced. */
+        DAMAGED;
+
+        boolean isStale() {
+            return this == STALE || this == DAMAGED;
+        }
     }
 
     long term;

@@ -32,7 +32,7 @@ final class RestartGuard {
     private long graceDeadlineMillis = NEVER;
     private boolean isProbeComplete;
     private boolean isConfirmed;
-    private boolean isAwaitingRepair;
+
     private long nextProbeMillis;
     private long nextCounterMillis;
     private long announcedCounter;
@@ -48,9 +48,11 @@ final class RestartGuard {
         peerNonces = new long[context.replicaCount + 1];
 
         DiskState diskState = metadata.getDiskState();
-        if (restartState.metadata().length == 0) {
+        if (restartState.metadata().length == 0 && restartState.baseIndex() > 0) {
+            setStale(DiskState.DAMAGED, "its metadata is lost, and may have marked its state as damaged");
+        } else if (restartState.metadata().length == 0) {
             setStale(DiskState.STALE, "its disk is empty");
-        } else if (restartState.isDamaged() && diskState != DiskState.FORCED) {
+        } else if (restartState.isDamaged() && diskState != DiskState.FORCED && !isAwaitingRepair()) {
             setStale(DiskState.STALE, "its disk is damaged");
         } else if (restartState.isCopy() && diskState == DiskState.INTACT) {
             setStale(DiskState.COPY, "its metadata file is a copy");
@@ -58,7 +60,7 @@ final class RestartGuard {
     }
 
     VotingState getVotingState() {
-        if (metadata.getDiskState() == DiskState.STALE) {
+        if (metadata.getDiskState().isStale()) {
             return VotingState.STALE;
         }
         if (metadata.getDiskState() == DiskState.COPY) {
@@ -80,7 +82,7 @@ final class RestartGuard {
     }
 
     boolean isAwaitingRepair() {
-        return isAwaitingRepair;
+        return metadata.getDiskState() == DiskState.DAMAGED;
     }
 
     void tick() {
@@ -140,7 +142,7 @@ final class RestartGuard {
         } else if (diskState == DiskState.COPY) {
             setStale(DiskState.STALE, reason); // This incarnation has been stale from its start.
         } else if (diskState == DiskState.INTACT) {
-            becomeStale(reason);
+            becomeStale(DiskState.STALE, reason);
         }
     }
 
@@ -154,7 +156,7 @@ final class RestartGuard {
     /** Reports that this replica durably holds the leader's log through the join index of its incarnation. */
     void onCaughtUp() {
         // A log can be complete while the checkpoint that it continues is still being replaced.
-        boolean isRepairing = isAwaitingRepair || (getVotingState() == VotingState.STALE && context.isCatchingUp());
+        boolean isRepairing = isAwaitingRepair() || (getVotingState() == VotingState.STALE && context.isCatchingUp());
         if (isProbeComplete && !isRepairing) {
             confirm();
         }
@@ -178,21 +180,20 @@ final class RestartGuard {
     }
 
     void markDamaged() {
-        isAwaitingRepair = true;
-        becomeStale("its stored state is damaged");
+        becomeStale(DiskState.DAMAGED, "its stored state is damaged");
     }
 
     void onLogReplaced() {
-        if (isAwaitingRepair) {
-            isAwaitingRepair = false;
+        if (isAwaitingRepair()) {
+            metadata.setDiskState(DiskState.STALE);
             incarnation = context.createUniqueId();
         }
     }
 
-    private void becomeStale(String reason) {
+    private void becomeStale(DiskState diskState, String reason) {
         isConfirmed = false;
         incarnation = context.createUniqueId();
-        setStale(DiskState.STALE, reason);
+        setStale(diskState, reason);
         if (context.getRole().getRole() != Role.FOLLOWER) {
             context.becomeFollower();
         }

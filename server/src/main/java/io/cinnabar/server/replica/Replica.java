@@ -100,6 +100,9 @@ public final class Replica implements RequestHandler, AutoCloseable {
         replica.core.execute(() -> {
             replica.raft.tick(environment.getNanos(), environment.wallClock().getAsLong());
             replica.recovery.start();
+            if (replica.raft.isAwaitingRepair()) {
+                replica.recovery.requestRepair();
+            }
         });
         return replica;
     }
@@ -235,6 +238,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private void distrustState(String cause) {
         LOGGER.error("the state will be replaced by that of the peers: {}", cause);
         repairCount++;
+        observer.onStateDistrusted();
         requests.setRefusal(Refusal.RECOVERING);
         state.abandonWork();
         raft.markDamaged();

@@ -14,4 +14,7 @@ public interface ReplicaObserver {
     default void onEntryDispatched(LogEntry entry) {}
 
     default void onDigestComputed(StateDigest digest) {}
+
+    /** The replica has found its state damaged or diverged. Its next metadata write records that. */
+    default void onStateDistrusted() {}
 }
