@@ -121,6 +121,9 @@ final class CatchUp implements Transfer.Listener {
 
     /** Returns the first entry that peers should keep for this replica. */
     long getNeededIndex() {
+        if (transfer != null && !isRepairNeeded && !transfer.isDigestAgreed()) {
+            return host.getCommitIndex() + 1; // Only a replay can decide between peers that disagree.
+        }
         if (puller != null) {
             return puller.getNextIndex();
         }
@@ -196,15 +199,19 @@ final class CatchUp implements Transfer.Listener {
         puller.enableAppend();
         scheduler.setSuppliers(List.of(puller));
         if (isRepairDeferred) {
+            // The snapshot has just cleared the host's record of the damage, which this state still has.
             isRepairDeferred = false;
-            requestRepair();
+            stateFactory
+                    .damageHandler()
+                    .accept(new DamagedSegmentException(
+                            "the state at index=%d was found damaged while it was committed".formatted(point.index())));
         }
     }
 
     @Override
     public void onTransferFailed(String reason, @Nullable RuntimeException cause) {
         LOG.warn("The state transfer failed and will be planned again: {}", reason);
-        transferFailureCount++;
+        transferFailureCount += transfer != null && transfer.isDisputed() ? MAX_TRANSFER_FAILURES : 1;
         // A hash mismatch may come from a wrong prefix in the local checkpoint as well as from a peer.
         isCheckpointTrusted &= !(cause instanceof DamagedSegmentException) && !isRepairDeferred;
         isRepairNeeded |= isRepairDeferred;

@@ -87,4 +87,29 @@ public record RecoverySettings(
                 48 * MIB,
                 1024 * MIB);
     }
+
+    /** Returns these settings with other values for the limits that a simulation would otherwise never reach. */
+    public RecoverySettings withLimits(
+            long newMaxBacklogEntries, long newProgressIntervalNanos, long newMaxSnapshotRetainedBytes) {
+        return new RecoverySettings(
+                route,
+                chunkBytes,
+                streamCount,
+                maxWindow,
+                feedBufferBytes,
+                pullBufferBytes,
+                newMaxBacklogEntries,
+                probeIntervalNanos,
+                planTimeoutNanos,
+                requestTimeoutNanos,
+                markerTimeoutNanos,
+                leaseNanos,
+                maxStallNanos,
+                newProgressIntervalNanos,
+                newMaxSnapshotRetainedBytes,
+                detailsBytesPerSecond,
+                maxSourceTasks,
+                minSourceBytesPerSecond,
+                maxSourceBytesPerSecond);
+    }
 }

@@ -13,6 +13,7 @@ import io.cinnabar.recovery.message.MessageCodec;
 import io.cinnabar.recovery.message.SnapshotMarker;
 import io.cinnabar.storage.LogPoint;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +28,12 @@ final class LeaseClient {
     private final long minIndex;
     private final long startNanos;
     private final Map<Integer, Long> offerNanosByPeerId = new TreeMap<>();
-    private final Map<Integer, Long> digestsByPeerId = new TreeMap<>();
+    private final DigestTally digests = new DigestTally();
     private @Nullable LogPoint point;
     private long proposalNanos;
     private long renewalNanos;
     private long lastHeldNanos;
+    private long firstDigestNanos;
 
     /** @param minIndex a snapshot below this index is useless */
     LeaseClient(RecoveryContext context, SourceSet sources, long sessionId, long minIndex) {
@@ -52,7 +54,7 @@ final class LeaseClient {
     }
 
     boolean isHeldBy(Source source) {
-        return offerNanosByPeerId.containsKey(source.getPeerId());
+        return offerNanosByPeerId.containsKey(source.getPeerId()) && !digests.isOutvoted(source.getPeerId());
     }
 
     /** Returns whether no peer has held the snapshot for so long that a new session should start. */
@@ -61,16 +63,19 @@ final class LeaseClient {
         return context.getNanos() - lastHeldNanos > (point == null ? 2 * timeoutNanos : timeoutNanos / 2);
     }
 
-    boolean hasDigest() {
-        return !digestsByPeerId.isEmpty();
+    OptionalLong findAgreedDigest() {
+        return digests.findAgreedDigest();
     }
 
-    /** Returns whether at least half of the digests that the peers have reported equal {@code digest}. */
-    boolean isDigestConfirmed(long digest) {
-        long equalCount = digestsByPeerId.values().stream()
-                .filter(other -> other == digest)
-                .count();
-        return 2 * equalCount >= digestsByPeerId.size();
+    /** Returns whether the peers' digests differ, and no further report has decided between them. */
+    boolean isDisputed() {
+        return digests.isTied()
+                && (digests.getReportCount() == sources.getAll().size()
+                        || isDigestOverdue(context.settings().markerTimeoutNanos()));
+    }
+
+    private boolean isDigestOverdue(long timeoutNanos) {
+        return digests.getReportCount() > 0 && context.getNanos() - firstDigestNanos > timeoutNanos;
     }
 
     boolean acceptOffer(int peerId, LeaseOffer offer) {
@@ -87,7 +92,8 @@ final class LeaseClient {
         lastHeldNanos = context.getNanos();
         offerNanosByPeerId.put(peerId, lastHeldNanos);
         if (offer.hasDigest()) {
-            digestsByPeerId.put(peerId, offer.digest());
+            firstDigestNanos = digests.getReportCount() == 0 ? lastHeldNanos : firstDigestNanos;
+            digests.add(peerId, offer.digest());
         }
         return true;
     }
@@ -108,6 +114,9 @@ final class LeaseClient {
         offerNanosByPeerId.values().removeIf(offerNanos -> nowNanos - offerNanos > settings.leaseNanos());
         if (!offerNanosByPeerId.isEmpty()) {
             lastHeldNanos = nowNanos;
+        }
+        if (isDigestOverdue(offerNanosByPeerId.size() > 1 ? settings.leaseNanos() : settings.planTimeoutNanos())) {
+            digests.acceptSingleReport();
         }
         if (nowNanos - renewalNanos < settings.probeIntervalNanos()) {
             return;

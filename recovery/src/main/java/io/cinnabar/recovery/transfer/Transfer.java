@@ -14,6 +14,7 @@ import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.CheckpointWriter;
 import io.cinnabar.storage.file.StorageException;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +97,15 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         leases.handleDisconnection(peerId);
     }
 
+    public boolean isDigestAgreed() {
+        return leases.findAgreedDigest().isPresent();
+    }
+
+    /** Returns whether the peers' digests differ and none has a majority. */
+    public boolean isDisputed() {
+        return leases.isDisputed();
+    }
+
     public long getChangedBytes() {
         return download == null ? 0 : download.fetcher().getChangedBytes();
     }
@@ -105,11 +115,13 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
             return;
         }
         leases.tick(download == null ? Long.MIN_VALUE : download.fetcher().getFirstNeededKey());
-        boolean isComplete = download != null && download.fetcher().getPendingCount() == 0 && leases.hasDigest();
+        boolean isComplete = download != null && download.fetcher().getPendingCount() == 0 && isDigestAgreed();
         if (isComplete) {
             return;
         }
-        if (leases.isLost()) {
+        if (isDisputed()) {
+            endWithFailure("the peers' digests differ, and none has a majority", null);
+        } else if (leases.isLost()) {
             endWithFailure("no peer holds the snapshot", null);
         } else if (context.getNanos() - progressNanos > context.settings().maxStallNanos()) {
             endWithFailure("no peer has sent anything for too long", null);
@@ -118,17 +130,18 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         }
     }
 
-    /** Commits the checkpoint once every segment has arrived and a peer has reported its digest. */
+    /** Commits the checkpoint once every segment has arrived and the peers agree on the digest. */
     public void commitIfComplete() {
         if (phase != Phase.FETCHING || download == null || download.fetcher().getPendingCount() > 0) {
             return;
         }
         timeline.recordEvent("segments_received");
-        if (!leases.hasDigest() || isSaving) {
+        OptionalLong agreedDigest = leases.findAgreedDigest();
+        if (agreedDigest.isEmpty() || isSaving) {
             return;
         }
         long digest = download.fetcher().getDigest();
-        if (!leases.isDigestConfirmed(digest)) {
+        if (digest != agreedDigest.getAsLong()) {
             fail(new DamagedSegmentException("digest=%x of the received state differs from the peers' at index=%d"
                     .formatted(digest, getSnapshotIndex())));
             return;
