@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
     private static final List<Integer> REPLICA_COUNTS = List.of(3, 3, 3, 5, 5, 5, 5, 7);
 
+    /** Above the log's highest write rate, since no replica can catch up over a slower link. */
+    private static final long FAULTLESS_BULK_BYTES_PER_SECOND = 1_000_000;
+
     /**
      * What a run did.
      *
@@ -58,14 +61,14 @@ public final class Simulation {
     private static void runCluster(SimulatedCluster cluster) {
         SimulationContext context = cluster.getContext();
         if (context.drawChance(0.5)) {
-            cluster.getNetwork().setBulkBytesPerSecond(context.drawLogUniform(100_000, 2_000_000));
+            cluster.getNetwork().setBulkBytesPerSecond(context.drawLogUniform(50_000, 2_000_000));
         }
         cluster.getMachines().forEach(SimulatedMachine::start);
         Workload workload =
                 new Workload(context, (int) context.drawLogUniform(2, 24), (int) context.drawLogUniform(16, 2048));
-        int clientCount = context.random().nextInt(2, 7);
+        int clientCount = (int) context.drawLogUniform(2, 20);
         long intervalNanos =
-                clientCount * context.drawLogUniform(8 * EventQueue.MILLISECOND, 60 * EventQueue.MILLISECOND);
+                clientCount * context.drawLogUniform(6 * EventQueue.MILLISECOND, 60 * EventQueue.MILLISECOND);
         List<SimulatedClient> clients = Stream.generate(() -> new SimulatedClient(cluster, workload, intervalNanos))
                 .limit(clientCount)
                 .toList();
@@ -73,11 +76,13 @@ public final class Simulation {
             context.events().runFor(context.random().nextLong(500, 1500) * EventQueue.MILLISECOND);
         }
         FaultInjector faults = new FaultInjector(cluster);
-        context.events().runFor(context.drawLogUniform(2 * EventQueue.SECOND, 8 * EventQueue.SECOND));
+        long maxSeconds = context.drawChance(0.03) ? 60 : 8;
+        context.events().runFor(context.drawLogUniform(2 * EventQueue.SECOND, maxSeconds * EventQueue.SECOND));
         faults.stop();
         if (context.drawChance(0.3)) {
             clients.forEach(SimulatedClient::stop); // Recovery must not depend on traffic.
         }
+        cluster.getNetwork().setBulkBytesPerSecond(FAULTLESS_BULK_BYTES_PER_SECOND);
         ProgressChecker.checkProgress(cluster, cluster.getMachines());
     }
 }

@@ -1,5 +1,6 @@
 package io.cinnabar.verification.simulation.client;
 
+import io.cinnabar.engine.segment.SegmentTable;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.BookingStatus;
@@ -22,11 +23,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Draws commands and reads of every kind over a few small departures, of which the first ones are the busiest. */
 public final class Workload {
     public static final int STOP_COUNT = 5;
     public static final int SEATS_PER_COACH = 12;
+
+    /** Sweeps reach only the first buckets in the few seconds of a simulation. */
+    private static final int SWEPT_BUCKET_COUNT = 48;
 
     private static final LocalDate SERVICE_DATE = LocalDate.of(2027, 3, 1);
     private static final List<Stop> STOPS = IntStream.range(0, STOP_COUNT)
@@ -48,9 +53,11 @@ public final class Workload {
         this.context = context;
         this.maxDetailsBytes = maxDetailsBytes;
         random = context.random();
-        String prefix = "T" + random.nextInt(1000) + "-";
-        departures = IntStream.range(0, departureCount)
-                .mapToObj(index -> createDepartureId(prefix + index))
+
+        departures = Stream.iterate(random.nextInt(1_000_000), number -> number + 1)
+                .map(number -> createDepartureId("T" + number))
+                .filter(departure -> SegmentTable.getSweepBucket(departure.getSegmentKey()) < SWEPT_BUCKET_COUNT)
+                .limit(departureCount)
                 .toList();
         departures.forEach(departure -> plannedCommands.add(createLoadCommand(departure)));
     }

@@ -31,13 +31,8 @@ public record MachineProfile(
 
     /** Draws speeds, and sizes so small that a few seconds of traffic reach every limit. Timeouts are production's. */
     public static MachineProfile draw(SimulationContext context) {
-        return draw(
-                context,
-                context.drawElement(List.of(RouteChoice.values())),
-                context.drawLogUniform(16 * KIB, 2048 * KIB));
-    }
-
-    public static MachineProfile draw(SimulationContext context, RouteChoice route, long retentionBytes) {
+        RouteChoice route = context.drawElement(List.of(RouteChoice.values()));
+        long retentionBytes = context.drawLogUniform(16 * KIB, 2048 * KIB);
         SplittableRandom random = context.random();
         RequestSettings requests = RequestSettings.DEFAULT;
         ReplicaSettings settings = new ReplicaSettings(
@@ -52,7 +47,11 @@ public record MachineProfile(
                         .withPacing((int) context.drawLogUniform(1, 16), 0, random.nextInt(1, 4))
                         .withWindow(context.drawLogUniform(KIB, 64 * KIB), 256 * KIB, 8 << random.nextInt(6)),
                 CheckpointSettings.TINY,
-                RecoverySettings.create(route, (int) context.drawLogUniform(256, 8 * KIB)),
+                RecoverySettings.create(route, (int) context.drawLogUniform(256, 8 * KIB))
+                        .withLimits(
+                                context.drawLogUniform(10, 500),
+                                context.drawLogUniform(EventQueue.MILLISECOND, EventQueue.SECOND),
+                                context.drawLogUniform(64 * KIB, 4096 * KIB)),
                 new RequestSettings(
                         (int) context.drawLogUniform(2 * KIB, 256 * KIB),
                         random.nextInt(1, 4),

@@ -13,6 +13,7 @@ import io.cinnabar.verification.simulation.check.Invariant;
 public final class ReplicaChecker implements ReplicaObserver {
     private final SimulationContext context;
     private final int replicaId;
+    private final Runnable distrustListener;
     private long dispatchedIndex;
     private long matchingDigestIndex;
     private boolean mayBeDiverged;
@@ -21,7 +22,8 @@ public final class ReplicaChecker implements ReplicaObserver {
     private long planMillis = -1;
     private int repairCount;
 
-    ReplicaChecker(SimulationContext context, int replicaId) {
+    ReplicaChecker(SimulationContext context, int replicaId, Runnable distrustListener) {
+        this.distrustListener = distrustListener;
         this.context = context;
         this.replicaId = replicaId;
     }
@@ -36,7 +38,7 @@ public final class ReplicaChecker implements ReplicaObserver {
         return matchingDigestIndex;
     }
 
-    /** Returns whether the replica executed a command wrongly, and has not shown a correct later digest since. */
+    /** Returns whether the replica executed a command wrongly, and may still restart with the result. */
     public boolean mayBeDiverged() {
         return mayBeDiverged;
     }
@@ -63,6 +65,16 @@ public final class ReplicaChecker implements ReplicaObserver {
         } else if (!mayBeDiverged) {
             throw Invariant.DIGEST_MATCHES_ORACLE.createViolation("replicaId=%d computed %s", replicaId, digest);
         }
+    }
+
+    @Override
+    public void onStateDistrusted() {
+        distrustListener.run();
+    }
+
+    /** From here on no crash may bring a wrong state back. */
+    void onDistrustRecorded() {
+        mayBeDiverged = false;
     }
 
     void onStateCorrupted() {

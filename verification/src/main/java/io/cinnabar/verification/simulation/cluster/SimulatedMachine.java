@@ -35,8 +35,11 @@ public final class SimulatedMachine {
     private @Nullable StorageException storageFailure;
     private byte @Nullable [] corruptedEnvelope;
     private Runnable exitListener = () -> {};
+    private Runnable repairListener = () -> {};
+    private Consumer<byte[]> executionListener = _ -> {};
     private long wallOffsetMillis;
     private int startCount;
+    private boolean isDraining;
 
     SimulatedMachine(
             SimulationContext context, SimulatedNetwork network, DirectoryIdentity identity, MachineProfile profile) {
@@ -46,7 +49,7 @@ public final class SimulatedMachine {
         this.profile = profile;
         disk = new MemoryFileSystem(
                 "replica-" + identity.replicaId(), context.random().nextLong());
-        checker = new ReplicaChecker(context, identity.replicaId());
+        checker = new ReplicaChecker(context, identity.replicaId(), this::handleDistrust);
         ReplicaStorage.format(disk, identity);
     }
 
@@ -76,6 +79,16 @@ public final class SimulatedMachine {
         exitListener = listener;
     }
 
+    /** Sets what runs, in a step of its own, once the replica has recorded on its disk that it needs a repair. */
+    public void setRepairListener(Runnable listener) {
+        repairListener = listener;
+    }
+
+    /** Sets what receives the envelope of each command, just before a worker executes it. */
+    public void setExecutionListener(Consumer<byte[]> listener) {
+        executionListener = listener;
+    }
+
     public void setWallOffsetMillis(long offsetMillis) {
         context.trace("replica %d: wallOffsetMillis=%d", getId(), offsetMillis);
         wallOffsetMillis = offsetMillis;
@@ -94,9 +107,10 @@ public final class SimulatedMachine {
         return process != null;
     }
 
-    /** Returns whether the process runs, and is neither paused nor stalled. */
+    /** Returns whether the process runs, and is not paused, stalled or draining. */
     public boolean isResponsive() {
         return process != null
+                && !isDraining
                 && !process.threads().isPaused()
                 && !process.threads().isStalled();
     }
@@ -131,6 +145,7 @@ public final class SimulatedMachine {
             checker.countEvents(ended.replica().getStatus());
             checker.onProcessEnded();
             process = null;
+            isDraining = false;
             corruptedEnvelope = null;
             ended.threads().stop();
             ended.replica().close();
@@ -166,12 +181,19 @@ public final class SimulatedMachine {
     public void drain() {
         context.trace("replica %d: drain", getId());
         Process draining = requireProcess();
+        isDraining = true;
         draining.replica().drain(() -> draining.threads().schedule(ExecutorKind.CORE, 0, this::exit));
     }
 
-    /** Makes the current process execute the command wrongly. The command must end with a booking's details. */
+    /** Makes the process execute the command wrongly, if it does within a second. It must end with details. */
     public void corruptExecution(TrackedCommand command) {
         corruptedEnvelope = command.getEnvelope();
+        context.events().schedule(EventQueue.SECOND, () -> corruptedEnvelope = null);
+    }
+
+    /** Returns whether a wrong execution is about to happen, or has happened and is not yet detected. */
+    public boolean mayDiverge() {
+        return corruptedEnvelope != null || checker.mayBeDiverged();
     }
 
     public void administer(AdminRequest request) {
@@ -204,7 +226,7 @@ public final class SimulatedMachine {
         SimulatedThreads threads = new SimulatedThreads(context, profile, this::runTask);
         ReplicaEnvironment environment = new ReplicaEnvironment(
                 identity,
-                () -> new FaultyStateMachine(InventoryStateMachine.create(), this::shouldCorrupt),
+                () -> new InterceptedStateMachine(InventoryStateMachine.create(), this::interceptCommand),
                 disk,
                 network.createTransport(getId()),
                 threads.getExecutors(),
@@ -218,14 +240,21 @@ public final class SimulatedMachine {
         network.onProcessStarted(getId());
     }
 
-    private boolean shouldCorrupt(byte[] envelope) {
-        if (!Arrays.equals(envelope, corruptedEnvelope)) {
-            return false;
+    private void handleDistrust() {
+        requireProcess().threads().notifyAfterMetadataWrite(() -> {
+            checker.onDistrustRecorded();
+            context.events().schedule(0, repairListener);
+        });
+    }
+
+    private void interceptCommand(byte[] envelope) {
+        executionListener.accept(envelope);
+        if (Arrays.equals(envelope, corruptedEnvelope)) {
+            context.trace("replica %d: wrong execution", getId());
+            envelope[envelope.length - 1] ^= 1;
+            corruptedEnvelope = null;
+            checker.onStateCorrupted();
         }
-        context.trace("replica %d: wrong execution", getId());
-        corruptedEnvelope = null;
-        checker.onStateCorrupted();
-        return true;
     }
 
     private void scheduleTick(Process target, long intervalNanos) {

@@ -14,6 +14,7 @@ final class SimulatedThreads {
     private final SimulationContext context;
     private final Consumer<Runnable> taskRunner;
     private final ReplicaExecutors executors;
+    private final List<Runnable> metadataListeners = new ArrayList<>();
     private final long[] stallEndNanos = new long[ExecutorKind.values().length];
     private final long[] completedCounts = new long[ExecutorKind.values().length];
     private final List<Runnable> pausedSteps = new ArrayList<>();
@@ -24,10 +25,11 @@ final class SimulatedThreads {
     SimulatedThreads(SimulationContext context, MachineProfile profile, Consumer<Runnable> taskRunner) {
         this.context = context;
         this.taskRunner = taskRunner;
+        Executor metadata = new SerialExecutor(ExecutorKind.METADATA, profile.diskNanos());
         executors = new ReplicaExecutors(
                 new SerialExecutor(ExecutorKind.CORE, profile.coreNanos()),
                 new SerialExecutor(ExecutorKind.LOG, profile.diskNanos()),
-                new SerialExecutor(ExecutorKind.METADATA, profile.diskNanos()),
+                task -> metadata.execute(attachMetadataListeners(task)),
                 IntStream.range(0, profile.settings().engine().workerCount())
                         .<Executor>mapToObj(index -> new SerialExecutor(
                                 index == 0 ? ExecutorKind.FIRST_WORKER : ExecutorKind.OTHER_WORKERS,
@@ -54,6 +56,11 @@ final class SimulatedThreads {
         stallEndNanos[kind.ordinal()] = context.events().getNanos() + durationNanos;
     }
 
+    /** Runs {@code listener} after the first metadata write that is requested from now on. */
+    void notifyAfterMetadataWrite(Runnable listener) {
+        metadataListeners.add(listener);
+    }
+
     boolean isPaused() {
         return isPaused;
     }
@@ -75,6 +82,15 @@ final class SimulatedThreads {
 
     void stop() {
         isStopped = true;
+    }
+
+    private Runnable attachMetadataListeners(Runnable write) {
+        List<Runnable> listeners = List.copyOf(metadataListeners);
+        metadataListeners.clear();
+        return () -> {
+            write.run();
+            listeners.forEach(Runnable::run);
+        };
     }
 
     private void runStep(ExecutorKind kind, Runnable task) {

@@ -1,16 +1,9 @@
 package io.cinnabar.verification.simulation.fault;
 
-import io.cinnabar.protocol.inventory.BookingId;
-import io.cinnabar.protocol.inventory.Command;
-import io.cinnabar.protocol.inventory.DepartureId;
-import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.storage.file.MemoryFileSystem.Image;
 import io.cinnabar.storage.file.MemoryFileSystem.RestoreMode;
 import io.cinnabar.verification.simulation.check.Counter;
-import io.cinnabar.verification.simulation.check.TrackedCommand;
-import io.cinnabar.verification.simulation.client.Attempt;
-import io.cinnabar.verification.simulation.client.Workload;
 import io.cinnabar.verification.simulation.cluster.ExecutorKind;
 import io.cinnabar.verification.simulation.cluster.SimulatedCluster;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
@@ -19,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * The faults that destroy data that a replica had synced or computed. At most a minority of the replicas is affected at
@@ -36,8 +28,10 @@ final class DataFaults {
         /** A flipped bit may stay unnoticed for any time, so the replica stays a victim until its disk is erased. */
         boolean hasLatentDamage;
 
+        boolean mayStoreWrongState;
         boolean isRollbackHidden;
         int servingStartCount;
+        int servingRepairCount;
         long servingWriteCount;
     }
 
@@ -67,17 +61,18 @@ final class DataFaults {
     void releaseRecoveredVictims() {
         for (SimulatedMachine machine : cluster.listMachines(this::isVictim)) {
             Victim victim = getVictim(machine);
-            if (!machine.isServing()
-                    || !machine.getStatus().isVoting()
-                    || machine.getStatus().lagEntries() > 0) {
+            if (!machine.isServing() || !machine.getStatus().isVoting() || machine.mayDiverge()) {
                 continue;
             }
             long writeCount = machine.getCompletedCount(ExecutorKind.METADATA);
-            if (victim.servingStartCount != machine.getStartCount()) {
+            int repairCount = machine.getStatus().repairCount();
+            if (victim.servingStartCount != machine.getStartCount() || victim.servingRepairCount != repairCount) {
+                victim.servingRepairCount = repairCount;
                 victim.servingStartCount = machine.getStartCount();
                 victim.servingWriteCount = writeCount;
             } else if (writeCount >= victim.servingWriteCount + WRITES_AFTER_RELEASE) {
                 victim.isRollbackHidden = false;
+                victim.mayStoreWrongState = false;
                 if (!victim.hasLatentDamage) {
                     context.trace("replica %d: no longer counts as faulty", machine.getId());
                     victimsById.remove(machine.getId());
@@ -89,7 +84,9 @@ final class DataFaults {
     /** Copies the directory for a later restore. A copy of damaged data would bring the damage back unnoticed. */
     void copyDisk(SimulatedMachine machine) {
         List<Image> images = imagesById.computeIfAbsent(machine.getId(), _ -> new ArrayList<>());
-        if (images.size() < MAX_IMAGE_COUNT && !(isVictim(machine) && getVictim(machine).hasLatentDamage)) {
+        Victim victim = victimsById.get(machine.getId());
+        if (images.size() < MAX_IMAGE_COUNT
+                && (victim == null || !(victim.hasLatentDamage || victim.mayStoreWrongState))) {
             context.trace("replica %d: copy the disk", machine.getId());
             images.add(machine.getDisk().copy());
         }
@@ -109,7 +106,10 @@ final class DataFaults {
      */
     void restoreDisk(SimulatedMachine machine, RestoreMode mode, boolean isHiddenAllowed) {
         List<Image> images = imagesById.getOrDefault(machine.getId(), List.of());
-        if (images.isEmpty()) {
+        // Old metadata beside a wrong checkpoint would undo the detection, and so be a new divergence.
+        boolean keepsWrongState =
+                mode == RestoreMode.OVERWRITE_IN_PLACE && isVictim(machine) && getVictim(machine).mayStoreWrongState;
+        if (images.isEmpty() || keepsWrongState) {
             return;
         }
         Image image = context.drawElement(images);
@@ -145,23 +145,9 @@ final class DataFaults {
         }
     }
 
-    /** Makes the replica store wrong details for a booking that no client reads, so that only digests can tell. */
     void corruptState(SimulatedMachine machine) {
-        DepartureId departure = Workload.createDepartureId("unread");
-        Command.Buy purchase = new Command.Buy(
-                new BookingId(0, context.random().nextLong()),
-                List.of(new LineRequest.BestAvailable(departure, 0, 1, 1, 1)),
-                new byte[16]);
-        List<TrackedCommand> commands = Stream.<Command<?>>of(Workload.createLoadCommand(departure), purchase)
-                .map(command -> context.oracle().trackCommand(command, 10_000))
-                .toList();
-        List<SimulatedMachine> correctMachines =
-                cluster.listMachines(other -> !isVictim(other) && !other.equals(machine) && other.isServing());
-        if (!correctMachines.isEmpty()) {
-            machine.corruptExecution(commands.getLast());
-            getVictim(machine).hasLatentDamage = true;
-            Attempt.sendCommands(context, context.drawElement(correctMachines), commands);
-        }
+        getVictim(machine).mayStoreWrongState = true;
+        Divergence.inject(cluster, machine);
     }
 
     private Victim getVictim(SimulatedMachine machine) {

@@ -19,8 +19,9 @@ import java.util.SplittableRandom;
 
 /**
  * Injects faults at random times. Each seed enables a random subset of the kinds, so that some seeds concentrate on a
- * few. Any number of replicas may crash, pause or be cut off at once; {@link DataFaults} limits the loss of data. While
- * a hidden rollback is unresolved no fault is added, since more than a minority of faults then makes it undecidable.
+ * few. Any number of replicas may crash, pause or be cut off at once; {@link DataFaults} limits the loss of data. A
+ * hidden rollback and a wrong execution can be revealed only by the peers, so they happen only while enough of those
+ * are healthy, and no fault is added until then.
  */
 public final class FaultInjector {
     private enum Fault {
@@ -36,6 +37,7 @@ public final class FaultInjector {
         CLUSTER_POWER_LOSS,
         DRAIN,
         LEADERSHIP_TRANSFER,
+        CHECKPOINT_REQUEST,
         IO_ERROR,
         FULL_DISK,
         CLOCK_JUMP,
@@ -71,7 +73,10 @@ public final class FaultInjector {
             faults.add(context.drawElement(List.of(Fault.values())));
         }
         context.trace("faults=%s", faults);
-        cluster.getMachines().forEach(machine -> machine.setExitListener(() -> handleExit(machine)));
+        for (SimulatedMachine machine : cluster.getMachines()) {
+            machine.setExitListener(() -> handleExit(machine));
+            machine.setRepairListener(() -> interruptRepair(machine));
+        }
         scheduleFault();
     }
 
@@ -92,10 +97,29 @@ public final class FaultInjector {
         context.events().schedule(random.nextLong(2 * intervalNanos), () -> {
             if (!isStopped) {
                 dataFaults.releaseRecoveredVictims();
-                if (!dataFaults.hasHiddenRollback()) {
+                if (isDivergenceUndetected()) {
+                    requestDigest(context.drawElement(cluster.getMachines()));
+                } else if (!dataFaults.hasHiddenRollback()) {
                     injectFault(context.drawElement(faults), drawTarget());
                 }
                 scheduleFault();
+            }
+        });
+    }
+
+    private void requestDigest(SimulatedMachine machine) {
+        machine.administer(random.nextBoolean() ? AdminRequest.CHECKPOINT : AdminRequest.COMPUTE_DIGEST);
+    }
+
+    private boolean isDivergenceUndetected() {
+        return cluster.getMachines().stream().anyMatch(SimulatedMachine::mayDiverge);
+    }
+
+    /** A repair is too short for faults at random times to hit it often. */
+    private void interruptRepair(SimulatedMachine machine) {
+        context.events().schedule(context.drawLogUniform(1000, 300 * MILLISECOND), () -> {
+            if (!isStopped && !isDivergenceUndetected() && !dataFaults.hasHiddenRollback() && random.nextBoolean()) {
+                injectFault(context.drawElement(List.of(Fault.CRASH, Fault.POWER_LOSS, Fault.CRASH_IN_WRITE)), machine);
             }
         });
     }
@@ -127,6 +151,7 @@ public final class FaultInjector {
                 cluster.getMachines().forEach(this::losePower);
             }
             case POWER_LOSS -> losePower(machine);
+            case CHECKPOINT_REQUEST -> requestDigest(machine);
             case CRASH_IN_WRITE -> machine.getDisk().crashAfter(context.drawLogUniform(1, 64) - 1);
             case IO_ERROR -> machine.getDisk().failAfter(context.drawLogUniform(1, 64) - 1);
             case FULL_DISK -> fillDisk(machine);
@@ -170,10 +195,22 @@ public final class FaultInjector {
             return;
         }
         switch (fault) {
-            case BIT_FLIP -> dataFaults.flipBit(machine);
+            case BIT_FLIP -> {
+                for (long count = context.drawLogUniform(1, 8); count > 0; count--) {
+                    dataFaults.flipBit(machine);
+                }
+                if (random.nextBoolean()) {
+                    machine.kill(); // A restart reads the files before the scrubber does.
+                }
+            }
             case ERASURE -> dataFaults.eraseDisk(machine);
             case RESTORE -> restoreDisk(machine);
-            default -> dataFaults.corruptState(machine);
+            default -> {
+                if (networkFaultCount == 0 && cluster.getMachines().stream().allMatch(FaultInjector::isHealthy)) {
+                    cluster.getMachines().forEach(FaultInjector::cancelDiskFaults);
+                    dataFaults.corruptState(machine);
+                }
+            }
         }
         if (!machine.isRunning()) {
             scheduleStart(machine);
@@ -181,10 +218,8 @@ public final class FaultInjector {
     }
 
     private void restoreDisk(SimulatedMachine machine) {
-        int faultyCount = cluster.listMachines(other -> other.equals(machine)
-                        || !other.isResponsive()
-                        || !other.isServing()
-                        || dataFaults.isVictim(other))
+        int faultyCount = cluster.listMachines(
+                        other -> other.equals(machine) || !isHealthy(other) || dataFaults.isVictim(other))
                 .size();
         boolean isHiddenAllowed = networkFaultCount == 0 && faultyCount <= cluster.getToleratedFaultCount();
         dataFaults.restoreDisk(machine, context.drawElement(List.of(RestoreMode.values())), isHiddenAllowed);
@@ -282,6 +317,10 @@ public final class FaultInjector {
 
     private void count(Counter counter) {
         context.counters().increment(counter);
+    }
+
+    private static boolean isHealthy(SimulatedMachine machine) {
+        return machine.isResponsive() && machine.isServing();
     }
 
     private static void cancelDiskFaults(SimulatedMachine machine) {

@@ -5,10 +5,10 @@ import io.cinnabar.engine.StateMachine;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
 import java.util.Arrays;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 
-/** Executes chosen commands with the last bit flipped, as a machine with faulty memory might. */
-record FaultyStateMachine(StateMachine delegate, Predicate<byte[]> isCorrupted) implements StateMachine {
+/** Executes a copy of each command, which {@code interceptor} sees first and may corrupt. */
+record InterceptedStateMachine(StateMachine delegate, Consumer<byte[]> interceptor) implements StateMachine {
     @Override
     public int getPartCount() {
         return delegate.getPartCount();
@@ -32,9 +32,7 @@ record FaultyStateMachine(StateMachine delegate, Predicate<byte[]> isCorrupted) 
     @Override
     public void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
         byte[] envelope = Arrays.copyOfRange(array, offset, offset + Envelope.getLength(array, offset));
-        if (isCorrupted.test(envelope)) {
-            envelope[envelope.length - 1] ^= 1;
-        }
+        interceptor.accept(envelope);
         delegate.executeCommand(envelope, 0, context, result);
     }
 

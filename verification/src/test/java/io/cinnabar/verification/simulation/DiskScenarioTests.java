@@ -1,0 +1,230 @@
+package io.cinnabar.verification.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.recovery.RouteChoice;
+import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.file.MemoryFileSystem;
+import io.cinnabar.storage.file.MemoryFileSystem.Image;
+import io.cinnabar.storage.file.MemoryFileSystem.RestoreMode;
+import io.cinnabar.verification.simulation.check.Counter;
+import io.cinnabar.verification.simulation.client.Workload;
+import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Disks that fail, fill up, lose their data or belong to another replica. */
+class DiskScenarioTests {
+    @ParameterizedTest
+    @CsvSource({"3, true", "3, false", "5, true", "5, false"})
+    void failedLogSyncStopsTheReplicaAndNamesTheFile(int replicaCount, boolean isLeader) {
+        try (Scenario scenario = new Scenario(replicaCount)) {
+            scenario.startLoad();
+            SimulatedMachine machine =
+                    isLeader ? scenario.getLeader() : scenario.listFollowers().getFirst();
+            machine.getDisk().failNextSync("log");
+            scenario.waitUntil(() -> !machine.isRunning());
+
+            assertThat(machine.getStorageFailure()).hasMessageContainingAll("/log", "Input/output error");
+            Command.Buy purchase = scenario.buySeat(scenario.getLeader(), 0);
+            machine.start();
+            scenario.checkPurchased(purchase);
+        }
+    }
+
+    @ForEachClusterSize
+    void replicaWithATornLogTailVotesWithoutARepair(int replicaCount) {
+        for (int seed = 0; seed < 12; seed++) {
+            try (Scenario scenario = new Scenario(replicaCount, new TestProfile(), seed)) {
+                scenario.startLoad(new Workload(scenario.context, 8, 2000));
+                scenario.runMillis(500);
+                SimulatedMachine leader = scenario.getLeader();
+                List<SimulatedMachine> minority = scenario.listMinority();
+                SimulatedMachine follower = minority.getFirst();
+                follower.getDisk().failNextSync("log");
+                scenario.waitUntil(() -> !follower.isRunning());
+                minority.forEach(SimulatedMachine::losePower);
+                leader.kill();
+                follower.start();
+
+                scenario.checkProgress(); // The majority needs the follower.
+            }
+        }
+    }
+
+    @ForEachClusterSize
+    void corruptCommittedRecordIsRepairedFromPeers(int replicaCount) {
+        try (Scenario scenario = new Scenario(replicaCount, new TestProfile().setCheckpointMillis(60_000))) {
+            SimulatedMachine leader = scenario.getLeader();
+            SimulatedMachine follower = scenario.listFollowers().getFirst();
+            Command.Buy purchase = scenario.buySeat(leader, 0);
+            scenario.startLoad();
+            scenario.runMillis(2000);
+            follower.kill();
+            Corruption.flipBitIn(follower, "log", purchase.details());
+            follower.start();
+            leader.kill();
+            scenario.runMillis(3000);
+            leader.start();
+
+            scenario.checkPurchased(purchase);
+            assertThat(follower.getStatus().repairCount()).isPositive();
+        }
+    }
+
+    /** The free space decides whether the log, the metadata, a checkpoint or a download is the first to fail. */
+    @ParameterizedTest
+    @CsvSource({"3, true", "3, false", "5, true", "5, false"})
+    void replicaWithAFullDiskKeepsItsCheckpointAndCatchesUpLater(int replicaCount, boolean isDownloading) {
+        long failureCount = 0;
+        for (long freeBytes : List.of(0, 1000, 5000, 10_000, 20_000, 40_000)) {
+            try (Scenario scenario = new Scenario(replicaCount, new TestProfile().setRoute(RouteChoice.TRANSFER))) {
+                SimulatedMachine follower = scenario.listFollowers().getFirst();
+                scenario.startLoad();
+                scenario.runMillis(1500);
+                long checkpointIndex = follower.getStatus().checkpointIndex();
+                if (isDownloading) {
+                    follower.kill();
+                    scenario.runMillis(2000);
+                }
+                MemoryFileSystem disk = follower.getDisk();
+                disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
+                for (int restartCount = 0; restartCount < 2; restartCount++) {
+                    follower.start();
+                    scenario.runMillis(1500);
+                    follower.kill();
+                }
+                Command.Buy purchase = scenario.buySeat(scenario.getLeader(), 0);
+                disk.setCapacityBytes(Long.MAX_VALUE);
+                follower.start();
+
+                assertThat(follower.getStatus().checkpointIndex())
+                        .isGreaterThanOrEqualTo(checkpointIndex)
+                        .isPositive();
+                assertThat(disk.listFiles()).doesNotContain("checkpoint.tmp");
+                scenario.checkPurchased(purchase);
+                failureCount += scenario.getCount(Counter.FULL_DISKS);
+            }
+        }
+        assertThat(failureCount).isPositive();
+    }
+
+    /** {@code mode} is null for an erased disk. */
+    @ParameterizedTest
+    @CsvSource({
+        "3,",
+        "5,",
+        "3, REPLACE_DIRECTORY",
+        "5, REPLACE_DIRECTORY",
+        "3, OVERWRITE_IN_PLACE",
+        "5, OVERWRITE_IN_PLACE"
+    })
+    void replicaThatLostAPurchaseFormsNoMajorityWithThoseThatMissedIt(int replicaCount, RestoreMode mode) {
+        for (boolean areOthersStopped : List.of(false, true)) {
+            try (Scenario scenario = new Scenario(replicaCount)) {
+                SimulatedMachine leader = scenario.getLeader();
+                SimulatedMachine restored = scenario.listFollowers().getLast();
+                List<SimulatedMachine> behind = scenario.listMinority();
+                scenario.network.isolate(behind);
+                scenario.runMillis(500);
+                Image copy = restored.getDisk().copy();
+                scenario.runMillis(500);
+                Command.Buy purchase = scenario.buySeat(leader, 0);
+                List<SimulatedMachine> side =
+                        Stream.concat(behind.stream(), Stream.of(restored)).toList();
+                loseData(restored, copy, mode);
+                scenario.network.heal();
+                scenario.network.isolate(side);
+                if (areOthersStopped) {
+                    scenario.getMachines().forEach(SimulatedMachine::kill);
+                }
+                side.forEach(SimulatedMachine::start);
+
+                scenario.checkUnavailable(side);
+                scenario.network.heal();
+                scenario.startAll();
+                scenario.checkPurchased(purchase);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "3,",
+        "5,",
+        "3, REPLACE_DIRECTORY",
+        "5, REPLACE_DIRECTORY",
+        "3, OVERWRITE_IN_PLACE",
+        "5, OVERWRITE_IN_PLACE",
+        "3, ROLL_BACK_BLOCKS",
+        "5, ROLL_BACK_BLOCKS"
+    })
+    void minorityOfDisksLosesDataAtOnceUnderLoad(int replicaCount, RestoreMode mode) {
+        for (boolean includesLeader : List.of(false, true)) {
+            try (Scenario scenario = new Scenario(replicaCount)) {
+                scenario.startLoad();
+                scenario.runMillis(1500);
+                List<SimulatedMachine> victims = new ArrayList<>(scenario.listMinority());
+                if (includesLeader) {
+                    victims.set(0, scenario.getLeader());
+                }
+                List<Image> copies =
+                        victims.stream().map(victim -> victim.getDisk().copy()).toList();
+                scenario.runMillis(1500);
+                Command.Buy purchase = scenario.buySeat(victims.getFirst(), 0);
+                for (int index = 0; index < victims.size(); index++) {
+                    loseData(victims.get(index), copies.get(index), mode);
+                }
+                scenario.startAll();
+
+                scenario.checkPurchased(purchase);
+                assertThat(victims).allMatch(victim -> victim.getStartCount() == 2);
+            }
+        }
+    }
+
+    @ForEachClusterSize
+    void replicaRefusesTheDirectoryOfAnotherClusterOrReplica(int replicaCount) {
+        try (Scenario scenario = new Scenario(replicaCount);
+                Scenario other = new Scenario(replicaCount, new TestProfile(), 2)) {
+            SimulatedMachine machine = scenario.getMachines().getFirst();
+            machine.kill();
+            for (SimulatedMachine owner : List.of(
+                    other.getMachines().getFirst(), scenario.getMachines().getLast())) {
+                machine.getDisk().restore(owner.getDisk().copy(), RestoreMode.REPLACE_DIRECTORY);
+                checkStartFails(machine, "directory=replica-1 belongs to another replica: expected clusterId=");
+            }
+        }
+    }
+
+    @ForEachClusterSize
+    void replicaRefusesADirectoryThatIsInUse(int replicaCount) {
+        try (Scenario scenario = new Scenario(replicaCount)) {
+            SimulatedMachine machine = scenario.getMachines().getFirst();
+            machine.kill();
+            try (FileSystem.DirectoryLock _ = machine.getDisk().lock("lock")) {
+                checkStartFails(machine, "directory=replica-1 is locked");
+            }
+        }
+    }
+
+    private static void checkStartFails(SimulatedMachine machine, String expectedMessage) {
+        long operationCount = machine.getDisk().getOperationCount();
+        assertThatThrownBy(machine::start).cause().hasMessageContaining(expectedMessage);
+        assertThat(machine.getDisk().getOperationCount()).isEqualTo(operationCount);
+    }
+
+    private static void loseData(SimulatedMachine machine, Image copy, RestoreMode mode) {
+        machine.kill();
+        if (mode == null) {
+            machine.getDisk().erase();
+        } else {
+            machine.getDisk().restore(copy, mode);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package io.cinnabar.verification.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.protocol.admin.AdminRequest;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.recovery.RouteChoice;
+import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
+import io.cinnabar.verification.simulation.fault.Divergence;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Replicas whose state is damaged or has diverged. */
+class RepairScenarioTests {
+    private static final TestProfile RARE_CHECKPOINTS =
+            new TestProfile().setCheckpointMillis(60_000).setRoute(RouteChoice.TRANSFER);
+
+    @ForEachClusterSize
+    void divergedMinorityThatIncludesTheLeaderRepairsItself(int replicaCount) {
+        try (Scenario scenario = new Scenario(replicaCount, RARE_CHECKPOINTS)) {
+            scenario.startLoad();
+            List<SimulatedMachine> victims = new ArrayList<>(scenario.listMinority());
+            victims.set(0, scenario.getLeader());
+            victims.forEach(victim -> diverge(scenario, victim));
+            scenario.getLeader().administer(AdminRequest.CHECKPOINT);
+
+            scenario.checkProgress();
+            assertThat(victims).allMatch(victim -> victim.getStatus().repairCount() == 1);
+            assertThat(scenario.listOthers(victims))
+                    .allMatch(other -> other.getStatus().repairCount() == 0);
+        }
+    }
+
+    /** The checker fails on any wrong digest after the replica has recorded that it distrusts its state. */
+    @ParameterizedTest
+    @CsvSource({"3, false", "3, true", "5, false", "5, true"})
+    void crashDuringARepairDoesNotBringTheWrongStateBack(int replicaCount, boolean isMetadataDamaged) {
+        try (Scenario scenario = new Scenario(replicaCount, new TestProfile().setCheckpointMillis(60_000))) {
+            SimulatedMachine victim = scenario.listFollowers().getFirst();
+            diverge(scenario, victim);
+            scenario.storeCheckpoint();
+            scenario.waitUntil(() -> !victim.mayDiverge());
+            victim.losePower();
+            if (isMetadataDamaged) {
+                victim.getDisk().flipBit("metadata", 200);
+            }
+            victim.start();
+
+            scenario.checkProgress();
+        }
+    }
+
+    /** Before any digest has revealed the divergence, a replica that was down transfers the state. */
+    @ForEachClusterSize
+    void transferDoesNotCopyADivergedState(int replicaCount) {
+        for (int seed = 0; seed < 10; seed++) {
+            try (Scenario scenario = new Scenario(replicaCount, RARE_CHECKPOINTS, seed)) {
+                SimulatedMachine recovering = scenario.listFollowers().getFirst();
+                scenario.startLoad();
+                recovering.kill();
+                scenario.runMillis(1000);
+                diverge(scenario, scenario.listFollowers().getLast());
+                recovering.start();
+                scenario.runMillis(1000);
+
+                scenario.checkProgress();
+            }
+        }
+    }
+
+    @Test
+    void replicaReplaysWhenItsTwoPeersDisagreeAndSoBreaksTheTie() {
+        TestProfile profile = new TestProfile()
+                .setRoute(RouteChoice.TRANSFER)
+                .setCheckpointMillis(300)
+                .setRetentionKib(64);
+        try (Scenario scenario = new Scenario(3, profile)) {
+            SimulatedMachine recovering = scenario.listFollowers().getFirst();
+            SimulatedMachine victim = scenario.listFollowers().getLast();
+            scenario.startLoad();
+            recovering.kill();
+            diverge(scenario, victim);
+            scenario.runMillis(400);
+            recovering.start();
+
+            scenario.checkProgress();
+            assertThat(victim.getStatus().repairCount()).isEqualTo(1);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, true", "3, false", "5, true", "5, false"})
+    void damagedCheckpointsOfAMinorityAreReplaced(int replicaCount, boolean isRestarted) {
+        try (Scenario scenario = new Scenario(replicaCount, RARE_CHECKPOINTS)) {
+            Command.Buy purchase = scenario.buySeat(scenario.getLeader(), 0);
+            scenario.storeCheckpoint();
+            List<SimulatedMachine> victims = new ArrayList<>(scenario.listMinority());
+            victims.set(0, scenario.getLeader());
+            for (SimulatedMachine victim : victims) {
+                Corruption.flipBitIn(victim, "checkpoint", purchase.details());
+                if (isRestarted) {
+                    victim.kill();
+                    victim.start();
+                }
+            }
+            scenario.runMillis(5000);
+            scenario.checkPurchased(purchase);
+            assertThat(victims).allMatch(victim -> victim.getStatus().repairCount() > 0);
+
+            scenario.getMachines().forEach(SimulatedMachine::losePower);
+            scenario.startAll();
+            scenario.checkPurchased(purchase);
+            assertThat(victims).allMatch(victim -> victim.getStatus().repairCount() == 0);
+        }
+    }
+
+    private static void diverge(Scenario scenario, SimulatedMachine machine) {
+        Divergence.inject(scenario.cluster, machine);
+        scenario.waitUntil(machine.getChecker()::mayBeDiverged);
+    }
+}

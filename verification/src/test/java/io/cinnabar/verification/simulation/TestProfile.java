@@ -1,0 +1,73 @@
+package io.cinnabar.verification.simulation;
+
+import io.cinnabar.consensus.RaftSettings;
+import io.cinnabar.engine.EngineSettings;
+import io.cinnabar.engine.SchedulerKind;
+import io.cinnabar.engine.checkpoint.CheckpointSettings;
+import io.cinnabar.recovery.RecoverySettings;
+import io.cinnabar.recovery.RouteChoice;
+import io.cinnabar.server.replica.MaintenanceSettings;
+import io.cinnabar.server.replica.ReplicaSettings;
+import io.cinnabar.server.replica.RequestSettings;
+import io.cinnabar.storage.checkpoint.StoreSettings;
+import io.cinnabar.storage.log.LogSettings;
+import io.cinnabar.verification.simulation.cluster.EventQueue;
+import io.cinnabar.verification.simulation.cluster.MachineProfile;
+
+/** Builds the fixed profile of a scripted test: a small cache, so that a short outage needs a recovery. */
+final class TestProfile {
+    private static final int KIB = 1024;
+
+    private RouteChoice route = RouteChoice.AUTO;
+    private long retentionBytes = 8192 * KIB;
+    private long checkpointMillis = 1000;
+    private SchedulerKind scheduler = SchedulerKind.EARLY;
+    private int workerCount = 3;
+    private long workerNanos = 20_000;
+    private long backgroundNanos = 500_000;
+
+    TestProfile setRoute(RouteChoice newRoute) {
+        route = newRoute;
+        return this;
+    }
+
+    TestProfile setRetentionKib(int kib) {
+        retentionBytes = (long) kib * KIB;
+        return this;
+    }
+
+    TestProfile setCheckpointMillis(long millis) {
+        checkpointMillis = millis;
+        return this;
+    }
+
+    TestProfile setScheduler(SchedulerKind newScheduler, int newWorkerCount) {
+        scheduler = newScheduler;
+        workerCount = newWorkerCount;
+        return this;
+    }
+
+    TestProfile setWorkerMillis(long millis) {
+        workerNanos = millis * EventQueue.MILLISECOND;
+        return this;
+    }
+
+    TestProfile setBackgroundMillis(long millis) {
+        backgroundNanos = millis * EventQueue.MILLISECOND;
+        return this;
+    }
+
+    MachineProfile build() {
+        ReplicaSettings settings = new ReplicaSettings(
+                RaftSettings.DEFAULTS.withMemoryScale(2 * KIB),
+                new LogSettings(16 * KIB, 16 * KIB, retentionBytes),
+                StoreSettings.TINY,
+                EngineSettings.TINY.withScheduler(scheduler, workerCount).withWindow(1024 * KIB, 1024 * KIB, 1024),
+                CheckpointSettings.TINY,
+                RecoverySettings.create(route, 2 * KIB).withLimits(5000, 20 * EventQueue.MILLISECOND, Long.MAX_VALUE),
+                RequestSettings.DEFAULT,
+                new MaintenanceSettings(Long.MAX_VALUE, checkpointMillis, checkpointMillis, 30_000, 8 * KIB));
+        return new MachineProfile(
+                settings, 15 * EventQueue.MILLISECOND, 20_000, workerNanos, EventQueue.MILLISECOND, backgroundNanos);
+    }
+}
