@@ -1,0 +1,284 @@
+package io.cinnabar.client.named;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.cinnabar.protocol.inventory.Availability;
+import io.cinnabar.protocol.inventory.BookedLine;
+import io.cinnabar.protocol.inventory.Coach;
+import io.cinnabar.protocol.inventory.Departure;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.LegRange;
+import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.Rejection;
+import io.cinnabar.protocol.inventory.Seat;
+import io.cinnabar.protocol.inventory.SeatMap;
+import io.cinnabar.protocol.inventory.Stop;
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between names and the indexes of one version of a departure's definition. Immutable. */
+final class NameResolver {
+    private static final Pattern CALL_NUMBER = Pattern.compile("(.+)#([1-9][0-9]{0,2})");
+    private static final Pattern COMBINING_MARKS = Pattern.compile("\\p{M}+");
+
+    private final DepartureId id;
+    private final int hash;
+    private final List<Stop> stops;
+    private final List<Coach> coaches;
+    private final List<String> classes;
+    private final int[] seatCountsByClass;
+
+    /** {@code coaches} equals the definition's list, but may be shared with other departures. */
+    NameResolver(Departure departure, List<Coach> coaches) {
+        this.id = departure.definition().id();
+        this.hash = departure.definitionHash();
+        this.stops = departure.definition().stops();
+        this.coaches = coaches;
+        this.classes = departure.definition().getClasses();
+        this.seatCountsByClass = new int[classes.size()];
+        for (Coach coach : coaches) {
+            seatCountsByClass[classes.indexOf(coach.travelClass())] +=
+                    coach.seatLabels().size();
+        }
+    }
+
+    int getHash() {
+        return hash;
+    }
+
+    /** Returns the shortest matching range, preferring one on which passengers may board and alight. */
+    LegRange resolveRange(NamedRange range) {
+        List<Integer> fromStops = range.from() == null ? List.of(0) : findStops(range.from());
+        List<Integer> toStops = range.to() == null ? List.of(stops.size() - 1) : findStops(range.to());
+        LegRange best = null;
+        int bestCost = Integer.MAX_VALUE;
+        for (int fromStop : fromStops) {
+            for (int toStop : toStops) {
+                boolean isSellable =
+                        stops.get(fromStop).pickupAllowed() && stops.get(toStop).dropOffAllowed();
+                int cost = toStop - fromStop + (isSellable ? 0 : Limits.MAX_STOPS);
+                if (fromStop < toStop && cost < bestCost) {
+                    best = new LegRange(id, fromStop, toStop);
+                    bestCost = cost;
+                }
+            }
+        }
+        if (best == null) {
+            throw new UnresolvedNameException(
+                    Rejection.Cause.STOP_NOT_FOUND,
+                    "departure=%s does not call at to=%s after from=%s"
+                            .formatted(
+                                    id,
+                                    stops.get(toStops.get(0)).code(),
+                                    stops.get(fromStops.get(0)).code()));
+        }
+        return best;
+    }
+
+    /** As {@link #resolveRange}, and requires that passengers may board and alight at the range's ends. */
+    LegRange resolveSellableRange(NamedRange range) {
+        LegRange legs = resolveRange(range);
+        Stop from = stops.get(legs.fromStop());
+        Stop to = stops.get(legs.toStop());
+        if (!from.pickupAllowed()) {
+            throw new UnresolvedNameException(
+                    Rejection.Cause.PICKUP_NOT_ALLOWED,
+                    "departure=%s has no pickup at stop=%s".formatted(id, from.code()));
+        }
+        if (!to.dropOffAllowed()) {
+            throw new UnresolvedNameException(
+                    Rejection.Cause.DROP_OFF_NOT_ALLOWED,
+                    "departure=%s has no drop-off at stop=%s".formatted(id, to.code()));
+        }
+        return legs;
+    }
+
+    LineRequest resolveLine(NamedLineRequest line) {
+        LegRange legs = resolveSellableRange(line.toRange());
+        if (line.seats() != null) {
+            return new LineRequest.NamedSeats(id, legs.fromStop(), legs.toStop(), resolveSeats(line.seats()), hash);
+        }
+        int seatCount = requireNonNullElse(line.seatCount(), 1);
+        return new LineRequest.BestAvailable(
+                id, legs.fromStop(), legs.toStop(), resolveClass(line.travelClass()), seatCount, hash);
+    }
+
+    List<Seat> resolveSeats(List<NamedSeat> seats) {
+        List<String> coachLabels = coaches.stream().map(Coach::label).toList();
+        List<Seat> resolved = new ArrayList<>(seats.size());
+        for (NamedSeat seat : seats) {
+            int coachIndex = findLabel(coachLabels, seat.coach());
+            if (coachIndex < 0) {
+                throw new UnresolvedNameException(
+                        Rejection.Cause.SEAT_NOT_FOUND,
+                        "departure=%s has no coach=%s; its coaches are %s".formatted(id, seat.coach(), coachLabels));
+            }
+            List<String> seatLabels = coaches.get(coachIndex).seatLabels();
+            int seatIndex = findLabel(seatLabels, seat.seat());
+            if (seatIndex < 0) {
+                throw new UnresolvedNameException(
+                        Rejection.Cause.SEAT_NOT_FOUND,
+                        "departure=%s has no seat=%s; that coach has seats %s to %s"
+                                .formatted(id, seat, seatLabels.get(0), seatLabels.get(seatLabels.size() - 1)));
+            }
+            resolved.add(new Seat(coachIndex, seatIndex));
+        }
+        return resolved;
+    }
+
+    NamedLine describeLine(BookedLine line) {
+        List<NamedLine.BookedSeat> seats = new ArrayList<>(line.seats().size());
+        for (Seat seat : line.seats()) {
+            Coach coach = coaches.get(seat.coachIndex());
+            seats.add(new NamedLine.BookedSeat(
+                    coach.label(), coach.seatLabels().get(seat.seatIndex()), coach.travelClass()));
+        }
+        return new NamedLine(
+                line.lineNumber(),
+                id.getTrain(),
+                id.getServiceDate(),
+                describeStart(line.fromStop()),
+                describeEnd(line.toStop()),
+                seats);
+    }
+
+    NamedAvailability describeAvailability(LegRange legs, Availability availability) {
+        List<NamedAvailability.ClassCount> counts = new ArrayList<>(classes.size());
+        for (int classIndex = 0; classIndex < classes.size(); classIndex++) {
+            counts.add(new NamedAvailability.ClassCount(
+                    classes.get(classIndex),
+                    availability.freeSeatCounts().get(classIndex),
+                    seatCountsByClass[classIndex]));
+        }
+        return new NamedAvailability(
+                id.getTrain(),
+                id.getServiceDate(),
+                describeStart(legs.fromStop()),
+                describeEnd(legs.toStop()),
+                availability.salesOpen(),
+                counts);
+    }
+
+    NamedSeatMap describeSeatMap(LegRange legs, SeatMap seatMap) {
+        List<NamedSeatMap.CoachMap> coachMaps = new ArrayList<>(coaches.size());
+        for (int coachIndex = 0; coachIndex < coaches.size(); coachIndex++) {
+            Coach coach = coaches.get(coachIndex);
+            List<SeatMap.State> states = seatMap.coaches().get(coachIndex);
+            List<NamedSeatMap.SeatState> seats = new ArrayList<>(states.size());
+            for (int seatIndex = 0; seatIndex < states.size(); seatIndex++) {
+                seats.add(new NamedSeatMap.SeatState(coach.seatLabels().get(seatIndex), states.get(seatIndex)));
+            }
+            coachMaps.add(new NamedSeatMap.CoachMap(coach.label(), coach.travelClass(), coach.kind(), seats));
+        }
+        return new NamedSeatMap(
+                id.getTrain(),
+                id.getServiceDate(),
+                describeStart(legs.fromStop()),
+                describeEnd(legs.toStop()),
+                coachMaps);
+    }
+
+    private NamedStop describeStart(int stopIndex) {
+        Stop stop = stops.get(stopIndex);
+        return new NamedStop(stop.code(), stop.name(), stop.departureTime());
+    }
+
+    private NamedStop describeEnd(int stopIndex) {
+        Stop stop = stops.get(stopIndex);
+        return new NamedStop(stop.code(), stop.name(), stop.arrivalTime());
+    }
+
+    private int resolveClass(@Nullable String travelClass) {
+        if (travelClass == null) {
+            int largestClass = 0;
+            for (int classIndex = 1; classIndex < classes.size(); classIndex++) {
+                if (seatCountsByClass[classIndex] > seatCountsByClass[largestClass]) {
+                    largestClass = classIndex;
+                }
+            }
+            return largestClass;
+        }
+        int classIndex = findLabel(classes, travelClass);
+        if (classIndex < 0) {
+            throw new UnresolvedNameException(
+                    Rejection.Cause.CLASS_NOT_FOUND,
+                    "departure=%s has no class=%s; its classes are %s".formatted(id, travelClass, classes));
+        }
+        return classIndex;
+    }
+
+    /** Returns the indexes of the calls that {@code text} names; at least one. */
+    private List<Integer> findStops(String text) {
+        List<Integer> calls = findCalls(text);
+        if (!calls.isEmpty()) {
+            return calls;
+        }
+        Matcher numbered = CALL_NUMBER.matcher(text);
+        if (numbered.matches()) {
+            calls = findCalls(numbered.group(1));
+            int callNumber = Integer.parseInt(numbered.group(2));
+            if (callNumber <= calls.size()) {
+                return List.of(calls.get(callNumber - 1));
+            }
+        }
+        throw new UnresolvedNameException(
+                Rejection.Cause.STOP_NOT_FOUND,
+                "departure=%s has no stop=%s; its stops are %s"
+                        .formatted(id, text, stops.stream().map(Stop::code).toList()));
+    }
+
+    private List<Integer> findCalls(String text) {
+        List<Integer> calls = filterStops(stop -> stop.code().equals(text));
+        if (!calls.isEmpty()) {
+            return calls;
+        }
+        String folded = foldText(text);
+        calls = filterStops(stop ->
+                foldText(stop.code()).equals(folded) || foldText(stop.name()).equals(folded));
+        List<String> codes =
+                calls.stream().map(index -> stops.get(index).code()).distinct().toList();
+        if (codes.size() > 1) {
+            throw new UnresolvedNameException(
+                    Rejection.Cause.STOP_NOT_FOUND,
+                    "stop=%s is ambiguous on departure=%s; use one of the codes %s".formatted(text, id, codes));
+        }
+        return calls;
+    }
+
+    private List<Integer> filterStops(Predicate<Stop> predicate) {
+        List<Integer> indexes = new ArrayList<>(2);
+        for (int stopIndex = 0; stopIndex < stops.size(); stopIndex++) {
+            if (predicate.test(stops.get(stopIndex))) {
+                indexes.add(stopIndex);
+            }
+        }
+        return indexes;
+    }
+
+    /** Returns the index of the equal label, else of the only label that differs just in case, else -1. */
+    private static int findLabel(List<String> labels, String text) {
+        int exactIndex = labels.indexOf(text);
+        if (exactIndex >= 0) {
+            return exactIndex;
+        }
+        List<String> matches = labels.stream().filter(text::equalsIgnoreCase).toList();
+        return matches.size() == 1 ? labels.indexOf(matches.get(0)) : -1;
+    }
+
+    /** Removes case and accents. */
+    private static String foldText(String text) {
+        String lowerCase = text.toLowerCase(Locale.ROOT);
+        return lowerCase.chars().allMatch(c -> c < 0x80)
+                ? lowerCase
+                : COMBINING_MARKS
+                        .matcher(Normalizer.normalize(lowerCase, Normalizer.Form.NFD))
+                        .replaceAll("");
+    }
+}

@@ -1,0 +1,33 @@
+package io.cinnabar.client.named;
+
+import io.cinnabar.protocol.inventory.Coach;
+import io.cinnabar.protocol.inventory.Departure;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.Stop;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A loaded departure; see {@link DepartureDefinition}. */
+public record NamedDeparture(
+        String train,
+        LocalDate date,
+        boolean salesOpen,
+        @Nullable Instant salesCloseTime,
+        @Nullable Instant retireTime,
+        List<Stop> stops,
+        List<Coach> coaches) {
+
+    static NamedDeparture from(Departure departure) {
+        DepartureDefinition definition = departure.definition();
+        return new NamedDeparture(
+                definition.id().getTrain(),
+                definition.id().getServiceDate(),
+                departure.salesOpen(),
+                definition.salesCloseTime(),
+                definition.retireTime(),
+                definition.stops(),
+                definition.coaches());
+    }
+}

@@ -1,0 +1,37 @@
+package io.cinnabar.client.named;
+
+import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.Rejection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Why a request was not accepted.
+ *
+ * @param lineIndex the zero-based index of the request's line that caused it, if one did
+ * @param currentReference of the booking that caused it, if {@link Rejection.Cause#hasCurrentBooking}
+ */
+public record NamedRejection(
+        Rejection.Cause cause,
+        String message,
+        @Nullable Integer lineIndex,
+        @Nullable String currentReference,
+        @Nullable Integer currentVersion) {
+
+    NamedRejection(Rejection.Cause cause, String message) {
+        this(cause, message, null, null, null);
+    }
+
+    public static NamedRejection from(Rejection rejection) {
+        BookingReference reference = rejection.currentReference();
+        return new NamedRejection(
+                rejection.cause(),
+                rejection.cause().getDescription(),
+                rejection.lineIndex() == Rejection.NO_LINE ? null : rejection.lineIndex(),
+                reference == null ? null : reference.toString(),
+                reference == null ? null : rejection.currentVersion());
+    }
+
+    NamedRejection withLineIndex(int index) {
+        return new NamedRejection(cause, message, index, currentReference, currentVersion);
+    }
+}

@@ -1,0 +1,35 @@
+package io.cinnabar.client.named;
+
+import io.cinnabar.protocol.inventory.Rejection;
+import io.cinnabar.protocol.inventory.Result;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The outcome of an executed request. Exactly one component is not null. */
+public record NamedResult<T>(@Nullable T value, @Nullable NamedRejection rejection) {
+    static <T> NamedResult<T> accept(T value) {
+        return new NamedResult<>(value, null);
+    }
+
+    static <T> NamedResult<T> reject(NamedRejection rejection) {
+        return new NamedResult<>(null, rejection);
+    }
+
+    static <V, T> NamedResult<T> convert(Result<V> result, Function<V, T> converter) {
+        return result.isAccepted()
+                ? accept(converter.apply(result.getValue()))
+                : reject(NamedRejection.from(result.getRejection()));
+    }
+
+    /** Returns the value, or throws {@link IllegalStateException} if rejected. */
+    public T requireValue() {
+        if (value == null) {
+            throw new IllegalStateException("expected an accepted result, but got " + rejection);
+        }
+        return value;
+    }
+
+    boolean hasCause(Rejection.Cause cause) {
+        return rejection != null && rejection.cause() == cause;
+    }
+}
