@@ -5,16 +5,17 @@ import java.lang.management.ManagementFactory;
 
 /** A load and a state that five replicas and a generator can share one machine with. */
 public record DemoSize(long commandRate, long stateBytes, int workerCount) {
+    /** Counts only the cores that are idle, but at least a quarter of all. */
     public static DemoSize chooseForThisMachine() {
-        long memoryBytes =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        return choose(Runtime.getRuntime().availableProcessors(), memoryBytes);
-    }
-
-    static DemoSize choose(int coreCount, long memoryBytes) {
+        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        int coreCount = system.getAvailableProcessors();
+        double idleCoreCount = Math.max(coreCount / 4.0, coreCount - Math.max(0, system.getSystemLoadAverage()));
+        // Six JVMs need a few cores whatever the load, so a small machine gets less for each core.
+        long ratePerCore = idleCoreCount < 16 ? 2500 : 5000;
+        long thousands = (long) (idleCoreCount * ratePerCore / 1000);
         return new DemoSize(
-                Math.clamp(coreCount * (coreCount < 16 ? 2500L : 6250L), 2000, 200_000),
-                Math.min(memoryBytes / 100, Math.min(coreCount * (coreCount < 16 ? 8L : 16L), 500) * 1_000_000),
+                1000L * Math.clamp(thousands, 2, 200),
+                Math.min(system.getTotalMemorySize() / 100, 2_000_000L * Math.clamp(thousands, 10, 200)),
                 Math.clamp(coreCount / 4, 1, 8));
     }
 }

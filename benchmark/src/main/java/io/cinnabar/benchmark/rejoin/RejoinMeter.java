@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Measures one rejoin of one replica, by {@link RejoinCriteria}. Create it while that replica is still healthy. */
 public final class RejoinMeter implements AutoCloseable {
-    public static final Duration STANDARD_WINDOW = Duration.ofSeconds(10);
+    private static final Duration NOTICE_PERIOD = Duration.ofSeconds(10);
 
     private static final Duration PROBE_WARM_UP = Duration.ofSeconds(1);
     private static final Duration EVALUATION_PERIOD = Duration.ofMillis(500);
@@ -45,7 +45,12 @@ public final class RejoinMeter implements AutoCloseable {
         EpochClock.sleep(PROBE_WARM_UP);
         long startNanos = EpochClock.getNanos();
         EpochClock.sleep(window);
-        normalProbeP99Nanos = computeP99Nanos(getProbes(), startNanos, Long.MAX_VALUE);
+        long endNanos = EpochClock.getNanos();
+        observer.waitUntil(
+                "the probes are answered",
+                ClusterObserver.RECOVERY_TIMEOUT,
+                () -> getCompleteUntilNanos(getProbes()) >= endNanos);
+        normalProbeP99Nanos = computeP99Nanos(getProbes(), startNanos, endNanos);
         stopProbing();
     }
 
@@ -83,13 +88,13 @@ public final class RejoinMeter implements AutoCloseable {
     public RejoinTimes waitForRejoin(long startNanos, Duration timeout, Consumer<String> progress) {
         RejoinCriteria criteria = new RejoinCriteria(
                 window.toNanos(), RejoinCriteria.computeLatencyLimitNanos(normalProbeP99Nanos), prober != null);
-        long[] nextNoticeNanos = {startNanos + 2 * window.toNanos()};
+        long[] nextNoticeNanos = {startNanos + window.plus(NOTICE_PERIOD).toNanos()};
         return observer.waitForValue("replicaId=%d meets the rejoin criteria".formatted(replicaId), timeout, () -> {
             EpochClock.sleep(EVALUATION_PERIOD);
             Optional<RejoinTimes> times = evaluate(criteria, startNanos);
             if (times.isEmpty() && EpochClock.getNanos() > nextNoticeNanos[0]) {
                 progress.accept(describeLatestWindow(criteria));
-                nextNoticeNanos[0] += window.toNanos();
+                nextNoticeNanos[0] = EpochClock.getNanos() + NOTICE_PERIOD.toNanos();
             }
             return times;
         });
@@ -104,9 +109,8 @@ public final class RejoinMeter implements AutoCloseable {
     private Optional<RejoinTimes> evaluate(RejoinCriteria criteria, long startNanos) {
         List<Probe> probes = getProbes();
         List<StatusSample> samples = monitor.getSamplesFrom(startNanos);
-        long completeUntilNanos =
-                probes.isEmpty() ? EpochClock.getNanos() : probes.getLast().intendedNanos();
-        OptionalLong windowStart = criteria.findWindowStart(probes, samples, completeUntilNanos);
+
+        OptionalLong windowStart = criteria.findWindowStart(probes, samples, getCompleteUntilNanos(probes));
         if (windowStart.isEmpty()) {
             return Optional.empty();
         }
@@ -143,6 +147,13 @@ public final class RejoinMeter implements AutoCloseable {
                 probes.size(),
                 EpochClock.toMillis(computeP99Nanos(probes, startNanos, Long.MAX_VALUE)),
                 EpochClock.toMillis(criteria.latencyLimitNanos()));
+    }
+
+    private long getCompleteUntilNanos(List<Probe> probes) {
+        if (prober == null) {
+            return EpochClock.getNanos();
+        }
+        return probes.isEmpty() ? 0 : probes.getLast().intendedNanos();
     }
 
     private List<Probe> getProbes() {

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -40,7 +41,11 @@ public record ShardResult(
     }
 
     public static ShardResult read(Path file) {
-        return JsonMapper.shared().readValue(file, ShardResult.class);
+        try {
+            return JsonMapper.shared().readValue(file, ShardResult.class);
+        } catch (JacksonException e) {
+            throw new IllegalArgumentException("file=%s is absent or not a benchmark result".formatted(file), e);
+        }
     }
 
     public void write(Path file) {

@@ -9,6 +9,7 @@ import io.cinnabar.benchmark.scenario.RejoinSettings.SecondCrash;
 import io.cinnabar.benchmark.system.ClusterObserver;
 import io.cinnabar.localcluster.PageCache;
 import io.cinnabar.localcluster.ReplicaProcess;
+import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.RecoveryStatus;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.recovery.RouteChoice;
@@ -50,6 +51,9 @@ final class RejoinCycle {
         int replicaId = chooseReplica();
         if (disk == Disk.OLD) {
             takeOldCopy(replicaId);
+            if (settings.killsLeader()) {
+                returnLeadership(replicaId);
+            }
         }
         Scenario.Measurement measurement;
         try (RejoinObservation observation = new RejoinObservation(run, replicaId, settings.window())) {
@@ -133,6 +137,15 @@ final class RejoinCycle {
             }
         }
         EpochClock.sleep(SETTLE_DURATION);
+    }
+
+    /** The replica was restarted for the copy, and so has lost its leadership. */
+    private void returnLeadership(int replicaId) {
+        observer.waitUntil("replicaId=%d leads again".formatted(replicaId), settings.timeout(), () -> {
+            observer.sendToLeader(new AdminRequest(AdminRequest.Action.TRANSFER_LEADERSHIP, replicaId));
+            EpochClock.sleep(SETTLE_DURATION);
+            return observer.fetchLeaderStatus().replicaId() == replicaId;
+        });
     }
 
     private void prepareDisk(ReplicaProcess replica) {
