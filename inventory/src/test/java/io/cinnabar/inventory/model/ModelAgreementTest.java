@@ -1,0 +1,132 @@
+package io.cinnabar.inventory.model;
+
+import io.cinnabar.engine.SynchronousEngine;
+import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.inventory.model.ModelResultStore.Reply;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Hashes;
+import io.cinnabar.protocol.Operation;
+import io.cinnabar.protocol.ResultCode;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Rejection;
+import io.cinnabar.protocol.inventory.Rejection.Cause;
+import io.cinnabar.protocol.inventory.Result;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Compares every reply of the state machine with that of the naive model. {@code -Dmodel.seeds=N} runs more seeds. */
+class ModelAgreementTest {
+    private static final int SEED_COUNT = Integer.getInteger("model.seeds", 80);
+    private static final int STEP_COUNT = 2000;
+
+    private record Request(Command<?> command, long requestId, long deadline) {}
+
+    private final Set<Object> observedOutcomes = new HashSet<>();
+
+    @Test
+    void stateMachineAgreesWithModelOnEveryOperation() {
+        for (int seed = 1; seed <= SEED_COUNT; seed++) {
+            try (SynchronousEngine engine = new SynchronousEngine(InventoryStateMachine.create())) {
+                new Comparison(seed, engine).runSteps();
+            }
+        }
+        assertThat(observedOutcomes)
+                .containsAll(EnumSet.complementOf(EnumSet.of(Cause.STORAGE_FULL, Cause.KEY_COLLISION)))
+                .containsAll(EnumSet.complementOf(EnumSet.of(ResultCode.RESULT_STORE_FULL)))
+                .contains((Object[]) Command.BookingUpdate.class.getPermittedSubclasses())
+                .contains((Object[]) Command.DepartureCommand.class.getPermittedSubclasses())
+                .contains((Object[]) Query.class.getPermittedSubclasses());
+    }
+
+    private final class Comparison {
+        private final int seed;
+        private final SynchronousEngine engine;
+        private final Random random;
+        private final ModelInventory model = new ModelInventory();
+        private final ModelResultStore resultStore = new ModelResultStore();
+        private final OperationGenerator generator;
+        private final List<Request> requests = new ArrayList<>();
+        private long now = 1_900_000_000_000L;
+
+        Comparison(int seed, SynchronousEngine engine) {
+            this.seed = seed;
+            this.engine = engine;
+            random = new Random(Hashes.mixBits(seed));
+            generator = new OperationGenerator(random, model);
+        }
+
+        void runSteps() {
+            for (int step = 0; step < STEP_COUNT; step++) {
+                now = generator.advanceTime(now);
+                model.advanceTime(now);
+                if (random.nextInt(seed % 2 == 0 ? 10 : 500) == 0) {
+                    engine.sweepAll(now);
+                }
+                compareCommand(step, createRequest());
+                compareQuery(step, generator.createQuery());
+            }
+        }
+
+        private Request createRequest() {
+            long deadline = now + switch (random.nextInt(20)) {
+                case 0 -> random.nextInt(-1, 2);
+                case 1 -> ResultCode.MAX_DEADLINE_MILLIS + random.nextInt(2);
+                default -> random.nextInt(2000);
+            };
+            if (requests.isEmpty() || random.nextInt(5) > 0) {
+                requests.add(new Request(generator.createCommand(), random.nextLong(), deadline));
+                return requests.getLast();
+            }
+            Request earlier = requests.get(Math.max(0, requests.size() - 1 - random.nextInt(30)));
+            return switch (random.nextInt(4)) {
+                case 0 -> new Request(generator.createCommand(), earlier.requestId(), deadline);
+                case 1 -> new Request(earlier.command(), earlier.requestId(), deadline);
+                default -> earlier;
+            };
+        }
+
+        private void compareCommand(int step, Request request) {
+            Command<?> command = request.command();
+            ByteWriter envelope = new ByteWriter();
+            command.encode(envelope, request.requestId(), ~request.requestId(), request.deadline());
+            ByteWriter result = new ByteWriter();
+            engine.executeCommand(envelope.finish(), 0, now, result);
+            Reply expected = resultStore.executeCommand(command, request.requestId(), request.deadline(), now, () -> model.executeCommand(command));
+            compareReply(step, command, result, expected);
+        }
+
+        private void compareQuery(int step, Query<?> query) {
+            ByteWriter envelope = new ByteWriter();
+            query.encode(envelope, 0, 0, 0);
+            ByteWriter result = new ByteWriter();
+            engine.executeRead(envelope.finish(), 0, now, result);
+            compareReply(step, query, result, new Reply(ResultCode.EXECUTED, model.executeQuery(query)));
+        }
+
+        private void compareReply(int step, Operation<?> operation, ByteWriter encodedReply, Reply expected) {
+            ByteReader reader = new ByteReader(encodedReply.finish());
+            ResultCode code = ResultCode.read(reader);
+            Result<?> result = code == ResultCode.EXECUTED ? (Result<?>) operation.decodeResult(reader) : null;
+            reader.requireEnd();
+            observedOutcomes.add(code);
+            if (result != null) {
+                observedOutcomes.add(result.isAccepted() ? operation.getClass() : result.getRejection().cause());
+            }
+            if (result instanceof Result.Rejected<?>(Rejection rejection) && rejection.cause() == Cause.BOOKED_SEAT_AFFECTED) {
+                // The manual leaves open which of the affected bookings is named.
+                result = new Result.Rejected<>(new Rejection(rejection.cause(), rejection.lineIndex(), null, 0));
+            }
+            assertThat(new Reply(code, result))
+                    .as(() -> "seed=%d step=%d now=%d operation=%s".formatted(seed, step, now, operation))
+                    .isEqualTo(expected);
+        }
+    }
+}

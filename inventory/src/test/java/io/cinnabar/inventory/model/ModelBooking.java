@@ -1,0 +1,92 @@
+package io.cinnabar.inventory.model;
+
+import io.cinnabar.protocol.inventory.BookedLine;
+import io.cinnabar.protocol.inventory.Booking;
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Seat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** A booking of the naive model. All its departures share one instance. */
+final class ModelBooking {
+    record Line(ModelDeparture departure, int fromStop, int toStop, List<Seat> seats) {
+        int getCoachMask() {
+            return seats.stream().mapToInt(seat -> 1 << seat.coachIndex()).reduce(0, (left, right) -> left | right);
+        }
+
+        BookedLine toBookedLine(int lineNumber, int definitionHash) {
+            return new BookedLine(lineNumber, departure.definition.id(), fromStop, toStop, seats, definitionHash);
+        }
+    }
+
+    final BookingId id;
+    final SortedMap<Integer, Line> lines = new TreeMap<>();
+
+    /** The coach mask of each segment key as of the last accepted command, so it includes retired departures. */
+    final Map<Long, Integer> coachMasks = new TreeMap<>();
+
+    BookingStatus status = BookingStatus.HELD;
+    int version;
+    long expiryTime;
+    long retentionMillis;
+    byte[] details = new byte[0];
+
+    ModelBooking(BookingId id) {
+        this.id = id;
+    }
+
+    void setExpiry(long now, int holdMillis) {
+        expiryTime = now + holdMillis;
+        retentionMillis = Math.max(10_000, Math.ceilDiv(holdMillis, 1000) * 1000L);
+    }
+
+    void purchase(byte[] newDetails) {
+        status = BookingStatus.PURCHASED;
+        expiryTime = 0;
+        details = newDetails;
+    }
+
+    boolean isLive(long now) {
+        return status == BookingStatus.PURCHASED || now < expiryTime;
+    }
+
+    boolean isForgotten(long now) {
+        return status == BookingStatus.HELD && now >= expiryTime + retentionMillis;
+    }
+
+    /** Returns the coach mask of each departure that has a line. */
+    Map<Long, Integer> computeCoachMasks() {
+        Map<Long, Integer> masks = new TreeMap<>();
+        lines.values().forEach(line -> masks.merge(line.departure().getKey(), line.getCoachMask(), (a, b) -> a | b));
+        return masks;
+    }
+
+    /** Returns the reference as a request sees it that declares the departures with {@code declaredKeys}. */
+    BookingReference getReference(Set<Long> declaredKeys) {
+        Map<Long, Integer> masks = new TreeMap<>(coachMasks);
+        computeCoachMasks().forEach((key, mask) -> {
+            if (declaredKeys.contains(key)) {
+                masks.put(key, mask);
+            }
+        });
+        return new BookingReference(
+                id,
+                masks.entrySet().stream().map(entry -> new BookingReference.Key(entry.getKey(), entry.getValue())).toList());
+    }
+
+    Booking toBooking(Set<Long> declaredKeys, boolean includeDetails) {
+        List<BookedLine> bookedLines = new ArrayList<>();
+        lines.forEach((lineNumber, line) -> {
+            if (declaredKeys.contains(line.departure().getKey())) {
+                bookedLines.add(line.toBookedLine(lineNumber, line.departure().definition.computeHash()));
+            }
+        });
+        return new Booking(getReference(declaredKeys), status, version, expiryTime, bookedLines, includeDetails ? details : new byte[0]);
+    }
+}

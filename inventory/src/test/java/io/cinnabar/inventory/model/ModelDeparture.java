@@ -1,0 +1,182 @@
+package io.cinnabar.inventory.model;
+
+import io.cinnabar.inventory.model.ModelBooking.Line;
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Coach;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.Rejection.Cause;
+import io.cinnabar.protocol.inventory.Seat;
+import io.cinnabar.protocol.inventory.SeatMap;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import static io.cinnabar.inventory.model.RejectedException.rejectIf;
+
+/** A departure of the naive model. It derives the state of a seat from the bookings, every time. */
+final class ModelDeparture {
+    final SortedMap<BookingId, ModelBooking> bookings = new TreeMap<>();
+    Set<Seat> blockedSeats = new HashSet<>();
+    DepartureDefinition definition;
+    boolean isSalesSettingOpen = true;
+
+    ModelDeparture(DepartureDefinition definition) {
+        this.definition = definition;
+    }
+
+    static boolean hasPassed(Instant time, long now) {
+        return time != null && now >= time.toEpochMilli();
+    }
+
+    long getKey() {
+        return definition.id().getSegmentKey();
+    }
+
+    boolean isSalesOpen(long now) {
+        return isSalesSettingOpen && !hasPassed(definition.salesCloseTime(), now);
+    }
+
+    void checkDefinitionHash(int hash) {
+        rejectIf(hash != 0 && hash != definition.computeHash(), Cause.DEFINITION_CHANGED);
+    }
+
+    void checkRange(int fromStop, int toStop) {
+        rejectIf(toStop >= definition.stops().size(), Cause.STOP_NOT_FOUND);
+        rejectIf(!definition.stops().get(fromStop).pickupAllowed(), Cause.PICKUP_NOT_ALLOWED);
+        rejectIf(!definition.stops().get(toStop).dropOffAllowed(), Cause.DROP_OFF_NOT_ALLOWED);
+    }
+
+    void checkSeatsExist(List<Seat> seats) {
+        rejectIf(!listSeats().containsAll(seats), Cause.SEAT_NOT_FOUND);
+    }
+
+    List<Seat> listSeats() {
+        List<Seat> seats = new ArrayList<>();
+        for (int coachIndex = 0; coachIndex < definition.coaches().size(); coachIndex++) {
+            for (int seatIndex = 0; seatIndex < definition.coaches().get(coachIndex).seatLabels().size(); seatIndex++) {
+                seats.add(new Seat(coachIndex, seatIndex));
+            }
+        }
+        return seats;
+    }
+
+    /** Returns the state of every seat that is not free. */
+    Map<Seat, SeatMap.State> mapTakenSeats(int fromStop, int toStop, long now) {
+        Map<Seat, SeatMap.State> states = new HashMap<>();
+        blockedSeats.forEach(seat -> states.put(seat, SeatMap.State.BLOCKED));
+        for (BookingStatus status : List.of(BookingStatus.HELD, BookingStatus.PURCHASED)) {
+            SeatMap.State state = status == BookingStatus.HELD ? SeatMap.State.HELD : SeatMap.State.SOLD;
+            listLiveBookings(now).stream()
+                    .filter(booking -> booking.status == status)
+                    .flatMap(booking -> listLines(booking).stream())
+                    .filter(line -> line.fromStop() < toStop && fromStop < line.toStop())
+                    .forEach(line -> line.seats().forEach(seat -> states.put(seat, state)));
+        }
+        return states;
+    }
+
+    List<Seat> listFreeSeats(int fromStop, int toStop, String travelClass, long now) {
+        Set<Seat> takenSeats = mapTakenSeats(fromStop, toStop, now).keySet();
+        return listSeats().stream()
+                .filter(seat -> definition.coaches().get(seat.coachIndex()).travelClass().equals(travelClass))
+                .filter(seat -> !takenSeats.contains(seat))
+                .toList();
+    }
+
+    List<ModelBooking> listLiveBookings(long now) {
+        return bookings.values().stream().filter(booking -> booking.isLive(now)).toList();
+    }
+
+    List<Seat> chooseSeats(LineRequest request, long now) {
+        checkDefinitionHash(request.definitionHash());
+        rejectIf(!isSalesOpen(now), Cause.SALES_CLOSED);
+        checkRange(request.fromStop(), request.toStop());
+        if (request instanceof LineRequest.NamedSeats named) {
+            checkSeatsExist(named.seats());
+            Set<Seat> takenSeats = mapTakenSeats(named.fromStop(), named.toStop(), now).keySet();
+            rejectIf(!Collections.disjoint(takenSeats, named.seats()), Cause.SEAT_UNAVAILABLE);
+            return named.seats();
+        }
+        int classIndex = ((LineRequest.BestAvailable) request).classIndex();
+        rejectIf(classIndex >= definition.getClasses().size(), Cause.CLASS_NOT_FOUND);
+        List<Seat> freeSeats = listFreeSeats(request.fromStop(), request.toStop(), definition.getClasses().get(classIndex), now);
+        int seatCount = request.seatCount();
+        rejectIf(freeSeats.size() < seatCount, Cause.SOLD_OUT);
+        List<List<Seat>> inOneCoach = IntStream.rangeClosed(0, freeSeats.size() - seatCount)
+                .mapToObj(index -> freeSeats.subList(index, index + seatCount))
+                .filter(seats -> seats.getFirst().coachIndex() == seats.getLast().coachIndex())
+                .toList();
+        return inOneCoach.stream()
+                .filter(seats -> seats.getLast().seatIndex() - seats.getFirst().seatIndex() == seatCount - 1)
+                .findFirst()
+                .orElse(inOneCoach.isEmpty() ? freeSeats.subList(0, seatCount) : inOneCoach.getFirst());
+    }
+
+    void replaceDefinition(DepartureDefinition replacement, long now) {
+        SortedMap<Integer, Integer> usedStops = new TreeMap<>();
+        Map<Line, Line> movedLines = new HashMap<>();
+        for (ModelBooking booking : listLiveBookings(now)) {
+            for (Line line : listLines(booking)) {
+                int fromStop = matchStop(line.fromStop(), replacement);
+                int toStop = matchStop(line.toStop(), replacement);
+                rejectIf(fromStop < 0 || !replacement.stops().get(fromStop).pickupAllowed(), Cause.BOOKED_SEAT_AFFECTED);
+                rejectIf(toStop < 0 || !replacement.stops().get(toStop).dropOffAllowed(), Cause.BOOKED_SEAT_AFFECTED);
+                usedStops.put(line.fromStop(), fromStop);
+                usedStops.put(line.toStop(), toStop);
+                List<Seat> seats = line.seats().stream().map(seat -> matchBookedSeat(seat, replacement)).toList();
+                movedLines.put(line, new Line(this, fromStop, toStop, seats));
+            }
+        }
+        List<Integer> newStops = List.copyOf(usedStops.values());
+        rejectIf(!newStops.equals(newStops.stream().sorted().toList()), Cause.BOOKED_SEAT_AFFECTED);
+        listLiveBookings(now).forEach(booking -> booking.lines.replaceAll((number, line) -> movedLines.getOrDefault(line, line)));
+        blockedSeats = blockedSeats.stream()
+                .map(seat -> matchSeat(seat, replacement))
+                .filter(Objects::nonNull)
+                .collect(Collectors.toCollection(HashSet::new));
+        definition = replacement;
+    }
+
+    private List<Line> listLines(ModelBooking booking) {
+        return booking.lines.values().stream().filter(line -> line.departure() == this).toList();
+    }
+
+    private int matchStop(int stopIndex, DepartureDefinition replacement) {
+        String code = definition.stops().get(stopIndex).code();
+        int occurrence = listStopIndexes(definition, code).indexOf(stopIndex);
+        List<Integer> candidates = listStopIndexes(replacement, code);
+        return occurrence < candidates.size() ? candidates.get(occurrence) : -1;
+    }
+
+    private static List<Integer> listStopIndexes(DepartureDefinition definition, String code) {
+        return IntStream.range(0, definition.stops().size())
+                .filter(index -> definition.stops().get(index).code().equals(code))
+                .boxed()
+                .toList();
+    }
+
+    private Seat matchSeat(Seat seat, DepartureDefinition replacement) {
+        Coach coach = definition.coaches().get(seat.coachIndex());
+        return replacement.findSeat(coach.label(), coach.seatLabels().get(seat.seatIndex()));
+    }
+
+    private Seat matchBookedSeat(Seat seat, DepartureDefinition replacement) {
+        Seat match = matchSeat(seat, replacement);
+        rejectIf(match == null, Cause.BOOKED_SEAT_AFFECTED);
+        Coach coach = definition.coaches().get(seat.coachIndex());
+        Coach newCoach = replacement.coaches().get(match.coachIndex());
+        rejectIf(!coach.travelClass().equals(newCoach.travelClass()) || coach.kind() != newCoach.kind(), Cause.BOOKED_SEAT_AFFECTED);
+        return match;
+    }
+}

@@ -1,0 +1,304 @@
+package io.cinnabar.inventory.model;
+
+import io.cinnabar.inventory.model.ModelBooking.Line;
+import io.cinnabar.protocol.inventory.Availability;
+import io.cinnabar.protocol.inventory.BookedLine;
+import io.cinnabar.protocol.inventory.Booking;
+import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Change;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.Departure;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.LegRange;
+import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.ManifestPage;
+import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Receipt;
+import io.cinnabar.protocol.inventory.Rejection;
+import io.cinnabar.protocol.inventory.Rejection.Cause;
+import io.cinnabar.protocol.inventory.Result;
+import io.cinnabar.protocol.inventory.Seat;
+import io.cinnabar.protocol.inventory.SeatMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import static io.cinnabar.inventory.model.RejectedException.rejectIf;
+import static io.cinnabar.inventory.model.RejectedException.toResult;
+
+/**
+ * The inventory as docs/inventory.md describes it, in plain collections and without regard to speed. It shares no logic
+ * with the state machine. It omits the limits in bytes, and which booking {@code BOOKED_SEAT_AFFECTED} names.
+ */
+final class ModelInventory {
+    private final Map<Long, ModelDeparture> departures = new HashMap<>();
+    private long now;
+
+    void advanceTime(long logTime) {
+        now = logTime;
+        for (ModelDeparture departure : List.copyOf(departures.values())) {
+            departure.bookings.values().removeIf(booking -> booking.isForgotten(now));
+            if (ModelDeparture.hasPassed(departure.definition.retireTime(), now)) {
+                removeDeparture(departure);
+            }
+        }
+    }
+
+    Optional<ModelDeparture> findDeparture(DepartureId id) {
+        return Optional.ofNullable(departures.get(id.getSegmentKey()));
+    }
+
+    Result<?> executeCommand(Command<?> command) {
+        return toResult(() -> switch (command) {
+            case Command.Hold hold -> createBooking(hold, booking -> booking.setExpiry(now, hold.holdMillis()));
+            case Command.Buy buy -> createBooking(buy, booking -> booking.purchase(buy.details()));
+            case Command.BookingUpdate update -> updateBooking(update);
+            case Command.LoadDeparture load -> loadDeparture(load.definition());
+            case Command.SetSalesOpen setting -> setSalesOpen(getDeparture(setting.departure()), setting.open());
+            case Command.SetSeatsBlocked block -> setSeatsBlocked(getDeparture(block.departure()), block);
+            case Command.RetireDeparture retire -> retireDeparture(getDeparture(retire.departure()));
+        });
+    }
+
+    Result<?> executeQuery(Query<?> query) {
+        return toResult(() -> switch (query) {
+            case Query.GetBooking get -> readBooking(get.reference());
+            case Query.GetAvailability get -> get.ranges().stream().map(range -> toResult(() -> readAvailability(range))).toList();
+            case Query.GetSeatMap get -> readSeatMap(get.range());
+            case Query.GetManifest get -> readManifest(get);
+            case Query.GetDeparture get -> readDeparture(getDeparture(get.departure()));
+        });
+    }
+
+    private Receipt createBooking(Command.BookingCommand command, Consumer<ModelBooking> initializer) {
+        ModelBooking booking = new ModelBooking(command.getBookingId());
+        initializer.accept(booking);
+        checkDuplicates(booking, command);
+        return completeCommand(booking, replaceLines(booking, Set.of(), command.lines()));
+    }
+
+    private Receipt updateBooking(Command.BookingUpdate update) {
+        Map<Long, Integer> declaredMasks = collectDeclaredMasks(update);
+        Set<Long> declaredKeys = declaredMasks.keySet();
+        ModelBooking booking = getBooking(update.reference(), declaredKeys);
+        booking.computeCoachMasks().forEach((key, mask) -> rejectIf((mask & ~declaredMasks.get(key)) != 0, Cause.STALE_REFERENCE, booking, declaredKeys));
+        int expectedVersion = update.expectedVersion();
+        rejectIf(expectedVersion != 0 && expectedVersion != booking.version, Cause.VERSION_MISMATCH, booking, declaredKeys);
+        boolean needsHold = update instanceof Command.Purchase || update instanceof Command.Extend || update instanceof Command.Release;
+        rejectIf(needsHold && booking.status != BookingStatus.HELD, Cause.ALREADY_PURCHASED);
+        rejectIf(!needsHold && booking.status == BookingStatus.HELD, Cause.NOT_PURCHASED);
+        boolean hasRetiredDeparture = booking.computeCoachMasks().size() < booking.coachMasks.size();
+
+        List<BookedLine> addedLines = List.of();
+        switch (update) {
+            case Command.Purchase purchase -> {
+                rejectIf(hasRetiredDeparture, Cause.DEPARTURE_NOT_FOUND);
+                booking.purchase(purchase.details());
+            }
+            case Command.Extend extend -> {
+                rejectIf(hasRetiredDeparture, Cause.DEPARTURE_NOT_FOUND);
+                if (now + extend.holdMillis() > booking.expiryTime) {
+                    booking.setExpiry(now, extend.holdMillis());
+                }
+            }
+            case Command.Release _ -> booking.lines.clear();
+            case Command.Cancel cancel -> booking.lines.keySet().removeAll(selectLines(booking, cancel.lineNumbers()));
+            case Command.Exchange exchange -> {
+                Set<Integer> removedLines = selectLines(booking, exchange.lineNumbers());
+                checkDuplicates(booking, exchange);
+                checkSize(booking, removedLines, exchange.lines());
+                addedLines = replaceLines(booking, removedLines, exchange.lines());
+                booking.details = Objects.requireNonNullElse(exchange.details(), booking.details);
+            }
+            case Command.EraseDetails _ -> booking.details = new byte[0];
+        }
+        if (booking.lines.isEmpty()) {
+            linkDepartures(booking);
+            BookingStatus status = needsHold ? BookingStatus.RELEASED : BookingStatus.CANCELLED;
+            return new Receipt(update.reference(), status, booking.version + 1, 0, List.of());
+        }
+        return completeCommand(booking, addedLines);
+    }
+
+    private static Map<Long, Integer> collectDeclaredMasks(Command.BookingCommand command) {
+        Map<Long, Integer> masks = new HashMap<>();
+        if (command instanceof Command.BookingUpdate update) {
+            update.reference().keys().forEach(key -> masks.put(key.segmentKey(), key.coachMask()));
+        }
+        for (LineRequest line : command.lines()) {
+            int mask = line instanceof LineRequest.NamedSeats named ? new Line(null, 0, 0, named.seats()).getCoachMask() : -1;
+            masks.merge(line.departure().getSegmentKey(), mask, (left, right) -> left | right);
+        }
+        return masks;
+    }
+
+    private ModelBooking getBooking(BookingReference reference, Set<Long> declaredKeys) {
+        ModelBooking booking = reference.keys().stream()
+                .map(key -> departures.get(key.segmentKey()))
+                .filter(Objects::nonNull)
+                .map(departure -> departure.bookings.get(reference.id()))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+        rejectIf(booking == null, Cause.BOOKING_NOT_FOUND);
+        rejectIf(!booking.isLive(now), Cause.HOLD_EXPIRED);
+        rejectIf(!declaredKeys.containsAll(booking.coachMasks.keySet()), Cause.STALE_REFERENCE, booking, declaredKeys);
+        return booking;
+    }
+
+    private void checkDuplicates(ModelBooking booking, Command.BookingCommand command) {
+        for (LineRequest line : command.lines()) {
+            ModelBooking other = findDeparture(line.departure()).map(departure -> departure.bookings.get(booking.id)).orElse(booking);
+            rejectIf(other != booking, Cause.DUPLICATE_BOOKING, other, Set.of(line.departure().getSegmentKey()));
+        }
+    }
+
+    private static Set<Integer> selectLines(ModelBooking booking, Set<Integer> lineNumbers) {
+        rejectIf(!booking.lines.keySet().containsAll(lineNumbers), Cause.LINE_NOT_FOUND);
+        return lineNumbers.isEmpty() ? Set.copyOf(booking.lines.keySet()) : lineNumbers;
+    }
+
+    private static void checkSize(ModelBooking booking, Set<Integer> removedLines, List<LineRequest> requests) {
+        Map<DepartureId, Integer> seatCounts = new HashMap<>();
+        requests.forEach(request -> seatCounts.merge(request.departure(), request.seatCount(), Integer::sum));
+        booking.lines.forEach((lineNumber, line) -> {
+            if (!removedLines.contains(lineNumber)) {
+                seatCounts.merge(line.departure().definition.id(), line.seats().size(), Integer::sum);
+            }
+        });
+        int lineCount = booking.lines.size() - removedLines.size() + requests.size();
+        rejectIf(lineCount > 32 || seatCounts.size() > 8 || Collections.max(seatCounts.values()) > 64, Cause.BOOKING_TOO_LARGE);
+    }
+
+    private List<BookedLine> replaceLines(ModelBooking booking, Set<Integer> removedLines, List<LineRequest> requests) {
+        Map<Integer, Line> originalLines = Map.copyOf(booking.lines);
+        booking.lines.keySet().removeAll(removedLines);
+        List<BookedLine> addedLines = new ArrayList<>();
+        try {
+            for (LineRequest request : requests) {
+                ModelDeparture departure = getDeparture(request.departure());
+                Line line = new Line(departure, request.fromStop(), request.toStop(), departure.chooseSeats(request, now));
+                int lineNumber = IntStream.range(0, 32).filter(number -> !booking.lines.containsKey(number)).findFirst().orElseThrow();
+                booking.lines.put(lineNumber, line);
+                departure.bookings.put(booking.id, booking);
+                addedLines.add(line.toBookedLine(lineNumber, request.definitionHash()));
+            }
+            return addedLines;
+        } catch (RejectedException e) {
+            booking.lines.clear();
+            booking.lines.putAll(originalLines);
+            linkDepartures(booking);
+            throw new RejectedException(new Rejection(e.rejection.cause(), addedLines.size(), null, 0));
+        }
+    }
+
+    /** Makes exactly the departures of the booking's lines list it. */
+    private void linkDepartures(ModelBooking booking) {
+        departures.values().forEach(departure -> departure.bookings.remove(booking.id, booking));
+        booking.lines.values().forEach(line -> line.departure().bookings.put(booking.id, booking));
+    }
+
+    private Receipt completeCommand(ModelBooking booking, List<BookedLine> addedLines) {
+        linkDepartures(booking);
+        booking.version++;
+        booking.coachMasks.clear();
+        booking.coachMasks.putAll(booking.computeCoachMasks());
+        return new Receipt(booking.getReference(Set.of()), booking.status, booking.version, booking.expiryTime, addedLines);
+    }
+
+    private ModelDeparture getDeparture(DepartureId id) {
+        rejectIf(findDeparture(id).isEmpty(), Cause.DEPARTURE_NOT_FOUND);
+        return departures.get(id.getSegmentKey());
+    }
+
+    private Change loadDeparture(DepartureDefinition definition) {
+        ModelDeparture departure = findDeparture(definition.id()).orElse(null);
+        if (departure != null && departure.definition.equals(definition)) {
+            return Change.UNCHANGED;
+        }
+        rejectIf(ModelDeparture.hasPassed(definition.retireTime(), now), Cause.RETIRE_TIME_PASSED);
+        if (departure == null) {
+            departures.put(definition.id().getSegmentKey(), new ModelDeparture(definition));
+            return Change.CREATED;
+        }
+        departure.replaceDefinition(definition, now);
+        return Change.UPDATED;
+    }
+
+    private Change setSalesOpen(ModelDeparture departure, boolean isOpen) {
+        rejectIf(isOpen && ModelDeparture.hasPassed(departure.definition.salesCloseTime(), now), Cause.SALES_CLOSED);
+        Change change = departure.isSalesSettingOpen == isOpen ? Change.UNCHANGED : Change.UPDATED;
+        departure.isSalesSettingOpen = isOpen;
+        return change;
+    }
+
+    private static Change setSeatsBlocked(ModelDeparture departure, Command.SetSeatsBlocked command) {
+        departure.checkDefinitionHash(command.definitionHash());
+        departure.checkSeatsExist(command.seats());
+        boolean isChanged = command.blocked() ? departure.blockedSeats.addAll(command.seats()) : departure.blockedSeats.removeAll(command.seats());
+        return isChanged ? Change.UPDATED : Change.UNCHANGED;
+    }
+
+    private Change retireDeparture(ModelDeparture departure) {
+        rejectIf(departure.isSalesOpen(now), Cause.SALES_OPEN);
+        removeDeparture(departure);
+        return Change.REMOVED;
+    }
+
+    private void removeDeparture(ModelDeparture departure) {
+        departures.remove(departure.getKey());
+        departure.bookings.values().forEach(booking -> booking.lines.values().removeIf(line -> line.departure() == departure));
+    }
+
+    private Booking readBooking(BookingReference reference) {
+        Set<Long> declaredKeys = reference.keys().stream().map(BookingReference.Key::segmentKey).collect(Collectors.toSet());
+        return getBooking(reference, declaredKeys).toBooking(declaredKeys, true);
+    }
+
+    private Availability readAvailability(LegRange range) {
+        ModelDeparture departure = getDeparture(range.departure());
+        departure.checkRange(range.fromStop(), range.toStop());
+        List<Integer> freeSeatCounts = departure.definition.getClasses().stream()
+                .map(travelClass -> departure.listFreeSeats(range.fromStop(), range.toStop(), travelClass, now).size())
+                .toList();
+        return new Availability(departure.definition.computeHash(), departure.isSalesOpen(now), freeSeatCounts);
+    }
+
+    private SeatMap readSeatMap(LegRange range) {
+        ModelDeparture departure = getDeparture(range.departure());
+        rejectIf(range.toStop() >= departure.definition.stops().size(), Cause.STOP_NOT_FOUND);
+        Map<Seat, SeatMap.State> takenSeats = departure.mapTakenSeats(range.fromStop(), range.toStop(), now);
+        Map<Integer, List<SeatMap.State>> coaches = new TreeMap<>();
+        for (Seat seat : departure.listSeats()) {
+            coaches.computeIfAbsent(seat.coachIndex(), _ -> new ArrayList<>()).add(takenSeats.getOrDefault(seat, SeatMap.State.FREE));
+        }
+        return new SeatMap(departure.definition.computeHash(), List.copyOf(coaches.values()));
+    }
+
+    private ManifestPage readManifest(Query.GetManifest query) {
+        ModelDeparture departure = getDeparture(query.departure());
+        List<Booking> bookings = departure.listLiveBookings(now).stream()
+                .filter(booking -> query.cursor() == null || booking.id.compareTo(query.cursor()) > 0)
+                .map(booking -> booking.toBooking(Set.of(departure.getKey()), query.includeDetails()))
+                .toList();
+        if (bookings.size() <= query.maxBookingCount()) {
+            return new ManifestPage(bookings, null);
+        }
+        List<Booking> page = bookings.subList(0, query.maxBookingCount());
+        return new ManifestPage(page, page.getLast().reference().id());
+    }
+
+    private Departure readDeparture(ModelDeparture departure) {
+        return new Departure(departure.definition, departure.definition.computeHash(), departure.isSalesOpen(now));
+    }
+}

@@ -1,0 +1,223 @@
+package io.cinnabar.inventory.model;
+
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.Coach;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.LegRange;
+import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Seat;
+import io.cinnabar.protocol.inventory.Stop;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Draws operations that are mostly valid for the model's current state, with few ids so that they collide. */
+final class OperationGenerator {
+    private final Random random;
+    private final ModelInventory model;
+    private final List<DepartureId> departures;
+    private final List<BookingId> bookingIds;
+    private final List<BookingReference> earlierReferences = new ArrayList<>();
+    private final boolean hasLargeDepartures;
+    private long now;
+
+    OperationGenerator(Random random, ModelInventory model) {
+        this.random = random;
+        this.model = model;
+        hasLargeDepartures = random.nextInt(4) == 0;
+        departures = IntStream.range(0, chooseOne(List.of(2, 3, 10)))
+                .mapToObj(index -> new DepartureId("T" + index, LocalDate.of(2030, 1, 1)))
+                .toList();
+        bookingIds = createList(chooseOne(List.of(3, 12, 80)), () -> new BookingId(random.nextInt(3) - 1, random.nextLong()));
+    }
+
+    /** Returns the next log time: often one at which a result changes, or a millisecond before. */
+    long advanceTime(long logTime) {
+        now = logTime + (isChosen(50) ? 0 : random.nextInt(100));
+        if (isChosen(2)) {
+            List<Long> boundaries = new ArrayList<>(List.of(now + random.nextInt(15_000)));
+            chooseBooking().ifPresent(booking -> boundaries.addAll(List.of(booking.expiryTime, booking.expiryTime + booking.retentionMillis)));
+            DepartureDefinition definition = getDefinition(chooseOne(departures));
+            Stream.of(definition.salesCloseTime(), definition.retireTime()).filter(Objects::nonNull).forEach(time -> boundaries.add(time.toEpochMilli()));
+            now = Math.max(now, chooseOne(boundaries) - random.nextInt(2));
+        }
+        return now;
+    }
+
+    Command<?> createCommand() {
+        if (isChosen(12)) {
+            return createDepartureCommand(chooseOne(departures));
+        }
+        Optional<ModelBooking> booking = chooseBooking();
+        BookingReference reference = createReference(booking);
+        int version = isChosen(50) ? 0 : booking.map(value -> value.version).orElse(1) + (isChosen(10) ? 1 : 0);
+        return switch (random.nextInt(14)) {
+            case 0, 1, 2 -> new Command.Hold(chooseOne(bookingIds), createLines(), createHoldMillis());
+            case 3, 4 -> new Command.Buy(chooseOne(bookingIds), createLines(), createDetails());
+            case 5, 6 -> new Command.Purchase(reference, version, createDetails());
+            case 7 -> new Command.Extend(reference, version, createHoldMillis());
+            case 8 -> new Command.Release(reference, version);
+            case 9 -> new Command.Cancel(reference, version, createLineNumbers());
+            case 10 -> new Command.EraseDetails(reference, version);
+            default -> new Command.Exchange(reference, version, createLineNumbers(), createLines(), isChosen(50) ? null : createDetails());
+        };
+    }
+
+    Query<?> createQuery() {
+        return switch (random.nextInt(6)) {
+            case 0 -> new Query.GetAvailability(createList(1 + random.nextInt(3), this::createRange));
+            case 1 -> new Query.GetSeatMap(createRange());
+            case 2 -> new Query.GetManifest(chooseOne(departures), isChosen(60) ? null : chooseOne(bookingIds), 1 + random.nextInt(12), isChosen(50));
+            case 3 -> new Query.GetDeparture(chooseOne(departures));
+            default -> new Query.GetBooking(createReference(chooseBooking()));
+        };
+    }
+
+    private Command<?> createDepartureCommand(DepartureId departure) {
+        DepartureDefinition definition = getDefinition(departure);
+        return switch (random.nextInt(8)) {
+            case 0, 1 -> new Command.SetSalesOpen(departure, isChosen(70));
+            case 2 -> new Command.SetSeatsBlocked(departure, createSeats(definition, 3), isChosen(40), createHash(definition));
+            case 3 -> new Command.RetireDeparture(departure);
+            default -> new Command.LoadDeparture(isChosen(10) ? definition : mutateDefinition(definition));
+        };
+    }
+
+    private DepartureDefinition getDefinition(DepartureId id) {
+        return model.findDeparture(id).map(departure -> departure.definition).orElseGet(() -> new DepartureDefinition(
+                id,
+                createList(random.nextInt(2, hasLargeDepartures ? 129 : 7), this::createStop),
+                IntStream.range(0, random.nextInt(1, hasLargeDepartures && isChosen(20) ? 33 : 5)).mapToObj(index -> createCoach("C" + index)).toList()));
+    }
+
+    private DepartureDefinition mutateDefinition(DepartureDefinition definition) {
+        List<Stop> stops = new ArrayList<>(definition.stops());
+        List<Coach> coaches = new ArrayList<>(definition.coaches());
+        int coachIndex = random.nextInt(coaches.size());
+        Coach coach = coaches.get(coachIndex);
+        switch (random.nextInt(4)) {
+            case 0 -> mutateList(stops, 2, Limits.MAX_STOPS, createStop());
+            case 1 -> mutateList(coaches, 1, Limits.MAX_COACHES, createCoach("N" + random.nextLong()));
+            case 2 -> coaches.set(coachIndex, createCoach(coach.label()));
+            default -> {
+                List<String> labels = new ArrayList<>(coach.seatLabels());
+                mutateList(labels, 1, Limits.MAX_SEATS_PER_COACH, "S" + random.nextLong());
+                coaches.set(coachIndex, new Coach(coach.label(), coach.travelClass(), coach.kind(), labels));
+            }
+        }
+        return new DepartureDefinition(definition.id(), stops, coaches, createTime(), createTime());
+    }
+
+    private <T> void mutateList(List<T> list, int minSize, int maxSize, T newElement) {
+        if (isChosen(35) && list.size() < maxSize) {
+            list.add(random.nextInt(list.size() + 1), newElement);
+        } else if (isChosen(45) && list.size() > minSize) {
+            list.remove(random.nextInt(list.size()));
+        } else {
+            Collections.swap(list, random.nextInt(list.size()), random.nextInt(list.size()));
+        }
+    }
+
+    private Instant createTime() {
+        return isChosen(85) ? null : Instant.ofEpochMilli(now + random.nextInt(-2000, 30_000));
+    }
+
+    private Stop createStop() {
+        return new Stop("S" + random.nextInt(hasLargeDepartures ? 200 : 8), "", null, null, isChosen(95), isChosen(95));
+    }
+
+    private Coach createCoach(String label) {
+        int seatCount = random.nextInt(1, hasLargeDepartures && isChosen(30) ? 257 : 12);
+        Coach coach = Coach.createNumbered(label, isChosen(70) ? "standard" : "first", seatCount);
+        return isChosen(80) ? coach : new Coach(label, coach.travelClass(), Coach.Kind.BERTHS, coach.seatLabels());
+    }
+
+    private List<LineRequest> createLines() {
+        int lineCount = isChosen(3) ? random.nextInt(1, 33) : chooseOne(List.of(1, 1, 2, 3));
+        int maxSeatCount = Math.min(isChosen(15) ? 64 : 3, 64 / lineCount);
+        List<LineRequest> lines = createList(lineCount, () -> createLine(maxSeatCount));
+        return lines.stream().map(LineRequest::departure).distinct().count() <= 8 ? lines : lines.subList(0, 8);
+    }
+
+    private LineRequest createLine(int maxSeatCount) {
+        LegRange range = createRange();
+        DepartureDefinition definition = getDefinition(range.departure());
+        int hash = createHash(definition);
+        if (isChosen(40)) {
+            return new LineRequest.NamedSeats(range.departure(), range.fromStop(), range.toStop(), createSeats(definition, maxSeatCount), hash);
+        }
+        int classIndex = random.nextInt(isChosen(3) ? 3 : definition.getClasses().size());
+        return new LineRequest.BestAvailable(range.departure(), range.fromStop(), range.toStop(), classIndex, 1 + random.nextInt(maxSeatCount), hash);
+    }
+
+    private LegRange createRange() {
+        DepartureId departure = chooseOne(departures);
+        int toStop = random.nextInt(1, isChosen(2) ? Limits.MAX_STOPS : getDefinition(departure).stops().size());
+        return new LegRange(departure, random.nextInt(toStop), toStop);
+    }
+
+    private List<Seat> createSeats(DepartureDefinition definition, int maxSeatCount) {
+        List<Seat> seats = new ModelDeparture(definition).listSeats();
+        return createList(1 + random.nextInt(maxSeatCount), () -> isChosen(1) ? new Seat(random.nextInt(6), random.nextInt(14)) : chooseOne(seats))
+                .stream().distinct().toList();
+    }
+
+    private int createHash(DepartureDefinition definition) {
+        return isChosen(70) ? 0 : definition.computeHash() + (isChosen(5) ? 1 : 0);
+    }
+
+    private Optional<ModelBooking> chooseBooking() {
+        return model.findDeparture(chooseOne(departures))
+                .map(departure -> List.copyOf(departure.bookings.values()))
+                .filter(bookings -> !bookings.isEmpty())
+                .map(this::chooseOne);
+    }
+
+    private BookingReference createReference(Optional<ModelBooking> booking) {
+        if (booking.isEmpty() || isChosen(15)) {
+            return new BookingReference(booking.map(value -> value.id).orElse(chooseOne(bookingIds)), chooseOne(departures));
+        }
+        earlierReferences.add(booking.get().getReference(isChosen(50) ? Set.of() : booking.get().coachMasks.keySet()));
+        return isChosen(85) ? earlierReferences.getLast() : earlierReferences.get(Math.max(0, earlierReferences.size() - 1 - random.nextInt(50)));
+    }
+
+    private Set<Integer> createLineNumbers() {
+        return Set.copyOf(createList(random.nextInt(3), () -> random.nextInt(isChosen(80) ? 2 : 5)));
+    }
+
+    private int createHoldMillis() {
+        return 1 + random.nextInt(isChosen(50) ? 3000 : 30_000);
+    }
+
+    private byte[] createDetails() {
+        byte[] details = new byte[isChosen(10) ? 0 : random.nextInt(4000)];
+        random.nextBytes(details);
+        return details;
+    }
+
+    private boolean isChosen(int percent) {
+        return random.nextInt(100) < percent;
+    }
+
+    private <T> T chooseOne(List<T> candidates) {
+        return candidates.get(random.nextInt(candidates.size()));
+    }
+
+    private static <T> List<T> createList(int size, Supplier<T> factory) {
+        return Stream.generate(factory).limit(size).toList();
+    }
+}
