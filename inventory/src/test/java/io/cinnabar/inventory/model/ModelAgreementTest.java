@@ -1,5 +1,7 @@
 package io.cinnabar.inventory.model;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cinnabar.engine.SynchronousEngine;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.inventory.model.ModelResultStore.Reply;
@@ -20,7 +22,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Compares every reply of the state machine with that of the naive model. {@code -Dmodel.seeds=N} runs more seeds. */
 class ModelAgreementTest {
@@ -76,11 +77,12 @@ class ModelAgreementTest {
         }
 
         private Request createRequest() {
-            long deadline = now + switch (random.nextInt(20)) {
-                case 0 -> random.nextInt(-1, 2);
-                case 1 -> ResultCode.MAX_DEADLINE_MILLIS + random.nextInt(2);
-                default -> random.nextInt(2000);
-            };
+            long deadline = now
+                    + switch (random.nextInt(20)) {
+                        case 0 -> random.nextInt(-1, 2);
+                        case 1 -> ResultCode.MAX_DEADLINE_MILLIS + random.nextInt(2);
+                        default -> random.nextInt(2000);
+                    };
             if (requests.isEmpty() || random.nextInt(5) > 0) {
                 requests.add(new Request(generator.createCommand(), random.nextLong(), deadline));
                 return requests.getLast();
@@ -99,7 +101,8 @@ class ModelAgreementTest {
             command.encode(envelope, request.requestId(), ~request.requestId(), request.deadline());
             ByteWriter result = new ByteWriter();
             engine.executeCommand(envelope.finish(), 0, now, result);
-            Reply expected = resultStore.executeCommand(command, request.requestId(), request.deadline(), now, () -> model.executeCommand(command));
+            Reply expected = resultStore.executeCommand(
+                    command, request.requestId(), request.deadline(), now, () -> model.executeCommand(command));
             compareReply(step, command, result, expected);
         }
 
@@ -118,9 +121,13 @@ class ModelAgreementTest {
             reader.requireEnd();
             observedOutcomes.add(code);
             if (result != null) {
-                observedOutcomes.add(result.isAccepted() ? operation.getClass() : result.getRejection().cause());
+                observedOutcomes.add(
+                        result.isAccepted()
+                                ? operation.getClass()
+                                : result.getRejection().cause());
             }
-            if (result instanceof Result.Rejected<?>(Rejection rejection) && rejection.cause() == Cause.BOOKED_SEAT_AFFECTED) {
+            if (result instanceof Result.Rejected<?>(Rejection rejection)
+                    && rejection.cause() == Cause.BOOKED_SEAT_AFFECTED) {
                 // The manual leaves open which of the affected bookings is named.
                 result = new Result.Rejected<>(new Rejection(rejection.cause(), rejection.lineIndex(), null, 0));
             }

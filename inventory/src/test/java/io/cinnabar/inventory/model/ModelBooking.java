@@ -77,16 +77,25 @@ final class ModelBooking {
         });
         return new BookingReference(
                 id,
-                masks.entrySet().stream().map(entry -> new BookingReference.Key(entry.getKey(), entry.getValue())).toList());
+                masks.entrySet().stream()
+                        .map(entry -> new BookingReference.Key(entry.getKey(), entry.getValue()))
+                        .toList());
     }
 
     Booking toBooking(Set<Long> declaredKeys, boolean includeDetails) {
         List<BookedLine> bookedLines = new ArrayList<>();
         lines.forEach((lineNumber, line) -> {
             if (declaredKeys.contains(line.departure().getKey())) {
-                bookedLines.add(line.toBookedLine(lineNumber, line.departure().definition.computeHash()));
+                bookedLines.add(line.toBookedLine(
+                        lineNumber, line.departure().definition.computeHash()));
             }
         });
-        return new Booking(getReference(declaredKeys), status, version, expiryTime, bookedLines, includeDetails ? details : new byte[0]);
+        return new Booking(
+                getReference(declaredKeys),
+                status,
+                version,
+                expiryTime,
+                bookedLines,
+                includeDetails ? details : new byte[0]);
     }
 }

@@ -1,5 +1,7 @@
 package io.cinnabar.inventory.model;
 
+import static io.cinnabar.inventory.model.RejectedException.rejectIf;
+
 import io.cinnabar.inventory.model.ModelBooking.Line;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingStatus;
@@ -22,7 +24,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import static io.cinnabar.inventory.model.RejectedException.rejectIf;
 
 /** A departure of the naive model. It derives the state of a seat from the bookings, every time. */
 final class ModelDeparture {
@@ -64,7 +65,10 @@ final class ModelDeparture {
     List<Seat> listSeats() {
         List<Seat> seats = new ArrayList<>();
         for (int coachIndex = 0; coachIndex < definition.coaches().size(); coachIndex++) {
-            for (int seatIndex = 0; seatIndex < definition.coaches().get(coachIndex).seatLabels().size(); seatIndex++) {
+            for (int seatIndex = 0;
+                    seatIndex
+                            < definition.coaches().get(coachIndex).seatLabels().size();
+                    seatIndex++) {
                 seats.add(new Seat(coachIndex, seatIndex));
             }
         }
@@ -89,7 +93,11 @@ final class ModelDeparture {
     List<Seat> listFreeSeats(int fromStop, int toStop, String travelClass, long now) {
         Set<Seat> takenSeats = mapTakenSeats(fromStop, toStop, now).keySet();
         return listSeats().stream()
-                .filter(seat -> definition.coaches().get(seat.coachIndex()).travelClass().equals(travelClass))
+                .filter(seat -> definition
+                        .coaches()
+                        .get(seat.coachIndex())
+                        .travelClass()
+                        .equals(travelClass))
                 .filter(seat -> !takenSeats.contains(seat))
                 .toList();
     }
@@ -104,18 +112,21 @@ final class ModelDeparture {
         checkRange(request.fromStop(), request.toStop());
         if (request instanceof LineRequest.NamedSeats named) {
             checkSeatsExist(named.seats());
-            Set<Seat> takenSeats = mapTakenSeats(named.fromStop(), named.toStop(), now).keySet();
+            Set<Seat> takenSeats =
+                    mapTakenSeats(named.fromStop(), named.toStop(), now).keySet();
             rejectIf(!Collections.disjoint(takenSeats, named.seats()), Cause.SEAT_UNAVAILABLE);
             return named.seats();
         }
         int classIndex = ((LineRequest.BestAvailable) request).classIndex();
         rejectIf(classIndex >= definition.getClasses().size(), Cause.CLASS_NOT_FOUND);
-        List<Seat> freeSeats = listFreeSeats(request.fromStop(), request.toStop(), definition.getClasses().get(classIndex), now);
+        List<Seat> freeSeats = listFreeSeats(
+                request.fromStop(), request.toStop(), definition.getClasses().get(classIndex), now);
         int seatCount = request.seatCount();
         rejectIf(freeSeats.size() < seatCount, Cause.SOLD_OUT);
         List<List<Seat>> inOneCoach = IntStream.rangeClosed(0, freeSeats.size() - seatCount)
                 .mapToObj(index -> freeSeats.subList(index, index + seatCount))
-                .filter(seats -> seats.getFirst().coachIndex() == seats.getLast().coachIndex())
+                .filter(seats ->
+                        seats.getFirst().coachIndex() == seats.getLast().coachIndex())
                 .toList();
         return inOneCoach.stream()
                 .filter(seats -> seats.getLast().seatIndex() - seats.getFirst().seatIndex() == seatCount - 1)
@@ -130,17 +141,21 @@ final class ModelDeparture {
             for (Line line : listLines(booking)) {
                 int fromStop = matchStop(line.fromStop(), replacement);
                 int toStop = matchStop(line.toStop(), replacement);
-                rejectIf(fromStop < 0 || !replacement.stops().get(fromStop).pickupAllowed(), Cause.BOOKED_SEAT_AFFECTED);
+                rejectIf(
+                        fromStop < 0 || !replacement.stops().get(fromStop).pickupAllowed(), Cause.BOOKED_SEAT_AFFECTED);
                 rejectIf(toStop < 0 || !replacement.stops().get(toStop).dropOffAllowed(), Cause.BOOKED_SEAT_AFFECTED);
                 usedStops.put(line.fromStop(), fromStop);
                 usedStops.put(line.toStop(), toStop);
-                List<Seat> seats = line.seats().stream().map(seat -> matchBookedSeat(seat, replacement)).toList();
+                List<Seat> seats = line.seats().stream()
+                        .map(seat -> matchBookedSeat(seat, replacement))
+                        .toList();
                 movedLines.put(line, new Line(this, fromStop, toStop, seats));
             }
         }
         List<Integer> newStops = List.copyOf(usedStops.values());
         rejectIf(!newStops.equals(newStops.stream().sorted().toList()), Cause.BOOKED_SEAT_AFFECTED);
-        listLiveBookings(now).forEach(booking -> booking.lines.replaceAll((number, line) -> movedLines.getOrDefault(line, line)));
+        listLiveBookings(now)
+                .forEach(booking -> booking.lines.replaceAll((number, line) -> movedLines.getOrDefault(line, line)));
         blockedSeats = blockedSeats.stream()
                 .map(seat -> matchSeat(seat, replacement))
                 .filter(Objects::nonNull)
@@ -149,7 +164,9 @@ final class ModelDeparture {
     }
 
     private List<Line> listLines(ModelBooking booking) {
-        return booking.lines.values().stream().filter(line -> line.departure() == this).toList();
+        return booking.lines.values().stream()
+                .filter(line -> line.departure() == this)
+                .toList();
     }
 
     private int matchStop(int stopIndex, DepartureDefinition replacement) {
@@ -176,7 +193,9 @@ final class ModelDeparture {
         rejectIf(match == null, Cause.BOOKED_SEAT_AFFECTED);
         Coach coach = definition.coaches().get(seat.coachIndex());
         Coach newCoach = replacement.coaches().get(match.coachIndex());
-        rejectIf(!coach.travelClass().equals(newCoach.travelClass()) || coach.kind() != newCoach.kind(), Cause.BOOKED_SEAT_AFFECTED);
+        rejectIf(
+                !coach.travelClass().equals(newCoach.travelClass()) || coach.kind() != newCoach.kind(),
+                Cause.BOOKED_SEAT_AFFECTED);
         return match;
     }
 }

@@ -1,5 +1,8 @@
 package io.cinnabar.inventory.model;
 
+import static io.cinnabar.inventory.model.RejectedException.rejectIf;
+import static io.cinnabar.inventory.model.RejectedException.toResult;
+
 import io.cinnabar.inventory.model.ModelBooking.Line;
 import io.cinnabar.protocol.inventory.Availability;
 import io.cinnabar.protocol.inventory.BookedLine;
@@ -33,8 +36,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import static io.cinnabar.inventory.model.RejectedException.rejectIf;
-import static io.cinnabar.inventory.model.RejectedException.toResult;
 
 /**
  * The inventory as docs/inventory.md describes it, in plain collections and without regard to speed. It shares no logic
@@ -73,7 +74,10 @@ final class ModelInventory {
     Result<?> executeQuery(Query<?> query) {
         return toResult(() -> switch (query) {
             case Query.GetBooking get -> readBooking(get.reference());
-            case Query.GetAvailability get -> get.ranges().stream().map(range -> toResult(() -> readAvailability(range))).toList();
+            case Query.GetAvailability get ->
+                get.ranges().stream()
+                        .map(range -> toResult(() -> readAvailability(range)))
+                        .toList();
             case Query.GetSeatMap get -> readSeatMap(get.range());
             case Query.GetManifest get -> readManifest(get);
             case Query.GetDeparture get -> readDeparture(getDeparture(get.departure()));
@@ -91,10 +95,18 @@ final class ModelInventory {
         Map<Long, Integer> declaredMasks = collectDeclaredMasks(update);
         Set<Long> declaredKeys = declaredMasks.keySet();
         ModelBooking booking = getBooking(update.reference(), declaredKeys);
-        booking.computeCoachMasks().forEach((key, mask) -> rejectIf((mask & ~declaredMasks.get(key)) != 0, Cause.STALE_REFERENCE, booking, declaredKeys));
+        booking.computeCoachMasks()
+                .forEach((key, mask) ->
+                        rejectIf((mask & ~declaredMasks.get(key)) != 0, Cause.STALE_REFERENCE, booking, declaredKeys));
         int expectedVersion = update.expectedVersion();
-        rejectIf(expectedVersion != 0 && expectedVersion != booking.version, Cause.VERSION_MISMATCH, booking, declaredKeys);
-        boolean needsHold = update instanceof Command.Purchase || update instanceof Command.Extend || update instanceof Command.Release;
+        rejectIf(
+                expectedVersion != 0 && expectedVersion != booking.version,
+                Cause.VERSION_MISMATCH,
+                booking,
+                declaredKeys);
+        boolean needsHold = update instanceof Command.Purchase
+                || update instanceof Command.Extend
+                || update instanceof Command.Release;
         rejectIf(needsHold && booking.status != BookingStatus.HELD, Cause.ALREADY_PURCHASED);
         rejectIf(!needsHold && booking.status == BookingStatus.HELD, Cause.NOT_PURCHASED);
         boolean hasRetiredDeparture = booking.computeCoachMasks().size() < booking.coachMasks.size();
@@ -136,7 +148,9 @@ final class ModelInventory {
             update.reference().keys().forEach(key -> masks.put(key.segmentKey(), key.coachMask()));
         }
         for (LineRequest line : command.lines()) {
-            int mask = line instanceof LineRequest.NamedSeats named ? new Line(null, 0, 0, named.seats()).getCoachMask() : -1;
+            int mask = line instanceof LineRequest.NamedSeats named
+                    ? new Line(null, 0, 0, named.seats()).getCoachMask()
+                    : -1;
             masks.merge(line.departure().getSegmentKey(), mask, (left, right) -> left | right);
         }
         return masks;
@@ -158,8 +172,14 @@ final class ModelInventory {
 
     private void checkDuplicates(ModelBooking booking, Command.BookingCommand command) {
         for (LineRequest line : command.lines()) {
-            ModelBooking other = findDeparture(line.departure()).map(departure -> departure.bookings.get(booking.id)).orElse(booking);
-            rejectIf(other != booking, Cause.DUPLICATE_BOOKING, other, Set.of(line.departure().getSegmentKey()));
+            ModelBooking other = findDeparture(line.departure())
+                    .map(departure -> departure.bookings.get(booking.id))
+                    .orElse(booking);
+            rejectIf(
+                    other != booking,
+                    Cause.DUPLICATE_BOOKING,
+                    other,
+                    Set.of(line.departure().getSegmentKey()));
         }
     }
 
@@ -177,7 +197,9 @@ final class ModelInventory {
             }
         });
         int lineCount = booking.lines.size() - removedLines.size() + requests.size();
-        rejectIf(lineCount > 32 || seatCounts.size() > 8 || Collections.max(seatCounts.values()) > 64, Cause.BOOKING_TOO_LARGE);
+        rejectIf(
+                lineCount > 32 || seatCounts.size() > 8 || Collections.max(seatCounts.values()) > 64,
+                Cause.BOOKING_TOO_LARGE);
     }
 
     private List<BookedLine> replaceLines(ModelBooking booking, Set<Integer> removedLines, List<LineRequest> requests) {
@@ -187,8 +209,12 @@ final class ModelInventory {
         try {
             for (LineRequest request : requests) {
                 ModelDeparture departure = getDeparture(request.departure());
-                Line line = new Line(departure, request.fromStop(), request.toStop(), departure.chooseSeats(request, now));
-                int lineNumber = IntStream.range(0, 32).filter(number -> !booking.lines.containsKey(number)).findFirst().orElseThrow();
+                Line line =
+                        new Line(departure, request.fromStop(), request.toStop(), departure.chooseSeats(request, now));
+                int lineNumber = IntStream.range(0, 32)
+                        .filter(number -> !booking.lines.containsKey(number))
+                        .findFirst()
+                        .orElseThrow();
                 booking.lines.put(lineNumber, line);
                 departure.bookings.put(booking.id, booking);
                 addedLines.add(line.toBookedLine(lineNumber, request.definitionHash()));
@@ -213,7 +239,8 @@ final class ModelInventory {
         booking.version++;
         booking.coachMasks.clear();
         booking.coachMasks.putAll(booking.computeCoachMasks());
-        return new Receipt(booking.getReference(Set.of()), booking.status, booking.version, booking.expiryTime, addedLines);
+        return new Receipt(
+                booking.getReference(Set.of()), booking.status, booking.version, booking.expiryTime, addedLines);
     }
 
     private ModelDeparture getDeparture(DepartureId id) {
@@ -245,7 +272,9 @@ final class ModelInventory {
     private static Change setSeatsBlocked(ModelDeparture departure, Command.SetSeatsBlocked command) {
         departure.checkDefinitionHash(command.definitionHash());
         departure.checkSeatsExist(command.seats());
-        boolean isChanged = command.blocked() ? departure.blockedSeats.addAll(command.seats()) : departure.blockedSeats.removeAll(command.seats());
+        boolean isChanged = command.blocked()
+                ? departure.blockedSeats.addAll(command.seats())
+                : departure.blockedSeats.removeAll(command.seats());
         return isChanged ? Change.UPDATED : Change.UNCHANGED;
     }
 
@@ -257,11 +286,15 @@ final class ModelInventory {
 
     private void removeDeparture(ModelDeparture departure) {
         departures.remove(departure.getKey());
-        departure.bookings.values().forEach(booking -> booking.lines.values().removeIf(line -> line.departure() == departure));
+        departure
+                .bookings
+                .values()
+                .forEach(booking -> booking.lines.values().removeIf(line -> line.departure() == departure));
     }
 
     private Booking readBooking(BookingReference reference) {
-        Set<Long> declaredKeys = reference.keys().stream().map(BookingReference.Key::segmentKey).collect(Collectors.toSet());
+        Set<Long> declaredKeys =
+                reference.keys().stream().map(BookingReference.Key::segmentKey).collect(Collectors.toSet());
         return getBooking(reference, declaredKeys).toBooking(declaredKeys, true);
     }
 
@@ -269,7 +302,9 @@ final class ModelInventory {
         ModelDeparture departure = getDeparture(range.departure());
         departure.checkRange(range.fromStop(), range.toStop());
         List<Integer> freeSeatCounts = departure.definition.getClasses().stream()
-                .map(travelClass -> departure.listFreeSeats(range.fromStop(), range.toStop(), travelClass, now).size())
+                .map(travelClass -> departure
+                        .listFreeSeats(range.fromStop(), range.toStop(), travelClass, now)
+                        .size())
                 .toList();
         return new Availability(departure.definition.computeHash(), departure.isSalesOpen(now), freeSeatCounts);
     }
@@ -280,7 +315,8 @@ final class ModelInventory {
         Map<Seat, SeatMap.State> takenSeats = departure.mapTakenSeats(range.fromStop(), range.toStop(), now);
         Map<Integer, List<SeatMap.State>> coaches = new TreeMap<>();
         for (Seat seat : departure.listSeats()) {
-            coaches.computeIfAbsent(seat.coachIndex(), _ -> new ArrayList<>()).add(takenSeats.getOrDefault(seat, SeatMap.State.FREE));
+            coaches.computeIfAbsent(seat.coachIndex(), _ -> new ArrayList<>())
+                    .add(takenSeats.getOrDefault(seat, SeatMap.State.FREE));
         }
         return new SeatMap(departure.definition.computeHash(), List.copyOf(coaches.values()));
     }

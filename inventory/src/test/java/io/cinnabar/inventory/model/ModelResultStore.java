@@ -44,8 +44,10 @@ final class ModelResultStore {
 
     private static long getFirstSegmentKey(Command<?> command) {
         return switch (command) {
-            case Command.BookingUpdate update -> update.reference().keys().getFirst().segmentKey();
-            case Command.BookingCommand creation -> creation.lines().getFirst().departure().getSegmentKey();
+            case Command.BookingUpdate update ->
+                update.reference().keys().getFirst().segmentKey();
+            case Command.BookingCommand creation ->
+                creation.lines().getFirst().departure().getSegmentKey();
             case Command.DepartureCommand operation -> operation.departure().getSegmentKey();
         };
     }

@@ -42,7 +42,8 @@ final class OperationGenerator {
         departures = IntStream.range(0, chooseOne(List.of(2, 3, 10)))
                 .mapToObj(index -> new DepartureId("T" + index, LocalDate.of(2030, 1, 1)))
                 .toList();
-        bookingIds = createList(chooseOne(List.of(3, 12, 80)), () -> new BookingId(random.nextInt(3) - 1, random.nextLong()));
+        bookingIds = createList(
+                chooseOne(List.of(3, 12, 80)), () -> new BookingId(random.nextInt(3) - 1, random.nextLong()));
     }
 
     /** Returns the next log time: often one at which a result changes, or a millisecond before. */
@@ -50,9 +51,13 @@ final class OperationGenerator {
         now = logTime + (isChosen(50) ? 0 : random.nextInt(100));
         if (isChosen(2)) {
             List<Long> boundaries = new ArrayList<>(List.of(now + random.nextInt(15_000)));
-            chooseBooking().ifPresent(booking -> boundaries.addAll(List.of(booking.expiryTime, booking.expiryTime + booking.retentionMillis)));
+            chooseBooking()
+                    .ifPresent(booking -> boundaries.addAll(
+                            List.of(booking.expiryTime, booking.expiryTime + booking.retentionMillis)));
             DepartureDefinition definition = getDefinition(chooseOne(departures));
-            Stream.of(definition.salesCloseTime(), definition.retireTime()).filter(Objects::nonNull).forEach(time -> boundaries.add(time.toEpochMilli()));
+            Stream.of(definition.salesCloseTime(), definition.retireTime())
+                    .filter(Objects::nonNull)
+                    .forEach(time -> boundaries.add(time.toEpochMilli()));
             now = Math.max(now, chooseOne(boundaries) - random.nextInt(2));
         }
         return now;
@@ -73,7 +78,9 @@ final class OperationGenerator {
             case 8 -> new Command.Release(reference, version);
             case 9 -> new Command.Cancel(reference, version, createLineNumbers());
             case 10 -> new Command.EraseDetails(reference, version);
-            default -> new Command.Exchange(reference, version, createLineNumbers(), createLines(), isChosen(50) ? null : createDetails());
+            default ->
+                new Command.Exchange(
+                        reference, version, createLineNumbers(), createLines(), isChosen(50) ? null : createDetails());
         };
     }
 
@@ -81,7 +88,12 @@ final class OperationGenerator {
         return switch (random.nextInt(6)) {
             case 0 -> new Query.GetAvailability(createList(1 + random.nextInt(3), this::createRange));
             case 1 -> new Query.GetSeatMap(createRange());
-            case 2 -> new Query.GetManifest(chooseOne(departures), isChosen(60) ? null : chooseOne(bookingIds), 1 + random.nextInt(12), isChosen(50));
+            case 2 ->
+                new Query.GetManifest(
+                        chooseOne(departures),
+                        isChosen(60) ? null : chooseOne(bookingIds),
+                        1 + random.nextInt(12),
+                        isChosen(50));
             case 3 -> new Query.GetDeparture(chooseOne(departures));
             default -> new Query.GetBooking(createReference(chooseBooking()));
         };
@@ -91,17 +103,23 @@ final class OperationGenerator {
         DepartureDefinition definition = getDefinition(departure);
         return switch (random.nextInt(8)) {
             case 0, 1 -> new Command.SetSalesOpen(departure, isChosen(70));
-            case 2 -> new Command.SetSeatsBlocked(departure, createSeats(definition, 3), isChosen(40), createHash(definition));
+            case 2 ->
+                new Command.SetSeatsBlocked(
+                        departure, createSeats(definition, 3), isChosen(40), createHash(definition));
             case 3 -> new Command.RetireDeparture(departure);
             default -> new Command.LoadDeparture(isChosen(10) ? definition : mutateDefinition(definition));
         };
     }
 
     private DepartureDefinition getDefinition(DepartureId id) {
-        return model.findDeparture(id).map(departure -> departure.definition).orElseGet(() -> new DepartureDefinition(
-                id,
-                createList(random.nextInt(2, hasLargeDepartures ? 129 : 7), this::createStop),
-                IntStream.range(0, random.nextInt(1, hasLargeDepartures && isChosen(20) ? 33 : 5)).mapToObj(index -> createCoach("C" + index)).toList()));
+        return model.findDeparture(id)
+                .map(departure -> departure.definition)
+                .orElseGet(() -> new DepartureDefinition(
+                        id,
+                        createList(random.nextInt(2, hasLargeDepartures ? 129 : 7), this::createStop),
+                        IntStream.range(0, random.nextInt(1, hasLargeDepartures && isChosen(20) ? 33 : 5))
+                                .mapToObj(index -> createCoach("C" + index))
+                                .toList()));
     }
 
     private DepartureDefinition mutateDefinition(DepartureDefinition definition) {
@@ -158,22 +176,38 @@ final class OperationGenerator {
         DepartureDefinition definition = getDefinition(range.departure());
         int hash = createHash(definition);
         if (isChosen(40)) {
-            return new LineRequest.NamedSeats(range.departure(), range.fromStop(), range.toStop(), createSeats(definition, maxSeatCount), hash);
+            return new LineRequest.NamedSeats(
+                    range.departure(), range.fromStop(), range.toStop(), createSeats(definition, maxSeatCount), hash);
         }
-        int classIndex = random.nextInt(isChosen(3) ? 3 : definition.getClasses().size());
-        return new LineRequest.BestAvailable(range.departure(), range.fromStop(), range.toStop(), classIndex, 1 + random.nextInt(maxSeatCount), hash);
+        int classIndex =
+                random.nextInt(isChosen(3) ? 3 : definition.getClasses().size());
+        return new LineRequest.BestAvailable(
+                range.departure(),
+                range.fromStop(),
+                range.toStop(),
+                classIndex,
+                1 + random.nextInt(maxSeatCount),
+                hash);
     }
 
     private LegRange createRange() {
         DepartureId departure = chooseOne(departures);
-        int toStop = random.nextInt(1, isChosen(2) ? Limits.MAX_STOPS : getDefinition(departure).stops().size());
+        int toStop = random.nextInt(
+                1,
+                isChosen(2)
+                        ? Limits.MAX_STOPS
+                        : getDefinition(departure).stops().size());
         return new LegRange(departure, random.nextInt(toStop), toStop);
     }
 
     private List<Seat> createSeats(DepartureDefinition definition, int maxSeatCount) {
         List<Seat> seats = new ModelDeparture(definition).listSeats();
-        return createList(1 + random.nextInt(maxSeatCount), () -> isChosen(1) ? new Seat(random.nextInt(6), random.nextInt(14)) : chooseOne(seats))
-                .stream().distinct().toList();
+        return createList(
+                        1 + random.nextInt(maxSeatCount),
+                        () -> isChosen(1) ? new Seat(random.nextInt(6), random.nextInt(14)) : chooseOne(seats))
+                .stream()
+                .distinct()
+                .toList();
     }
 
     private int createHash(DepartureDefinition definition) {
@@ -189,10 +223,14 @@ final class OperationGenerator {
 
     private BookingReference createReference(Optional<ModelBooking> booking) {
         if (booking.isEmpty() || isChosen(15)) {
-            return new BookingReference(booking.map(value -> value.id).orElse(chooseOne(bookingIds)), chooseOne(departures));
+            return new BookingReference(
+                    booking.map(value -> value.id).orElse(chooseOne(bookingIds)), chooseOne(departures));
         }
-        earlierReferences.add(booking.get().getReference(isChosen(50) ? Set.of() : booking.get().coachMasks.keySet()));
-        return isChosen(85) ? earlierReferences.getLast() : earlierReferences.get(Math.max(0, earlierReferences.size() - 1 - random.nextInt(50)));
+        earlierReferences.add(booking.get()
+                .getReference(isChosen(50) ? Set.of() : booking.get().coachMasks.keySet()));
+        return isChosen(85)
+                ? earlierReferences.getLast()
+                : earlierReferences.get(Math.max(0, earlierReferences.size() - 1 - random.nextInt(50)));
     }
 
     private Set<Integer> createLineNumbers() {

@@ -25,7 +25,8 @@ final class RejectedException extends RuntimeException {
 
     static void rejectIf(boolean condition, Cause cause, ModelBooking booking, Set<Long> declaredKeys) {
         if (condition) {
-            throw new RejectedException(new Rejection(cause, Rejection.NO_LINE, booking.getReference(declaredKeys), booking.version));
+            throw new RejectedException(
+                    new Rejection(cause, Rejection.NO_LINE, booking.getReference(declaredKeys), booking.version));
         }
     }
 
