@@ -22,6 +22,7 @@ public record Overload(RateSearch saturationSearch, double factor, Duration dura
     private static final Duration RAMP_DURATION = Duration.ofSeconds(2);
     private static final int LIGHT_TRAIN_COUNT = 20;
     private static final double LIGHT_RATE = 1000;
+    private static final double MAX_PEAK_ERROR = 1.1;
 
     @Override
     public String getName() {
@@ -36,8 +37,7 @@ public record Overload(RateSearch saturationSearch, double factor, Duration dura
     @Override
     public Measurement measure(BenchmarkRun run) {
         Window saturation = saturationSearch.measure(run).window();
-        double peakRate =
-                saturation.toRate(run.getTimeline().summarize(saturation).getThroughputCount());
+        double peakRate = getThroughput(run, saturation);
         run.getGenerator().drain();
         long residentBytesBefore = run.getResidentBytes();
 
@@ -51,9 +51,12 @@ public record Overload(RateSearch saturationSearch, double factor, Duration dura
         try (LoadGenerator lightGenerator =
                 new LoadGenerator(light, lightTimeline, _ -> run.getSystem().openSession(0))) {
             lightGenerator.setCommandRate(LIGHT_RATE);
-            run.setRate(factor * saturation.offeredRate());
-            long startNanos = EpochClock.getNanos() + RAMP_DURATION.toNanos();
-            window = run.waitForWindow(startNanos, startNanos + duration.toNanos());
+            window = offerRate(run, factor * peakRate);
+            // The search is bounded by latency. If the cluster did clearly more now, that was not saturation.
+            while (getThroughput(run, window) > MAX_PEAK_ERROR * peakRate) {
+                peakRate = getThroughput(run, window);
+                window = offerRate(run, factor * peakRate);
+            }
             run.setRate(0);
             lightGenerator.drain();
         }
@@ -64,12 +67,23 @@ public record Overload(RateSearch saturationSearch, double factor, Duration dura
         Interval lightSum = lightTimeline.summarize(window);
         Report fields = new Report()
                 .put("peak_commands_per_second", Math.round(peakRate))
-                .put("peak_share", window.toRate(sum.getThroughputCount()) / Math.max(1, peakRate))
+                .put("peak_share", getThroughput(run, window) / Math.max(1, peakRate))
                 .put("completed_share", window.toRate(sum.getCompletedCount()) / window.offeredRate())
                 .put("refusal_p99_ms", sum.getPercentileMillis(Latency.FAILED_COMMAND, 99))
                 .put("light_client_share", window.toRate(lightSum.getThroughputCount()) / LIGHT_RATE)
                 .put("light_client_p99_ms", lightSum.getPercentileMillis(Latency.COMMAND, 99))
                 .put("resident_bytes_before", residentBytesBefore);
         return new Measurement(window, fields);
+    }
+
+    private Window offerRate(BenchmarkRun run, double rate) {
+        run.log("Offering %,.0f commands/s", rate);
+        run.setRate(rate);
+        long startNanos = EpochClock.getNanos() + RAMP_DURATION.toNanos();
+        return run.waitForWindow(startNanos, startNanos + duration.toNanos());
+    }
+
+    private static double getThroughput(BenchmarkRun run, Window window) {
+        return window.toRate(run.getTimeline().summarize(window).getThroughputCount());
     }
 }
