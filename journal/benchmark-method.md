@@ -22,7 +22,9 @@ Drawing each command's type at random makes the queue of granted holds a random 
 
 ## Preload size
 
-The cluster's reported size includes stored results, which a fast preload inflates and which vanish afterwards, so stopping at 2 GB would leave less. The generator fills 400 departures in its own process, sweeps them, and scales the count: 9.45 million bookings. Under load the reported size is then above 2 GB.
+The cluster's reported size includes stored results, which a fast preload inflates and which vanish afterwards, so stopping at 2 GB would leave less. The generator fills 400 departures in its own process, sweeps them, and scales the count: 9.45 million bookings. Under load the reported size is then 2.27 GB.
+
+The generator alone produces those bookings in 6 to 9 s. Five replicas took 52 s and 110 s, at load averages of about 50 and 70. In thread dumps of one replica during a preload, most samples of its workers were in `realloc`. A quiet machine has not been measured.
 
 ## The generator's own speed
 
