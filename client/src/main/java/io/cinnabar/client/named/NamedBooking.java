@@ -1,9 +1,12 @@
 package io.cinnabar.client.named;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cinnabar.protocol.inventory.Booking;
 import io.cinnabar.protocol.inventory.BookingStatus;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A live hold or a purchased booking; see {@link Booking}. Only a hold has an {@code expiryTime}. */
@@ -14,4 +17,13 @@ public record NamedBooking(
         int version,
         @Nullable Instant expiryTime,
         List<NamedLine> lines,
-        byte[] details) {}
+        byte[] details) {
+
+    /** Returns the details if they are UTF-8 whose only control characters are tabs and line ends. */
+    public Optional<String> decodeDetails() {
+        String text = new String(details, UTF_8);
+        boolean isText = text.chars()
+                .noneMatch(c -> c == '\uFFFD' || (Character.isISOControl(c) && c != '\t' && c != '\n' && c != '\r'));
+        return isText ? Optional.of(text) : Optional.empty();
+    }
+}

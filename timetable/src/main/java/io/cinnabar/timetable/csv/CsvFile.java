@@ -1,0 +1,212 @@
+package io.cinnabar.timetable.csv;
+
+import java.io.BufferedReader;
+import java.io.FilterReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.BOMInputStream;
+
+/**
+ * Streams the rows of a CSV file as programs and spreadsheets write it: separated by commas, semicolons, tabs or bars,
+ * with or without a byte order mark, titles above the header, and empty rows. Columns are selected by name, ignoring
+ * case, and with spaces and hyphens read as underscores.
+ */
+public final class CsvFile {
+    public static final int MAX_ROW_CHARACTERS = 64 * 1024;
+
+    private static final int MAX_LINES_ABOVE_HEADER = 20;
+    private static final String DELIMITERS = ",;\t|";
+    private static final Pattern WORD_SEPARATORS = Pattern.compile("[\\h-]+");
+
+    private final String fileName;
+    private final List<String> requiredColumns;
+
+    private CsvFile(String fileName, List<String> requiredColumns) {
+        this.fileName = fileName;
+        this.requiredColumns = requiredColumns;
+    }
+
+    /**
+     * Passes each row to {@code consumer}, and closes {@code input}. A byte order mark overrides {@code encoding}.
+     *
+     * @throws InputException if the file is malformed, or no line near its start has all {@code requiredColumns}
+     */
+    public static void read(
+            String fileName,
+            InputStream input,
+            Charset encoding,
+            List<String> requiredColumns,
+            Consumer<CsvRow> consumer) {
+        try (BOMInputStream bytes = BOMInputStream.builder()
+                .setInputStream(input)
+                .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+                .get()) {
+            Charset charset = bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : encoding;
+            new CsvFile(fileName, requiredColumns)
+                    .readRows(new BufferedReader(new InputStreamReader(bytes, charset)), consumer);
+        } catch (IOException e) {
+            throw new InputException("%s cannot be read: %s".formatted(fileName, e.getMessage()));
+        }
+    }
+
+    private void readRows(BufferedReader reader, Consumer<CsvRow> consumer) throws IOException {
+        Header header = readHeader(reader);
+        RowLimitedReader limitedReader = new RowLimitedReader(reader);
+        try (CSVParser parser = CSVParser.parse(limitedReader, createFormat(header.delimiter()))) {
+            Iterator<CSVRecord> records = parser.iterator();
+            while (true) {
+                Location location = new Location(fileName, header.lineNumber() + parser.getCurrentLineNumber() + 1);
+                try {
+                    if (!records.hasNext()) {
+                        return;
+                    }
+                } catch (UncheckedIOException e) {
+                    // The parser's own line numbers do not count the header.
+                    throw location.createError(String.valueOf(e.getMessage())
+                            .replaceAll("^[\\w.]+Exception: |\\(startline \\d+\\) | at line.*", "")
+                            .replace("encapsulated token", "quoted value"));
+                }
+                limitedReader.startRow();
+                CSVRecord record = records.next();
+                if (isDataRow(record, header, location)) {
+                    consumer.accept(new CsvRow(location, header.columnIndexes(), record));
+                }
+            }
+        }
+    }
+
+    /** Consumes the input up to the end of the first line that has the required columns. */
+    private Header readHeader(BufferedReader reader) throws IOException {
+        char[] buffer = new char[MAX_ROW_CHARACTERS];
+        reader.mark(buffer.length);
+        String start = new String(buffer, 0, IOUtils.read(reader, buffer));
+        reader.reset();
+        Matcher lines = Pattern.compile("([^\r\n]*+)(?:\r\n?|\n|\\z)").matcher(start);
+        InputException closestError =
+                new InputException("%s is empty; expected the columns %s".formatted(fileName, requiredColumns));
+        int fewestMissingCount = Integer.MAX_VALUE;
+        for (int lineNumber = 1; lineNumber <= MAX_LINES_ABOVE_HEADER + 1 && lines.find(); lineNumber++) {
+            Location location = new Location(fileName, lineNumber);
+            if (lines.end(1) == buffer.length) {
+                throw location.createError(RowLimitedReader.LIMIT_MESSAGE);
+            }
+            String line = lines.group(1);
+            for (char delimiter : line.isBlank() ? new char[0] : DELIMITERS.toCharArray()) {
+                List<String> columns = splitHeader(line, delimiter);
+                List<String> missing = requiredColumns.stream()
+                        .filter(column -> !columns.contains(column))
+                        .toList();
+                if (missing.isEmpty()) {
+                    IOUtils.skipFully(reader, lines.end());
+                    return new Header(lineNumber, delimiter, columns, indexColumns(columns, location));
+                }
+                if (missing.size() < fewestMissingCount) {
+                    fewestMissingCount = missing.size();
+                    closestError = location.createError("header", line, "lacks the columns " + missing);
+                }
+            }
+        }
+        throw closestError;
+    }
+
+    private static List<String> splitHeader(String line, char delimiter) {
+        // No column name contains a quote or a delimiter, so a title with an unbalanced quote needs no special case.
+        return Stream.of(line.replace("\"", "").split(Pattern.quote(String.valueOf(delimiter))))
+                .map(CsvFile::normalizeColumn)
+                .toList();
+    }
+
+    private static String normalizeColumn(String text) {
+        return WORD_SEPARATORS.matcher(CsvRow.stripSpaces(text)).replaceAll("_").toLowerCase(Locale.ROOT);
+    }
+
+    private static Map<String, Integer> indexColumns(List<String> columns, Location location) {
+        Map<String, Integer> indexes = new HashMap<>();
+        for (int index = 0; index < columns.size(); index++) {
+            if (!columns.get(index).isEmpty() && indexes.put(columns.get(index), index) != null) {
+                throw location.createError("column", columns.get(index), "appears twice");
+            }
+        }
+        return indexes;
+    }
+
+    /** Returns false for an empty row, and for a repeated header such as concatenated files have. */
+    private static boolean isDataRow(CSVRecord record, Header header, Location location) {
+        int valueCount = record.size();
+        while (valueCount > 0 && CsvRow.stripSpaces(record.get(valueCount - 1)).isEmpty()) {
+            valueCount--;
+        }
+        List<String> columns = header.columns();
+        if (valueCount > columns.size()) {
+            throw location.createError(
+                    "value",
+                    record.get(valueCount - 1),
+                    "is beyond the header's %d columns; put a value that contains '%c' in quotes"
+                            .formatted(columns.size(), header.delimiter()));
+        }
+        boolean isHeader = valueCount == columns.size()
+                && record.get(valueCount - 1).length() == columns.getLast().length()
+                && record.stream()
+                        .limit(valueCount)
+                        .map(CsvFile::normalizeColumn)
+                        .toList()
+                        .equals(columns);
+        return valueCount > 0 && !isHeader;
+    }
+
+    private static CSVFormat createFormat(char delimiter) {
+        // Empty lines are records, so that the parser's line count is the line at which the next record starts.
+        return CSVFormat.RFC4180
+                .builder()
+                .setDelimiter(delimiter)
+                .setIgnoreSurroundingSpaces(delimiter != '\t')
+                .get();
+    }
+
+    private record Header(int lineNumber, char delimiter, List<String> columns, Map<String, Integer> columnIndexes) {}
+
+    /** Fails before the parser can buffer an unbounded row. */
+    private static final class RowLimitedReader extends FilterReader {
+        static final String LIMIT_MESSAGE =
+                "the row is longer than %d characters, or has an unclosed quote".formatted(MAX_ROW_CHARACTERS);
+
+        private int characterCount;
+
+        RowLimitedReader(Reader reader) {
+            super(reader);
+        }
+
+        void startRow() {
+            characterCount = 0;
+        }
+
+        /** The parser's buffer is the only caller, and calls only after it has consumed the earlier characters. */
+        @Override
+        public int read(char[] buffer, int offset, int length) throws IOException {
+            if (characterCount > MAX_ROW_CHARACTERS) {
+                throw new IOException(LIMIT_MESSAGE);
+            }
+            int count = super.read(buffer, offset, length);
+            characterCount += Math.max(count, 0);
+            return count;
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package io.cinnabar.timetable.csv;
+
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVRecord;
+
+/** One row of a {@link CsvFile}. Values are stripped of surrounding spaces; an absent column reads as empty. */
+public final class CsvRow {
+    /** A spreadsheet may write a whole number with a zero fraction. Three zeros could be a thousands group. */
+    private static final Pattern INTEGER = Pattern.compile("\\+?([0-9]{1,10})(?:[.,]00?)?");
+
+    private static final Pattern DATE =
+            Pattern.compile("([0-9]{4})(?:([0-9]{2})([0-9]{2})|[-/.]([0-9]{1,2})[-/.]([0-9]{1,2}))");
+
+    private final Location location;
+    private final Map<String, Integer> columnIndexes;
+    private final CSVRecord record;
+
+    CsvRow(Location location, Map<String, Integer> columnIndexes, CSVRecord record) {
+        this.location = location;
+        this.columnIndexes = columnIndexes;
+        this.record = record;
+    }
+
+    public Location getLocation() {
+        return location;
+    }
+
+    public String getText(String column) {
+        Integer index = columnIndexes.get(column);
+        if (index == null || index >= record.size()) {
+            return "";
+        }
+        String value = stripSpaces(record.get(index));
+        if (value.indexOf('\uFFFD') >= 0) {
+            throw location.createError(
+                    column,
+                    value,
+                    "has bytes that are invalid in the file's encoding; save the file as UTF-8, or name its encoding,"
+                            + " such as --encoding windows-1252");
+        }
+        return value;
+    }
+
+    public String requireText(String column) {
+        String value = getText(column);
+        if (value.isEmpty()) {
+            throw createError(column, "is empty, but is required");
+        }
+        return value;
+    }
+
+    public int requireInteger(String column, int min, int max) {
+        Matcher matcher = INTEGER.matcher(requireText(column));
+        long value = matcher.matches() ? Long.parseLong(matcher.group(1)) : Long.MIN_VALUE;
+        if (value < min || value > max) {
+            throw createError(column, "is not an integer in %d..%d".formatted(min, max));
+        }
+        return (int) value;
+    }
+
+    /** Returns 0 for an empty value, as GTFS does for its enumerations. */
+    public int getEnumeration(String column, int max) {
+        return getText(column).isEmpty() ? 0 : requireInteger(column, 0, max);
+    }
+
+    /** Accepts only dates that start with the year, because the order of day and month is otherwise ambiguous. */
+    public LocalDate requireDate(String column) {
+        Matcher matcher = DATE.matcher(requireText(column));
+        if (!matcher.matches()) {
+            throw createError(column, "is not a date of the form YYYYMMDD or YYYY-MM-DD");
+        }
+        int monthGroup = matcher.group(2) != null ? 2 : 4;
+        try {
+            return LocalDate.of(
+                    Integer.parseInt(matcher.group(1)),
+                    Integer.parseInt(matcher.group(monthGroup)),
+                    Integer.parseInt(matcher.group(monthGroup + 1)));
+        } catch (DateTimeException e) {
+            throw createError(column, "is not a date: " + e.getMessage());
+        }
+    }
+
+    public InputException createError(String column, String problem) {
+        return location.createError(column, getText(column), problem);
+    }
+
+    /** Unlike {@link String#strip}, also removes no-break and zero-width spaces, which text pasted into a cell has. */
+    static String stripSpaces(String value) {
+        int start = 0;
+        int end = value.length();
+        while (start < end && isSpace(value.charAt(start))) {
+            start++;
+        }
+        while (end > start && isSpace(value.charAt(end - 1))) {
+            end--;
+        }
+        return value.substring(start, end);
+    }
+
+    private static boolean isSpace(char character) {
+        return character <= ' '
+                || (character >= '\u00A0'
+                        && (Character.isSpaceChar(character) || character == '\u200B' || character == '\uFEFF'));
+    }
+}

@@ -1,0 +1,123 @@
+package io.cinnabar.timetable.gtfs;
+
+import io.cinnabar.timetable.csv.CsvRow;
+import io.cinnabar.timetable.csv.InputException;
+import java.time.DayOfWeek;
+import java.time.LocalDate;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/** Reads on which dates each service runs. */
+final class ServiceCalendar {
+    private static final String CALENDAR_FILE = "calendar.txt";
+    private static final String EXCEPTIONS_FILE = "calendar_dates.txt";
+    private static final List<String> CALENDAR_COLUMNS = List.of(
+            "monday",
+            "tuesday",
+            "wednesday",
+            "thursday",
+            "friday",
+            "saturday",
+            "sunday",
+            "service_id",
+            "start_date",
+            "end_date");
+    private static final List<String> EXCEPTION_COLUMNS = List.of("service_id", "date", "exception_type");
+    private static final int EXCEPTION_ADDED = 1;
+    private static final int EXCEPTION_REMOVED = 2;
+
+    /** The first and last date of a feed, which may be further apart than a {@link DateRange}. */
+    record Validity(LocalDate first, LocalDate last) {}
+
+    private ServiceCalendar() {}
+
+    /** Returns, by service id, the indexes in {@code dates} on which the service runs. */
+    static Map<String, BitSet> readServices(Feed feed, DateRange dates) {
+        if (!feed.hasFile(CALENDAR_FILE) && !feed.hasFile(EXCEPTIONS_FILE)) {
+            throw new InputException("the feed has neither %s nor %s".formatted(CALENDAR_FILE, EXCEPTIONS_FILE));
+        }
+        Map<String, BitSet> services = new HashMap<>();
+        List<LocalDate> allDates = dates.listDates();
+        // Several rows for one service are not in the reference, but can only mean their union.
+        feed.readOptionalFile(CALENDAR_FILE, CALENDAR_COLUMNS, row -> {
+            LocalDate start = row.requireDate("start_date");
+            LocalDate end = row.requireDate("end_date");
+            if (end.isBefore(start)) {
+                throw row.createError("end_date", "is before start_date=" + row.getText("start_date"));
+            }
+            Set<DayOfWeek> weekdays = EnumSet.allOf(DayOfWeek.class);
+            weekdays.removeIf(day -> row.getEnumeration(CALENDAR_COLUMNS.get(day.ordinal()), 1) == 0);
+            BitSet days = services.computeIfAbsent(row.requireText("service_id"), _ -> new BitSet());
+            int lastIndex = Math.min(dates.indexOf(end), allDates.size() - 1);
+            for (int index = Math.max(dates.indexOf(start), 0); index <= lastIndex; index++) {
+                if (weekdays.contains(allDates.get(index).getDayOfWeek())) {
+                    days.set(index);
+                }
+            }
+        });
+        Map<Map.Entry<String, LocalDate>, Integer> exceptions = new HashMap<>();
+        feed.readOptionalFile(EXCEPTIONS_FILE, EXCEPTION_COLUMNS, row -> {
+            String serviceId = row.requireText("service_id");
+            LocalDate date = row.requireDate("date");
+            int type = row.requireInteger("exception_type", EXCEPTION_ADDED, EXCEPTION_REMOVED);
+            BitSet days = services.computeIfAbsent(serviceId, _ -> new BitSet());
+            if (dates.contains(date)) {
+                if (exceptions.computeIfAbsent(Map.entry(serviceId, date), _ -> type) != type) {
+                    throw row.createError(
+                            "date", "is both added to and removed from service_id=" + InputException.quote(serviceId));
+                }
+                days.set(dates.indexOf(date), type == EXCEPTION_ADDED);
+            }
+        });
+        return services;
+    }
+
+    /** Returns the dates of {@code feed_info.txt}, and for those that it omits the extremes of the calendar. */
+    static Validity readValidity(Feed feed) {
+        NavigableSet<LocalDate> dates = new TreeSet<>();
+        feed.readOptionalFile(CALENDAR_FILE, CALENDAR_COLUMNS, row -> {
+            dates.add(row.requireDate("start_date"));
+            dates.add(row.requireDate("end_date"));
+        });
+        feed.readOptionalFile(EXCEPTIONS_FILE, EXCEPTION_COLUMNS, row -> dates.add(row.requireDate("date")));
+        if (dates.isEmpty()) {
+            throw new InputException("the feed has no row in %s or %s".formatted(CALENDAR_FILE, EXCEPTIONS_FILE));
+        }
+        LocalDate[] ends = {dates.first(), dates.last()};
+        readDeclaredDates(
+                feed, (row, column) -> ends[column.equals("feed_start_date") ? 0 : 1] = row.requireDate(column));
+        return new Validity(ends[0], ends[1]);
+    }
+
+    static void checkValidity(Feed feed, DateRange dates, Warnings warnings) {
+        readDeclaredDates(feed, (row, column) -> {
+            LocalDate date = row.requireDate(column);
+            if (column.equals("feed_start_date")
+                    ? dates.first().isBefore(date)
+                    : dates.last().isAfter(date)) {
+                warnings.add(
+                        row.getLocation(),
+                        column,
+                        row.getText(column),
+                        "excludes some of the imported dates, whose timetable may be incomplete");
+            }
+        });
+    }
+
+    private static void readDeclaredDates(Feed feed, BiConsumer<CsvRow, String> consumer) {
+        feed.readOptionalFile(
+                "feed_info.txt",
+                List.of("feed_publisher_name"),
+                row -> Stream.of("feed_start_date", "feed_end_date")
+                        .filter(column -> !row.getText(column).isEmpty())
+                        .forEach(column -> consumer.accept(row, column)));
+    }
+}

@@ -1,0 +1,64 @@
+package io.cinnabar.timetable.gtfs;
+
+import io.cinnabar.timetable.csv.CsvRow;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The stations of {@code stops.txt}. A platform stands for its parent, so a change of platform moves no booking. */
+final class Stations {
+    /** A boarding area is in a platform, which is in a station. */
+    private static final int MAX_PARENT_DEPTH = 2;
+
+    /** {@code code} is the {@code stop_code} if no other station has it as its code or id, else the {@code stop_id}. */
+    record Station(String code, String name) {}
+
+    private record Row(String id, String code, String name, String parentId) {}
+
+    private final Map<String, Row> rows = new HashMap<>();
+    private final Map<String, Integer> codeUseCounts = new HashMap<>();
+    private final Map<String, Station> stationsByStopId = new HashMap<>();
+
+    Stations(Feed feed) {
+        feed.readFile("stops.txt", List.of("stop_id"), csvRow -> {
+            Row row = new Row(
+                    csvRow.requireText("stop_id"),
+                    csvRow.getText("stop_code"),
+                    csvRow.getText("stop_name"),
+                    csvRow.getText("parent_station"));
+            Row earlier = rows.put(row.id(), row);
+            if (earlier != null && !earlier.equals(row)) {
+                throw csvRow.createError("stop_id", "has an earlier row with other values");
+            }
+        });
+        for (Row row : rows.values()) {
+            if (findRoot(row) == row) {
+                codeUseCounts.merge(row.code(), 1, Integer::sum);
+                if (!row.id().equals(row.code())) {
+                    codeUseCounts.merge(row.id(), 1, Integer::sum);
+                }
+            }
+        }
+    }
+
+    /** Returns the station of the row's {@code stop_id}. */
+    Station getStation(CsvRow stopTime) {
+        return stationsByStopId.computeIfAbsent(stopTime.requireText("stop_id"), stopId -> {
+            Row stop = rows.get(stopId);
+            if (stop == null) {
+                throw stopTime.createError("stop_id", "is not in stops.txt");
+            }
+            Row root = findRoot(stop);
+            boolean hasUniqueCode = !root.code().isEmpty() && codeUseCounts.getOrDefault(root.code(), 0) == 1;
+            return new Station(Labels.toLabel(hasUniqueCode ? root.code() : root.id()), Labels.toName(root.name()));
+        });
+    }
+
+    private Row findRoot(Row stop) {
+        Row root = stop;
+        for (int depth = 0; depth < MAX_PARENT_DEPTH; depth++) {
+            root = rows.getOrDefault(root.parentId(), root);
+        }
+        return root;
+    }
+}

@@ -1,0 +1,242 @@
+package io.cinnabar.timetable.load;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cinnabar.client.named.OperationSubmitter;
+import io.cinnabar.protocol.inventory.Booking;
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.Change;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.Departure;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Rejection;
+import io.cinnabar.protocol.inventory.Result;
+import io.cinnabar.timetable.gtfs.Timetable;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One import into a cluster: {@link #compare} only reads, and {@link #load} then sends what differs. Both can be
+ * repeated after a failure. Confined to one thread, which they block.
+ */
+public final class TimetableLoader {
+    /** A cluster has no list of its departures, so withdrawn ones are found by reading candidates. */
+    private static final long MAX_WITHDRAWAL_CANDIDATES = 2_000_000;
+
+    private final OperationSubmitter submitter;
+    private final Timetable timetable;
+    /** Indexes in the timetable's departures. */
+    private final BitSet departuresToLoad = new BitSet();
+
+    private final Map<DepartureId, Difference> differences = new LinkedHashMap<>();
+    private final List<String> warnings = new ArrayList<>();
+    private int createdCount;
+    private int unchangedCount;
+    private int expiredCount;
+
+    /**
+     * What an import did, or before {@link #load} what it would do.
+     *
+     * @param expiredCount departures that are not loaded because their retire time has passed
+     */
+    public record Report(
+            int createdCount,
+            int changedCount,
+            int unchangedCount,
+            int conflictCount,
+            int withdrawnCount,
+            int expiredCount,
+            List<Difference> differences,
+            List<String> warnings) {}
+
+    private record Candidate(int index, DepartureDefinition definition) {}
+
+    private record Replacement(Candidate candidate, Departure loaded) {}
+
+    public TimetableLoader(OperationSubmitter submitter, Timetable timetable) {
+        this.submitter = submitter;
+        this.timetable = timetable;
+    }
+
+    /** {@code formerTrains} are numbers to look for besides the timetable's own, such as those of the previous feed. */
+    public void compare(Set<String> formerTrains) {
+        Set<DepartureId> scheduled = new HashSet<>();
+        List<Replacement> changes = new ArrayList<>();
+        Pipeline.run(
+                streamCandidates(IntStream.range(0, timetable.departures().size())),
+                Pipeline.READ_WINDOW,
+                candidate -> submitter.submit(
+                        new Query.GetDeparture(candidate.definition().id()), null),
+                (candidate, result) -> {
+                    scheduled.add(candidate.definition().id());
+                    if (!result.isAccepted()) {
+                        departuresToLoad.set(candidate.index());
+                        createdCount++;
+                    } else if (result.getValue().definition().equals(candidate.definition())) {
+                        unchangedCount++;
+                    } else {
+                        changes.add(new Replacement(candidate, result.getValue()));
+                        if (changes.size() == Pipeline.READ_WINDOW) {
+                            describeChanges(changes);
+                        }
+                    }
+                });
+        describeChanges(changes);
+        findWithdrawnDepartures(formerTrains, scheduled);
+    }
+
+    /** Loads every new or changed departure that has no conflict. A sale since {@link #compare} can still cause one. */
+    public void load() {
+        createdCount = 0;
+        Pipeline.run(
+                streamCandidates(departuresToLoad.stream()),
+                Pipeline.COMMAND_WINDOW,
+                candidate -> submitter.submit(new Command.LoadDeparture(candidate.definition()), null),
+                (candidate, result) -> recordLoad(candidate.definition().id(), result));
+    }
+
+    /** Closes the sales of the withdrawn departures. Their bookings stay. */
+    public void closeWithdrawnDepartures() {
+        Pipeline.run(
+                differences.values().stream()
+                        .filter(difference -> difference.kind() == Difference.Kind.WITHDRAWN),
+                Pipeline.COMMAND_WINDOW,
+                difference -> submitter.submit(new Command.SetSalesOpen(difference.toDepartureId(), false), null),
+                (_, _) -> {});
+    }
+
+    public Report getReport() {
+        return new Report(
+                createdCount,
+                countDifferences(Difference.Kind.CHANGED),
+                unchangedCount,
+                countDifferences(Difference.Kind.CONFLICT),
+                countDifferences(Difference.Kind.WITHDRAWN),
+                expiredCount,
+                List.copyOf(differences.values()),
+                List.copyOf(warnings));
+    }
+
+    /** Empties {@code changes}. */
+    private void describeChanges(List<Replacement> changes) {
+        Pipeline.run(changes.stream(),
+                Pipeline.COMMAND_WINDOW,
+                change -> readBookings(change.loaded().definition().id(), null, new ArrayList<>()),
+                (change, bookings) -> {
+                    DepartureDefinition definition = change.candidate().definition();
+                    if (bookings.stream()
+                            .flatMap(booking -> booking.lines().stream())
+                            .anyMatch(line ->
+                                    line.definitionHash() != change.loaded().definitionHash())) {
+                        throw new IllegalStateException(
+                                "departure=%s was replaced during the comparison; is another import running?"
+                                        .formatted(definition.id()));
+                    }
+                    Difference difference =
+                            new DefinitionComparison(change.loaded().definition(), definition).describe(bookings);
+                    differences.put(definition.id(), difference);
+                    departuresToLoad.set(change.candidate().index(), difference.kind() == Difference.Kind.CHANGED);
+                });
+        changes.clear();
+    }
+
+    private void findWithdrawnDepartures(Set<String> formerTrains, Set<DepartureId> scheduled) {
+        Set<String> trains = new TreeSet<>(timetable.trains());
+        trains.addAll(formerTrains);
+        List<LocalDate> dates = timetable.dates().listDates();
+        if ((long) trains.size() * dates.size() - scheduled.size() > MAX_WITHDRAWAL_CANDIDATES) {
+            warnings.add(
+                    "%d trains on %d dates are too many to look for withdrawn departures; import fewer dates at a time"
+                            .formatted(trains.size(), dates.size()));
+            return;
+        }
+        List<DepartureId> withdrawn = new ArrayList<>();
+        Pipeline.run(
+                dates.stream()
+                        .flatMap(date -> trains.stream().map(train -> new DepartureId(train, date)))
+                        .filter(id -> !scheduled.contains(id)),
+                Pipeline.READ_WINDOW,
+                id -> submitter.submit(new Query.GetDeparture(id), null),
+                (id, result) -> {
+                    if (result.isAccepted()) {
+                        withdrawn.add(id);
+                    }
+                });
+        Pipeline.run(withdrawn.stream(),
+                Pipeline.COMMAND_WINDOW,
+                id -> readBookings(id, null, new ArrayList<>()),
+                (id, bookings) -> differences.put(
+                        id,
+                        new Difference(
+                                id.getTrain(),
+                                id.getServiceDate(),
+                                Difference.Kind.WITHDRAWN,
+                                List.of("not in the feed"),
+                                bookings.size(),
+                                List.of(),
+                                List.of())));
+    }
+
+    private CompletableFuture<List<Booking>> readBookings(
+            DepartureId id, @Nullable BookingId cursor, List<Booking> bookings) {
+        return submitter
+                .submit(new Query.GetManifest(id, cursor, Limits.MAX_MANIFEST_PAGE_BOOKINGS, false), null)
+                .thenCompose(result -> {
+                    if (!result.isAccepted()) {
+                        return completedFuture(bookings);
+                    }
+                    bookings.addAll(result.getValue().bookings());
+                    BookingId nextCursor = result.getValue().nextCursor();
+                    return nextCursor == null ? completedFuture(bookings) : readBookings(id, nextCursor, bookings);
+                });
+    }
+
+    private void recordLoad(DepartureId id, Result<Change> result) {
+        Difference predicted = differences.get(id);
+        if (result.isAccepted()) {
+            createdCount += predicted == null ? 1 : 0;
+        } else if (result.getRejection().cause() == Rejection.Cause.RETIRE_TIME_PASSED) {
+            differences.remove(id);
+            expiredCount++;
+        } else {
+            Rejection rejection = result.getRejection();
+            differences.put(
+                    id,
+                    new Difference(
+                            id.getTrain(),
+                            id.getServiceDate(),
+                            Difference.Kind.CONFLICT,
+                            predicted == null ? List.of() : predicted.changes(),
+                            predicted == null ? 0 : predicted.bookingCount(),
+                            List.of(),
+                            List.of(new Difference.Conflict(
+                                    Objects.toString(rejection.currentReference(), ""),
+                                    rejection.cause().getDescription()))));
+        }
+    }
+
+    private Stream<Candidate> streamCandidates(IntStream indexes) {
+return indexes.mapToObj(index -> new Candidate(index, timetable.departures().get(index)));
+    }
+
+    private int countDifferences(Difference.Kind kind) {
+        return (int) differences.values().stream()
+                .filter(difference -> difference.kind() == kind)
+                .count();
+    }
+}

@@ -1,0 +1,205 @@
+package io.cinnabar.timetable.rollingstock;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.cinnabar.protocol.inventory.Coach;
+import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.timetable.csv.CsvFile;
+import io.cinnabar.timetable.csv.CsvRow;
+import io.cinnabar.timetable.csv.InputException;
+import io.cinnabar.timetable.csv.Location;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The coaches of each train. The user's files add to the built-in layouts and default composition, or replace them. */
+public final class RollingStock {
+    private static final String ANY_TRAIN = "*";
+    private static final int MAX_ROW_COUNT = 500_000;
+    private static final int MAX_LAYOUT_COUNT = 10_000;
+    private static final List<String> LAYOUT_COLUMNS = List.of("layout", "class");
+    private static final List<String> COMPOSITION_COLUMNS = List.of("train", "coach", "layout");
+
+    /** By lower-case name. A layout is a coach without its label. */
+    private final Map<String, Coach> layouts = new TreeMap<>();
+
+    private final Map<String, Composition> compositions = new LinkedHashMap<>();
+    private int rowCount;
+
+    private record Composition(String train, Location location, List<Coach> coaches) {}
+
+    private RollingStock() {}
+
+    /** Reads the files that are not null. */
+    public static RollingStock load(@Nullable Path layoutsFile, @Nullable Path compositionsFile, Charset encoding) {
+        RollingStock stock = new RollingStock();
+        stock.readLayouts("built-in layouts", openResource("layouts.csv"), UTF_8);
+        if (layoutsFile != null) {
+            stock.readLayouts(layoutsFile.toString(), openFile(layoutsFile), encoding);
+        }
+        stock.readCompositions("built-in compositions", openResource("compositions.csv"), UTF_8);
+        if (compositionsFile != null) {
+            stock.readCompositions(compositionsFile.toString(), openFile(compositionsFile), encoding);
+        }
+        return stock;
+    }
+
+    /** Returns the coaches listed for {@code train}, else for its {@code number} in the feed, else for any train. */
+    public List<Coach> getCoaches(String train, String number) {
+        Composition composition = compositions.get(normalizeTrain(train));
+        if (composition == null) {
+            composition = compositions.getOrDefault(normalizeTrain(number), compositions.get(ANY_TRAIN));
+        }
+        return requireNonNull(composition).coaches();
+    }
+
+    /** Reports each composition for a train that is not in {@code trains}, because a typo would select the default. */
+    public void reportUnusedCompositions(Set<String> trains, BiConsumer<Location, String> consumer) {
+        Set<String> keys = trains.stream().map(RollingStock::normalizeTrain).collect(Collectors.toSet());
+        compositions.forEach((key, composition) -> {
+            if (!key.equals(ANY_TRAIN) && !keys.contains(key)) {
+                consumer.accept(composition.location(), composition.train());
+            }
+        });
+    }
+
+    private void readLayouts(String fileName, InputStream input, Charset encoding) {
+        Map<String, Coach> fileLayouts = new HashMap<>();
+        CsvFile.read(fileName, input, encoding, LAYOUT_COLUMNS, row -> {
+            countRow(row);
+            String name = row.requireText("layout").toLowerCase(Locale.ROOT);
+            fileLayouts.put(name, extendLayout(fileLayouts.get(name), row));
+            if (fileLayouts.size() > MAX_LAYOUT_COUNT) {
+                throw row.createError("layout", "is beyond the limit of %d layouts".formatted(MAX_LAYOUT_COUNT));
+            }
+        });
+        requireRows(fileName, fileLayouts);
+        layouts.putAll(fileLayouts);
+    }
+
+    /** Returns {@code layout}, which is null before its first row, with the seats of {@code row} appended. */
+    private static Coach extendLayout(@Nullable Coach layout, CsvRow row) {
+        String travelClass = requireLabel(row, "class");
+        Coach.Kind kind = switch (row.getText("kind").toLowerCase(Locale.ROOT)) {
+            case "", "seat", "seats" -> Coach.Kind.SEATS;
+            case "berth", "berths" -> Coach.Kind.BERTHS;
+            default -> throw row.createError("kind", "is neither seats nor berths");
+        };
+        if (layout != null && (!layout.travelClass().equals(travelClass) || layout.kind() != kind)) {
+            throw row.createError("layout", "has another class or kind in an earlier row");
+        }
+        List<String> labels = new ArrayList<>(layout == null ? List.of() : layout.seatLabels());
+        List<String> rowLabels = SeatLabels.parse(row);
+        if (rowLabels.isEmpty()) {
+            int seatCount = row.requireInteger("seat_count", 1, Limits.MAX_SEATS_PER_COACH);
+            if (layout != null) {
+                throw row.createError("layout", "has an earlier row, so this row needs " + SeatLabels.COLUMN);
+            }
+            rowLabels = IntStream.rangeClosed(1, seatCount)
+                    .mapToObj(Integer::toString)
+                    .toList();
+        } else if (!row.getText("seat_count").isEmpty()
+                && row.requireInteger("seat_count", 1, Limits.MAX_SEATS_PER_COACH) != rowLabels.size()) {
+            throw row.createError("seat_count", "differs from the row's %d labels".formatted(rowLabels.size()));
+        }
+        labels.addAll(rowLabels);
+        try {
+            return new Coach("layout", travelClass, kind, labels);
+        } catch (IllegalArgumentException e) {
+            throw row.createError(
+                    SeatLabels.COLUMN,
+                    "is invalid: " + String.valueOf(e.getMessage()).replace("coach=layout", "the layout"));
+        }
+    }
+
+    private void readCompositions(String fileName, InputStream input, Charset encoding) {
+        Map<String, Composition> fileCompositions = new LinkedHashMap<>();
+        CsvFile.read(fileName, input, encoding, COMPOSITION_COLUMNS, row -> {
+            countRow(row);
+            String train = row.requireText("train");
+            String label = requireLabel(row, "coach");
+            Coach layout = layouts.get(row.requireText("layout").toLowerCase(Locale.ROOT));
+            if (layout == null) {
+                throw row.createError(
+                        "layout",
+                        "is not one of the layouts " + InputException.quote(String.join(", ", layouts.keySet())));
+            }
+            List<Coach> coaches = fileCompositions
+                    .computeIfAbsent(
+                            normalizeTrain(train), _ -> new Composition(train, row.getLocation(), new ArrayList<>()))
+                    .coaches();
+            if (label.contains("/")) {
+                throw row.createError("coach", "contains '/', which separates coach and seat");
+            }
+            if (coaches.stream().anyMatch(coach -> coach.label().equals(label))) {
+                throw row.createError("coach", "appears twice in train=" + InputException.quote(train));
+            }
+            if (coaches.size() == Limits.MAX_COACHES) {
+                throw row.createError("train", "has more than %d coaches".formatted(Limits.MAX_COACHES));
+            }
+            coaches.add(new Coach(label, layout.travelClass(), layout.kind(), layout.seatLabels()));
+        });
+        requireRows(fileName, fileCompositions);
+        fileCompositions.forEach((key, composition) -> compositions.put(
+                key, new Composition(composition.train(), composition.location(), List.copyOf(composition.coaches()))));
+    }
+
+    private void countRow(CsvRow row) {
+        if (++rowCount > MAX_ROW_COUNT) {
+            throw row.getLocation().createError("the files have more than %d rows".formatted(MAX_ROW_COUNT));
+        }
+    }
+
+    private static void requireRows(String fileName, Map<String, ?> entries) {
+        if (entries.isEmpty()) {
+            throw new InputException(fileName + " has a header, but no rows");
+        }
+    }
+
+    private static String requireLabel(CsvRow row, String column) {
+        String label = Normalizer.normalize(row.requireText(column), Normalizer.Form.NFC);
+        if (label.getBytes(UTF_8).length > Limits.MAX_LABEL_BYTES
+                || label.chars().anyMatch(Character::isISOControl)) {
+            throw row.createError(column, "is not one line of at most %d bytes".formatted(Limits.MAX_LABEL_BYTES));
+        }
+        return label;
+    }
+
+    /** Ignores leading zeros, which a spreadsheet removes from a train number such as 007. */
+    private static String normalizeTrain(String train) {
+        int start = 0;
+        while (start < train.length() - 1 && train.charAt(start) == '0') {
+            start++;
+        }
+        return train.substring(start);
+    }
+
+    private static InputStream openResource(String name) {
+        return requireNonNull(RollingStock.class.getResourceAsStream(name));
+    }
+
+    private static InputStream openFile(Path file) {
+        try {
+            return Files.newInputStream(file);
+        } catch (IOException e) {
+            throw new InputException(
+                    "%s cannot be opened: %s".formatted(file, e.getClass().getSimpleName()));
+        }
+    }
+}

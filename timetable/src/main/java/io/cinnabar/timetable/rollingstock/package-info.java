@@ -1,0 +1,2 @@
+/** Coach layouts and train compositions, which GTFS does not describe. */
+package io.cinnabar.timetable.rollingstock;
