@@ -1,11 +1,28 @@
 package io.cinnabar.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cinnabar.cli.bench.BenchCommand;
 import io.cinnabar.cli.bench.DemoCommand;
 import io.cinnabar.cli.bench.DevCommand;
+import io.cinnabar.cli.cluster.CheckpointCommand;
+import io.cinnabar.cli.cluster.StatusCommand;
+import io.cinnabar.cli.cluster.TransferLeaderCommand;
+import io.cinnabar.cli.inventory.ManifestCommand;
+import io.cinnabar.cli.inventory.OperateCommand;
+import io.cinnabar.cli.inventory.ReadCommands;
+import io.cinnabar.cli.inventory.SaleCommand;
+import io.cinnabar.cli.inventory.UpdateCommand;
+import io.cinnabar.cli.security.CertificateCommand;
+import io.cinnabar.cli.security.TokenCommand;
 import io.cinnabar.cli.server.FormatCommand;
 import io.cinnabar.cli.server.StartCommand;
+import io.cinnabar.cli.timetable.ImportCommand;
 import io.cinnabar.cli.verify.VerifyCommand;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
+import java.nio.file.FileSystemException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -26,7 +43,11 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine(arguments).execute(arguments));
+        // JSON and CSV are UTF-8 in any locale. Unlike System.out, this stream reports a failed write.
+        PrintWriter out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
+        int exitCode = createCommandLine(arguments).setOut(out).execute(arguments);
+        out.flush();
+        System.exit(exitCode);
     }
 
     /** Builds only the subcommand that {@code arguments} name, because reflecting on all of them delays a rejoin. */
@@ -37,7 +58,11 @@ public final class Main {
         }
         CommandLine commandLine = new CommandLine(new Main());
         subcommands.forEach((name, factory) -> commandLine.addSubcommand(name, factory.get()));
-        return commandLine.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::reportFailure);
+        return commandLine
+                .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setParameterExceptionHandler(Main::reportUsageError)
+                .setExecutionExceptionHandler(Main::reportFailure);
     }
 
     private static Map<String, Supplier<Object>> listSubcommands() {
@@ -46,15 +71,59 @@ public final class Main {
         subcommands.put("start", () -> new StartCommand());
         subcommands.put("demo", () -> new DemoCommand());
         subcommands.put("dev", () -> new DevCommand());
+        subcommands.put("status", () -> new StatusCommand());
+        subcommands.put("import", () -> new ImportCommand());
+        subcommands.put("availability", () -> new ReadCommands.ShowAvailability());
+        subcommands.put("seats", () -> new ReadCommands.ShowSeats());
+        subcommands.put("hold", () -> new SaleCommand.Hold());
+        subcommands.put("purchase", () -> new UpdateCommand.Purchase());
+        subcommands.put("buy", () -> new SaleCommand.Buy());
+        subcommands.put("extend", () -> new UpdateCommand.Extend());
+        subcommands.put("release", () -> new UpdateCommand.Release());
+        subcommands.put("booking", () -> new ReadCommands.ShowBooking());
+        subcommands.put("cancel", () -> new UpdateCommand.Cancel());
+        subcommands.put("exchange", () -> new UpdateCommand.Exchange());
+        subcommands.put("erase-details", () -> new UpdateCommand.EraseDetails());
+        subcommands.put("departure", () -> new ReadCommands.ShowDeparture());
+        subcommands.put("manifest", () -> new ManifestCommand());
+        subcommands.put("open-sales", () -> new OperateCommand.OpenSales());
+        subcommands.put("close-sales", () -> new OperateCommand.CloseSales());
+        subcommands.put("block", () -> new OperateCommand.Block());
+        subcommands.put("unblock", () -> new OperateCommand.Unblock());
+        subcommands.put("retire", () -> new OperateCommand.Retire());
+        subcommands.put("transfer-leader", () -> new TransferLeaderCommand());
+        subcommands.put("checkpoint", () -> new CheckpointCommand());
+        subcommands.put("token", () -> new TokenCommand());
+        subcommands.put("certificate", () -> new CertificateCommand());
         subcommands.put("bench", () -> new BenchCommand());
         subcommands.put("verify", () -> new VerifyCommand());
+        subcommands.put("completion", () -> new CompletionCommand());
         subcommands.put("help", () -> new CommandLine.HelpCommand());
         return subcommands;
+    }
+
+    private static int reportUsageError(CommandLine.ParameterException failure, String[] arguments) {
+        PrintWriter err = failure.getCommandLine().getErr();
+        if (!failure.getCommandLine().getSubcommands().isEmpty()
+                && failure.getCommandLine().getUnmatchedArguments().isEmpty()) {
+            failure.getCommandLine().usage(err);
+        }
+        err.println("error: " + failure.getMessage());
+        CommandLine.UnmatchedArgumentException.printSuggestions(failure, err);
+        err.printf(
+                "See `%s --help`.%n", failure.getCommandLine().getCommandSpec().qualifiedName());
+        return CommandLine.ExitCode.USAGE;
     }
 
     private static int reportFailure(Exception failure, CommandLine commandLine, CommandLine.ParseResult parseResult) {
         if (failure.getMessage() == null || System.getenv("CINNABAR_DEBUG") != null) {
             failure.printStackTrace(commandLine.getErr());
+        } else if (failure instanceof FileSystemException fileFailure && fileFailure.getReason() == null) {
+            commandLine
+                    .getErr()
+                    .printf(
+                            "error: %s: %s%n",
+                            failure.getMessage(), failure.getClass().getSimpleName());
         } else {
             commandLine.getErr().println("error: " + failure.getMessage());
         }

@@ -3,9 +3,12 @@ package io.cinnabar.cli.bench;
 import io.cinnabar.benchmark.demo.Demo;
 import io.cinnabar.benchmark.demo.DemoSize;
 import io.cinnabar.benchmark.demo.DevelopmentCluster;
+import io.cinnabar.cli.support.DevelopmentClusterLink;
+import io.cinnabar.cli.timetable.FeedOptions;
 import io.cinnabar.localcluster.LocalClusterOptions;
 import io.cinnabar.localcluster.ReplicaProcess;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,6 +16,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -42,17 +46,30 @@ public final class DevCommand implements Callable<Integer> {
     @Option(names = "--empty", description = "Load no timetable.")
     boolean isEmpty;
 
+    @Option(
+            names = "--gtfs",
+            paramLabel = "FEED",
+            description = "A GTFS directory or zip, instead of a generated timetable.")
+    @Nullable
+    Path feedPath;
+
+    @Mixin
+    FeedOptions feedOptions;
+
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() throws IOException, InterruptedException {
         PrintWriter out = spec.commandLine().getOut();
         DemoSize size = DemoSize.chooseForThisMachine();
-        List<DepartureDefinition> timetable = isEmpty ? List.of() : Demo.generateTimetable(size);
+        List<DepartureDefinition> timetable = feedPath != null
+                ? feedOptions.readDepartures(feedPath, spec.commandLine().getErr())
+                : isEmpty ? List.of() : Demo.generateTimetable(size);
         LocalClusterOptions options = LocalClusterOptions.ofReplicaCount(replicaCount)
                 .withBasePort(basePort)
                 .withDirectory(directory)
                 .withTls(isTlsEnabled);
         out.printf("Starting %d replica processes%n", replicaCount);
         try (DevelopmentCluster cluster = DevelopmentCluster.start(options, size.workerCount(), timetable)) {
+            DevelopmentClusterLink.create(cluster.getClientPropertiesFile());
             printCluster(out, cluster, timetable);
             cluster.superviseReplicas(out::println);
         }
@@ -72,6 +89,7 @@ public final class DevCommand implements Callable<Integer> {
                     example.id(),
                     example.stops().getFirst().code(),
                     example.stops().getLast().code());
+            out.printf("Try, in another terminal: cinnabar buy %s --details 'Ada Lovelace'%n", example.id());
         }
         out.printf("Client settings: %s%n", cluster.getClientPropertiesFile());
         out.println("Ready. A replica that you kill restarts within 10 s. Ctrl-C stops the cluster.");

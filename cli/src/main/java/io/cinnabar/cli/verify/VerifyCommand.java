@@ -1,10 +1,11 @@
 package io.cinnabar.cli.verify;
 
+import io.cinnabar.cli.cluster.DigestsCommand;
 import picocli.CommandLine.Command;
 
 /** Groups the commands that test the guarantees. */
 @Command(
         name = "verify",
         description = "Tests the guarantees under faults. Exits with a nonzero status on a violation.",
-        subcommands = {SimulateCommand.class})
+        subcommands = {DigestsCommand.class, SimulateCommand.class})
 public final class VerifyCommand {}

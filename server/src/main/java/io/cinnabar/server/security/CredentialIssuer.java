@@ -1,5 +1,6 @@
 package io.cinnabar.server.security;
 
+import io.cinnabar.client.ClientSettings;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.config.ReplicaAddress;
@@ -11,9 +12,12 @@ import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Creates and changes the credentials in a cluster directory. A running replica follows its own security directory;
@@ -53,6 +57,30 @@ public final class CredentialIssuer {
         } else {
             SecurityFiles.writeFile(clusterDirectory.resolve(CLIENT_PROPERTIES), issuer.formatClientProperties());
         }
+    }
+
+    /** Reads the cluster's id and addresses from the client properties of any token. */
+    public static CredentialIssuer open(Path clusterDirectory) throws IOException {
+        Optional<Path> file;
+        try (Stream<Path> files = Files.list(clusterDirectory)) {
+            // client.properties sorts last.
+            file = files.filter(path -> path.getFileName().toString().matches("client(-.+)?\\.properties"))
+                    .max(Comparator.naturalOrder());
+        }
+        ClientSettings settings = ClientSettings.load(file.orElse(clusterDirectory.resolve(CLIENT_PROPERTIES)));
+        if (settings.clusterId() == null) {
+            throw new IllegalArgumentException(
+                    "the client properties in directory=%s have no cluster-id".formatted(clusterDirectory));
+        }
+        return new CredentialIssuer(
+                clusterDirectory,
+                new ClusterConfiguration(
+                        settings.clusterId(),
+                        settings.addresses().stream().map(ReplicaAddress::parse).toList()));
+    }
+
+    public boolean hasAuthority() {
+        return Files.exists(authorityDirectory.resolve(SecurityFiles.AUTHORITY_CREDENTIAL));
     }
 
     public static Path resolveSecurityDirectory(Path clusterDirectory, int replicaId) {

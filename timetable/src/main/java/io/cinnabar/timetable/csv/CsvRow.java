@@ -40,7 +40,7 @@ public final class CsvRow {
                     column,
                     value,
                     "has bytes that are invalid in the file's encoding; save the file as UTF-8, or name its encoding,"
-                            + " such as --encoding windows-1252");
+                            + " such as windows-1252, with --encoding or --feed-encoding");
         }
         return value;
     }

@@ -2,7 +2,7 @@ package io.cinnabar.timetable.load;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.cinnabar.client.named.OperationSubmitter;
+import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.protocol.inventory.Booking;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.Change;
@@ -38,7 +38,7 @@ public final class TimetableLoader {
     /** A cluster has no list of its departures, so withdrawn ones are found by reading candidates. */
     private static final long MAX_WITHDRAWAL_CANDIDATES = 2_000_000;
 
-    private final OperationSubmitter submitter;
+    private final CinnabarClient client;
     private final Timetable timetable;
     /** Indexes in the timetable's departures. */
     private final BitSet departuresToLoad = new BitSet();
@@ -68,8 +68,8 @@ public final class TimetableLoader {
 
     private record Replacement(Candidate candidate, Departure loaded) {}
 
-    public TimetableLoader(OperationSubmitter submitter, Timetable timetable) {
-        this.submitter = submitter;
+    public TimetableLoader(CinnabarClient client, Timetable timetable) {
+        this.client = client;
         this.timetable = timetable;
     }
 
@@ -80,8 +80,8 @@ public final class TimetableLoader {
         Pipeline.run(
                 streamCandidates(IntStream.range(0, timetable.departures().size())),
                 Pipeline.READ_WINDOW,
-                candidate -> submitter.submit(
-                        new Query.GetDeparture(candidate.definition().id()), null),
+                candidate -> client.submit(
+                        new Query.GetDeparture(candidate.definition().id())),
                 (candidate, result) -> {
                     scheduled.add(candidate.definition().id());
                     if (!result.isAccepted()) {
@@ -106,17 +106,16 @@ public final class TimetableLoader {
         Pipeline.run(
                 streamCandidates(departuresToLoad.stream()),
                 Pipeline.COMMAND_WINDOW,
-                candidate -> submitter.submit(new Command.LoadDeparture(candidate.definition()), null),
+                candidate -> client.submit(new Command.LoadDeparture(candidate.definition())),
                 (candidate, result) -> recordLoad(candidate.definition().id(), result));
     }
 
     /** Closes the sales of the withdrawn departures. Their bookings stay. */
     public void closeWithdrawnDepartures() {
         Pipeline.run(
-                differences.values().stream()
-                        .filter(difference -> difference.kind() == Difference.Kind.WITHDRAWN),
+                differences.values().stream().filter(difference -> difference.kind() == Difference.Kind.WITHDRAWN),
                 Pipeline.COMMAND_WINDOW,
-                difference -> submitter.submit(new Command.SetSalesOpen(difference.toDepartureId(), false), null),
+                difference -> client.submit(new Command.SetSalesOpen(difference.toDepartureId(), false)),
                 (_, _) -> {});
     }
 
@@ -134,7 +133,8 @@ public final class TimetableLoader {
 
     /** Empties {@code changes}. */
     private void describeChanges(List<Replacement> changes) {
-        Pipeline.run(changes.stream(),
+        Pipeline.run(
+                changes.stream(),
                 Pipeline.COMMAND_WINDOW,
                 change -> readBookings(change.loaded().definition().id(), null, new ArrayList<>()),
                 (change, bookings) -> {
@@ -171,13 +171,14 @@ public final class TimetableLoader {
                         .flatMap(date -> trains.stream().map(train -> new DepartureId(train, date)))
                         .filter(id -> !scheduled.contains(id)),
                 Pipeline.READ_WINDOW,
-                id -> submitter.submit(new Query.GetDeparture(id), null),
+                id -> client.submit(new Query.GetDeparture(id)),
                 (id, result) -> {
                     if (result.isAccepted()) {
                         withdrawn.add(id);
                     }
                 });
-        Pipeline.run(withdrawn.stream(),
+        Pipeline.run(
+                withdrawn.stream(),
                 Pipeline.COMMAND_WINDOW,
                 id -> readBookings(id, null, new ArrayList<>()),
                 (id, bookings) -> differences.put(
@@ -194,8 +195,7 @@ public final class TimetableLoader {
 
     private CompletableFuture<List<Booking>> readBookings(
             DepartureId id, @Nullable BookingId cursor, List<Booking> bookings) {
-        return submitter
-                .submit(new Query.GetManifest(id, cursor, Limits.MAX_MANIFEST_PAGE_BOOKINGS, false), null)
+        return client.submit(new Query.GetManifest(id, cursor, Limits.MAX_MANIFEST_PAGE_BOOKINGS, false))
                 .thenCompose(result -> {
                     if (!result.isAccepted()) {
                         return completedFuture(bookings);
@@ -231,7 +231,8 @@ public final class TimetableLoader {
     }
 
     private Stream<Candidate> streamCandidates(IntStream indexes) {
-return indexes.mapToObj(index -> new Candidate(index, timetable.departures().get(index)));
+        return indexes.mapToObj(
+                index -> new Candidate(index, timetable.departures().get(index)));
     }
 
     private int countDifferences(Difference.Kind kind) {

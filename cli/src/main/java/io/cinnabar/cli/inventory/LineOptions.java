@@ -1,0 +1,107 @@
+package io.cinnabar.cli.inventory;
+
+import io.cinnabar.client.named.NamedLineRequest;
+import io.cinnabar.client.named.NamedSeat;
+import io.cinnabar.protocol.inventory.DepartureId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** The flags that describe a line. Each applies to the TRAIN@DATE before it, so one command can name a whole journey. */
+final class LineOptions {
+    static final String DEPARTURES_DESCRIPTION =
+            "Starts a line; the --from, --to, --seats, --class and --count after it apply to it.";
+
+    @Option(names = "--from", paramLabel = "STOP", description = "A stop's code or name. Default: the first stop.")
+    List<String> fromStops;
+
+    @Option(names = "--to", paramLabel = "STOP", description = "A stop's code or name. Default: the last stop.")
+    List<String> toStops;
+
+    @Option(
+            names = "--seats",
+            paramLabel = "COACH/SEAT,...",
+            description = "Exactly these seats. Default: the best available.")
+    List<String> seatLists;
+
+    @Option(
+            names = "--class",
+            paramLabel = "CLASS",
+            description = "Of the best available seats. Default: the class with the most seats.")
+    List<String> classes;
+
+    @Option(names = "--count", paramLabel = "N", description = "Of the best available seats. Default: 1.")
+    List<Integer> seatCounts;
+
+    @Spec
+    CommandSpec ownSpec;
+
+    @Spec(Spec.Target.MIXEE)
+    CommandSpec commandSpec;
+
+    /** {@code departures} are the values of the command's last positional parameter. */
+    List<NamedLineRequest> createLines(List<DepartureId> departures) {
+        List<Map<String, String>> flagsByLine = groupFlags();
+        List<NamedLineRequest> lines = new ArrayList<>();
+        for (DepartureId departure : departures) {
+            Map<String, String> flags = flagsByLine.get(lines.size());
+            String seats = flags.get("--seats");
+            String count = flags.get("--count");
+            try {
+                lines.add(new NamedLineRequest(
+                        departure.getTrain(),
+                        departure.getServiceDate(),
+                        flags.get("--from"),
+                        flags.get("--to"),
+                        seats == null
+                                ? null
+                                : Stream.of(seats.split(","))
+                                        .map(String::strip)
+                                        .map(NamedSeat::parse)
+                                        .toList(),
+                        flags.get("--class"),
+                        count == null ? null : Integer.valueOf(count)));
+            } catch (IllegalArgumentException e) {
+                throw new ParameterException(commandSpec.commandLine(), departure + ": " + e.getMessage());
+            }
+        }
+        return lines;
+    }
+
+    /** Follows the order of the arguments. Flags before the first departure belong to it. */
+    private List<Map<String, String>> groupFlags() {
+        List<Map<String, String>> flagsByLine = new ArrayList<>(List.of(new HashMap<>()));
+        Map<ArgSpec, Iterator<String>> remainingValues = new HashMap<>();
+        boolean hasDeparture = false;
+        for (ArgSpec argument : commandSpec.commandLine().getParseResult().matchedArgs()) {
+            if (argument == commandSpec.positionalParameters().getLast()) {
+                if (hasDeparture) {
+                    flagsByLine.add(new HashMap<>());
+                }
+                hasDeparture = true;
+            } else if (argument instanceof OptionSpec option
+                    && ownSpec.findOption(option.longestName()) != null
+                    && option.isMultiValue()) {
+                String value = remainingValues
+                        .computeIfAbsent(
+                                option, _ -> option.originalStringValues().iterator())
+                        .next();
+                if (flagsByLine.getLast().put(option.longestName(), value) != null) {
+                    throw new ParameterException(
+                            commandSpec.commandLine(),
+                            "%s appears twice for one TRAIN@DATE".formatted(option.longestName()));
+                }
+            }
+        }
+        return flagsByLine;
+    }
+}

@@ -1,0 +1,93 @@
+package io.cinnabar.cli.inventory;
+
+import io.cinnabar.cli.support.Table;
+import io.cinnabar.client.named.NamedInventory;
+import io.cinnabar.client.named.NamedResult;
+import io.cinnabar.client.named.NamedSeat;
+import io.cinnabar.protocol.inventory.Change;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureId;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine;
+import picocli.CommandLine.Parameters;
+
+/** The commands that change a departure. They need the admin role. */
+public abstract class OperateCommand extends InventoryCommand.Write {
+    @Parameters(
+            index = "0",
+            paramLabel = Converters.DEPARTURE_LABEL,
+            converter = Converters.ToDeparture.class,
+            description = "The departure.")
+    DepartureId departure;
+
+    abstract CompletableFuture<NamedResult<Change>> submit(NamedInventory inventory);
+
+    @Override
+    final int run(NamedInventory inventory) {
+        NamedResult<Change> result = submit(inventory).join();
+        if (result.rejection() != null) {
+            return reportRejection(result.rejection());
+        }
+        Change change = result.requireValue();
+        printValue(Map.of("change", change), (_, out) -> out.println(departure + ": " + Table.formatConstant(change)));
+        return CommandLine.ExitCode.OK;
+    }
+
+    /** {@code cinnabar open-sales}. */
+    @CommandLine.Command(name = "open-sales", description = "Opens the sales of a departure again.")
+    public static final class OpenSales extends OperateCommand {
+        @Override
+        CompletableFuture<NamedResult<Change>> submit(NamedInventory inventory) {
+            return inventory.operate(new Command.SetSalesOpen(departure, true), getRequestId());
+        }
+    }
+
+    /** {@code cinnabar close-sales}. */
+    @CommandLine.Command(name = "close-sales", description = "Closes the sales of a departure. Its bookings stay.")
+    public static final class CloseSales extends OperateCommand {
+        @Override
+        CompletableFuture<NamedResult<Change>> submit(NamedInventory inventory) {
+            return inventory.operate(new Command.SetSalesOpen(departure, false), getRequestId());
+        }
+    }
+
+    /** {@code cinnabar retire}. */
+    @CommandLine.Command(
+            name = "retire",
+            description = "Removes a departure whose sales are closed, with its bookings.")
+    public static final class Retire extends OperateCommand {
+        @Override
+        CompletableFuture<NamedResult<Change>> submit(NamedInventory inventory) {
+            return inventory.operate(new Command.RetireDeparture(departure), getRequestId());
+        }
+    }
+
+    /** {@code cinnabar block}. */
+    @CommandLine.Command(name = "block", description = "Blocks seats from future sales. Their bookings stay.")
+    public static class Block extends OperateCommand {
+        @Parameters(
+                index = "1..*",
+                arity = "1..*",
+                split = ",",
+                paramLabel = "COACH/SEAT",
+                converter = Converters.ToSeat.class,
+                description = "The seats.")
+        List<NamedSeat> seats;
+
+        @Override
+        CompletableFuture<NamedResult<Change>> submit(NamedInventory inventory) {
+            return inventory.setSeatsBlocked(departure, seats, true, getRequestId());
+        }
+    }
+
+    /** {@code cinnabar unblock}. */
+    @CommandLine.Command(name = "unblock", description = "Returns blocked seats to sale.")
+    public static final class Unblock extends Block {
+        @Override
+        CompletableFuture<NamedResult<Change>> submit(NamedInventory inventory) {
+            return inventory.setSeatsBlocked(departure, seats, false, getRequestId());
+        }
+    }
+}

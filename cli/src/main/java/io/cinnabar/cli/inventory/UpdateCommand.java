@@ -1,0 +1,151 @@
+package io.cinnabar.cli.inventory;
+
+import io.cinnabar.client.named.NamedBooking;
+import io.cinnabar.client.named.NamedInventory;
+import io.cinnabar.client.named.NamedLineRequest;
+import io.cinnabar.client.named.NamedResult;
+import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureId;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that change a booking. */
+public abstract class UpdateCommand extends InventoryCommand.Write {
+    @Parameters(
+            index = "0",
+            paramLabel = "BOOKING",
+            converter = Converters.ToReference.class,
+            description = Converters.BOOKING_DESCRIPTION)
+    BookingReference reference;
+
+    @Option(
+            names = "--expected-version",
+            paramLabel = "N",
+            description = "Apply only to this version of the booking; 0 for any.")
+    int expectedVersion = Command.ANY_VERSION;
+
+    final int submitUpdate(NamedInventory inventory, Command.BookingUpdate update) {
+        return printResult(inventory.update(update, getRequestId()).join(), TextFormat::printReceipt);
+    }
+
+    /** {@code cinnabar purchase}. */
+    @CommandLine.Command(name = "purchase", description = "Purchases a hold.")
+    public static final class Purchase extends UpdateCommand {
+        @Mixin
+        DetailsOptions detailsOptions;
+
+        @Override
+        int run(NamedInventory inventory) throws IOException {
+            return submitUpdate(
+                    inventory, new Command.Purchase(reference, expectedVersion, detailsOptions.readDetails()));
+        }
+    }
+
+    /** {@code cinnabar extend}. */
+    @CommandLine.Command(name = "extend", description = "Makes a hold expire later.")
+    public static final class Extend extends UpdateCommand {
+        @Mixin
+        HoldOptions holdOptions;
+
+        @Override
+        int run(NamedInventory inventory) {
+            return submitUpdate(inventory, new Command.Extend(reference, expectedVersion, holdOptions.getHoldMillis()));
+        }
+    }
+
+    /** {@code cinnabar release}. */
+    @CommandLine.Command(name = "release", description = "Frees the seats of a hold.")
+    public static final class Release extends UpdateCommand {
+        @Override
+        int run(NamedInventory inventory) {
+            return submitUpdate(inventory, new Command.Release(reference, expectedVersion));
+        }
+    }
+
+    /** {@code cinnabar cancel}. */
+    @CommandLine.Command(name = "cancel", description = "Cancels a purchased booking, or some of its lines.")
+    public static final class Cancel extends UpdateCommand {
+        @Option(
+                names = "--lines",
+                paramLabel = "N",
+                split = ",",
+                description = "The line numbers to cancel. Default: all.")
+        Set<Integer> lineNumbers = new HashSet<>();
+
+        @Override
+        int run(NamedInventory inventory) {
+            return submitUpdate(inventory, new Command.Cancel(reference, expectedVersion, lineNumbers));
+        }
+    }
+
+    /** {@code cinnabar erase-details}. */
+    @CommandLine.Command(name = "erase-details", description = "Erases a booking's details, and keeps its seats.")
+    public static final class EraseDetails extends UpdateCommand {
+        @Override
+        int run(NamedInventory inventory) {
+            return submitUpdate(inventory, new Command.EraseDetails(reference, expectedVersion));
+        }
+    }
+
+    /** {@code cinnabar exchange}. */
+    @CommandLine.Command(
+            name = "exchange",
+            description = "Replaces lines of a purchased booking by new ones, atomically.")
+    public static final class Exchange extends UpdateCommand {
+        @Parameters(
+                index = "1..*",
+                arity = "1..*",
+                paramLabel = Converters.DEPARTURE_LABEL,
+                converter = Converters.ToDeparture.class,
+                description = LineOptions.DEPARTURES_DESCRIPTION)
+        List<DepartureId> departures;
+
+        @Option(
+                names = "--lines",
+                paramLabel = "N",
+                split = ",",
+                description = "The line numbers to replace. Default: all.")
+        Set<Integer> lineNumbers = new HashSet<>();
+
+        @Mixin
+        LineOptions lineOptions;
+
+        @Mixin
+        DetailsOptions detailsOptions;
+
+        @Override
+        int run(NamedInventory inventory) throws IOException {
+            List<NamedLineRequest> lines = lineOptions.createLines(departures);
+            if (expectedVersion == Command.ANY_VERSION) {
+                // A repeat would read the version that its first attempt created, and so be a different command.
+                if (requestId != null) {
+                    throw createUsageError("an exchange with --request-id requires --expected-version");
+                }
+                NamedResult<NamedBooking> booking =
+                        inventory.getBooking(reference).join();
+                if (booking.rejection() != null) {
+                    return reportRejection(booking.rejection());
+                }
+                expectedVersion = booking.requireValue().version();
+            }
+            byte[] details = detailsOptions.isPresent() ? detailsOptions.readDetails() : null;
+            return printResult(
+                    inventory
+                            .exchange(reference, expectedVersion, lineNumbers, lines, details, getRequestId())
+                            .join(),
+                    TextFormat::printReceipt);
+        }
+
+        @Override
+        protected String getRetryFlags() {
+            return super.getRetryFlags() + " --expected-version " + expectedVersion;
+        }
+    }
+}

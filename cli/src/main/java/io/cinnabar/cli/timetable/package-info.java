@@ -1,0 +1,2 @@
+/** The import of timetables. */
+package io.cinnabar.cli.timetable;

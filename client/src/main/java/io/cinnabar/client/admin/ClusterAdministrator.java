@@ -1,0 +1,173 @@
+package io.cinnabar.client.admin;
+
+import io.cinnabar.client.CinnabarClient;
+import io.cinnabar.protocol.admin.AdminRequest;
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.admin.StateDigest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Starts administrative actions and polls the replicas until they have taken effect. Every method blocks. */
+public final class ClusterAdministrator {
+    private static final long POLL_INTERVAL_MILLIS = 20;
+    /** A paused replica accepts a request and never answers, which must not hide the status of the others. */
+    private static final long STATUS_TIMEOUT_MILLIS = 2000;
+
+    private final CinnabarClient client;
+    private final Duration timeout;
+
+    /**
+     * The replicas' digests after one log entry.
+     *
+     * @param digests by replica id, in hexadecimal
+     * @param missingReplicaIds the replicas that did not report that digest within the timeout
+     */
+    public record DigestComparison(
+            long index, long position, Map<Integer, String> digests, List<Integer> missingReplicaIds) {
+        public boolean hasMismatch() {
+            return new HashSet<>(digests.values()).size() > 1;
+        }
+    }
+
+    /** {@code timeout} limits the wait for each action's effect. */
+    public ClusterAdministrator(CinnabarClient client, Duration timeout) {
+        this.client = client;
+        this.timeout = timeout;
+    }
+
+    public List<MemberStatus> getStatuses() {
+        List<String> addresses = client.getMembers().join();
+        List<CompletableFuture<MemberStatus>> replies = new ArrayList<>();
+        for (String address : addresses) {
+            int replicaId = replies.size() + 1;
+            replies.add(client.administer(replicaId, AdminRequest.GET_STATUS)
+                    .handle((status, failure) ->
+                            new MemberStatus(replicaId, address, status, failure == null ? null : failure.getMessage()))
+                    .completeOnTimeout(
+                            new MemberStatus(replicaId, address, null, "no answer"),
+                            STATUS_TIMEOUT_MILLIS,
+                            TimeUnit.MILLISECONDS));
+        }
+        return replies.stream().map(CompletableFuture::join).toList();
+    }
+
+    /** Returns the leader of the highest term; a deposed one may not know yet that it is. */
+    public static Optional<ReplicaStatus> findLeader(List<MemberStatus> members) {
+        return streamAnswers(members)
+                .filter(status -> status.role() == ReplicaStatus.Role.LEADER)
+                .max(Comparator.comparingLong(ReplicaStatus::term));
+    }
+
+    /** Makes {@code targetId} the leader, or any other replica if it is 0, and returns the new leader's status. */
+    public ReplicaStatus transferLeadership(int targetId) throws InterruptedException {
+        int replicaCount = client.getMembers().join().size();
+        if (targetId < 0 || targetId > replicaCount || (targetId == 0 && replicaCount == 1)) {
+            throw new IllegalArgumentException(
+                    "replica=%d cannot take over in a cluster of %d".formatted(targetId, replicaCount));
+        }
+        ReplicaStatus former = waitForLeader(leader -> true, "no replica is the leader");
+        if (former.replicaId() == targetId) {
+            return former;
+        }
+        client.administer(former.replicaId(), new AdminRequest(AdminRequest.Action.TRANSFER_LEADERSHIP, targetId))
+                .join();
+        return waitForLeader(
+                leader -> targetId == 0 ? leader.replicaId() != former.replicaId() : leader.replicaId() == targetId,
+                "leadership did not move from replica=%d".formatted(former.replicaId()));
+    }
+
+    /** Returns the ids of the replicas that have not stored a new checkpoint within the timeout. */
+    public List<Integer> storeCheckpoint() throws InterruptedException {
+        long earlierIndex = sendToLeader(AdminRequest.CHECKPOINT);
+        Predicate<ReplicaStatus> isStored = status -> status.checkpointIndex() > earlierIndex;
+        return pollUntil(members -> streamAnswers(members).allMatch(isStored)).stream()
+                .filter(member -> member.status() == null || !isStored.test(member.status()))
+                .map(MemberStatus::replicaId)
+                .toList();
+    }
+
+    /** Makes every replica compute its digest at one new position. */
+    public DigestComparison compareDigests() throws InterruptedException {
+        long earlierIndex = sendToLeader(AdminRequest.COMPUTE_DIGEST);
+        List<MemberStatus> members = pollUntil(polled -> findComparison(polled, earlierIndex)
+                .filter(comparison ->
+                        comparison.digests().size() == streamAnswers(polled).count())
+                .isPresent());
+        return findComparison(members, earlierIndex)
+                .orElseThrow(() -> createTimeoutError("no replica computed a digest"));
+    }
+
+    /** Returns the digests at the index above {@code earlierIndex} that the most replicas report. */
+    private static Optional<DigestComparison> findComparison(List<MemberStatus> members, long earlierIndex) {
+        Map<Long, Map<Integer, StateDigest>> digestsByIndex = new TreeMap<>();
+        streamAnswers(members)
+                .forEach(status -> status.digests().stream()
+                        .filter(digest -> digest.index() > earlierIndex)
+                        .forEach(digest -> digestsByIndex
+                                .computeIfAbsent(digest.index(), index -> new TreeMap<>())
+                                .put(status.replicaId(), digest)));
+        return digestsByIndex.values().stream()
+                .max(Comparator.comparingInt(Map::size))
+                .map(digests -> {
+                    StateDigest first = digests.values().iterator().next();
+                    Map<Integer, String> texts = new TreeMap<>();
+                    digests.forEach((replicaId, digest) ->
+                            texts.put(replicaId, HexFormat.of().toHexDigits(digest.digest())));
+                    return new DigestComparison(
+                            first.index(),
+                            first.position(),
+                            texts,
+                            members.stream()
+                                    .map(MemberStatus::replicaId)
+                                    .filter(id -> !digests.containsKey(id))
+                                    .toList());
+                });
+    }
+
+    /** Returns a commit index from before the request. */
+    private long sendToLeader(AdminRequest request) throws InterruptedException {
+        ReplicaStatus leader = waitForLeader(status -> true, "no replica is the leader");
+        client.administer(leader.replicaId(), request).join();
+        return leader.commitIndex();
+    }
+
+    private ReplicaStatus waitForLeader(Predicate<ReplicaStatus> condition, String problem)
+            throws InterruptedException {
+        Function<List<MemberStatus>, Optional<ReplicaStatus>> finder =
+                members -> findLeader(members).filter(condition);
+        return finder.apply(pollUntil(members -> finder.apply(members).isPresent()))
+                .orElseThrow(() -> createTimeoutError(problem));
+    }
+
+    /** Returns the first statuses that meet {@code condition}, or the last ones at the timeout. */
+    private List<MemberStatus> pollUntil(Predicate<List<MemberStatus>> condition) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        List<MemberStatus> members = getStatuses();
+        while (!condition.test(members) && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+            members = getStatuses();
+        }
+        return members;
+    }
+
+    private IllegalStateException createTimeoutError(String problem) {
+        return new IllegalStateException("%s within timeout=%d ms".formatted(problem, timeout.toMillis()));
+    }
+
+    private static Stream<ReplicaStatus> streamAnswers(List<MemberStatus> members) {
+        return members.stream().map(MemberStatus::status).filter(Objects::nonNull);
+    }
+}

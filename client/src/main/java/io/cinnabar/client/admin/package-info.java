@@ -1,0 +1,2 @@
+/** Operations on a cluster's replicas, as opposed to its inventory. */
+package io.cinnabar.client.admin;
