@@ -28,6 +28,7 @@
     <module>benchmark</module>
     <module>verification</module>
     <module>cli</module>
+    <module>peers</module>
   </modules>
 
   <properties>

@@ -34,6 +34,9 @@ public final class SynchronousEngine implements AutoCloseable {
     private final RequestContext context;
     private long entryIndex;
 
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+    private int prefetchSum;
+
     public SynchronousEngine(StateMachine stateMachine) {
         this.stateMachine = stateMachine;
         this.memory = new SegmentMemory(stateMachine.getPartCount(), stateMachine.getDetailsPartMask(), this::free);
@@ -67,6 +70,25 @@ public final class SynchronousEngine implements AutoCloseable {
             context.declare(key, id, Envelope.getPartMask(array, offset, keyIndex));
         }
         stateMachine.executeCommand(array, offset, context, result);
+    }
+
+    /**
+     * Loads what {@code count} adjacent envelopes declare into the processor's cache, as a worker of {@link Engine}
+     * does, so that their cache misses overlap. About 16 are best.
+     */
+    public void prefetch(byte[] array, int offset, int count) {
+        requireOpen();
+        int envelopeOffset = offset;
+        for (int index = 0; index < count; index++) {
+            for (int keyIndex = 0; keyIndex < Envelope.getKeyCount(array, envelopeOffset); keyIndex++) {
+                int id = table.findId(Envelope.getSegmentKey(array, envelopeOffset, keyIndex));
+                if (id != SegmentTable.ABSENT_ID) {
+                    long partMask = Envelope.getPartMask(array, envelopeOffset, keyIndex);
+                    prefetchSum += table.getSegment(id).prefetchParts(partMask | 1L << Envelope.HEADER_PART);
+                }
+            }
+            envelopeOffset += Envelope.getLength(array, envelopeOffset);
+        }
     }
 
     /** Executes a valid read, and appends its result. */

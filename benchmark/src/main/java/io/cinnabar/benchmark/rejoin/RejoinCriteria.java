@@ -16,7 +16,8 @@ import java.util.function.Predicate;
  *
  * A window starts with a healthy status sample followed by a fast probe, so the tolerances cannot move it earlier.
  *
- * @param isProbed false for a system whose followers answer no reads, which is judged by its status alone
+ * @param isProbed false for a system whose followers answer no reads, which has rejoined at its first healthy
+ *     sample, whatever follows in the window
  */
 record RejoinCriteria(long windowNanos, long latencyLimitNanos, boolean isProbed) {
     static final long MAX_LAG_NANOS = 100 * EpochClock.NANOS_PER_MILLI;
@@ -50,7 +51,9 @@ record RejoinCriteria(long windowNanos, long latencyLimitNanos, boolean isProbed
             }
             firstProbe = findFirstProbeFrom(probes, firstProbe, startNanos);
             endProbe = findFirstProbeFrom(probes, endProbe, endNanos);
-            if (nextUnhealthyNanos[index] >= endNanos && (!isProbed || counts.areAcceptable(firstProbe, endProbe))) {
+            if (isProbed
+                    ? nextUnhealthyNanos[index] >= endNanos && counts.areAcceptable(firstProbe, endProbe)
+                    : isHealthy(samples.get(index))) {
                 return OptionalLong.of(startNanos);
             }
         }

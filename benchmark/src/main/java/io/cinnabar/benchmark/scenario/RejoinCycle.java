@@ -48,6 +48,9 @@ final class RejoinCycle {
     }
 
     Scenario.Measurement measure() {
+        if (!run.getSystem().hasBackgroundCheckpoints() && disk != Disk.EMPTY) {
+            storeCheckpointWithoutLoad();
+        }
         int replicaId = chooseReplica();
         if (disk == Disk.OLD) {
             takeOldCopy(replicaId);
@@ -101,6 +104,13 @@ final class RejoinCycle {
             proveQuorum(replicaId, observation.getMeter(), startNanos);
         }
         return observation.finish(survivorStartNanos, startNanos, backlogCommandCount, settings.timeout());
+    }
+
+    /** Gives a system that takes no checkpoints by itself the best case: a recent one, whose cost is not measured. */
+    private void storeCheckpointWithoutLoad() {
+        run.getGenerator().drain();
+        observer.storeCheckpoint(() -> {});
+        run.setRate(run.getSettings().commandRate());
     }
 
     private int chooseReplica() {

@@ -19,6 +19,11 @@ public interface SystemUnderTest extends AutoCloseable {
     /** Returns false if only the leader answers, so that {@link #openReplicaSession} is unsupported. */
     boolean canFollowersAnswer();
 
+    /** Returns false if a checkpoint stops the cluster, so that it takes one only on request. */
+    default boolean hasBackgroundCheckpoints() {
+        return true;
+    }
+
     /**
      * Starts an action on one replica and returns its status, or fails promptly if the replica is down. The commit and
      * applied indexes may be in any unit that is the same on every replica.

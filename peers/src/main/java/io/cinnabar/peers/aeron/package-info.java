@@ -1,0 +1,2 @@
+/** The inventory on Aeron Cluster. */
+package io.cinnabar.peers.aeron;

@@ -1,0 +1,14 @@
+package io.cinnabar.peers.client;
+
+import java.time.Duration;
+
+/**
+ * How a session forms batches.
+ *
+ * @param linger the least time between two batches that are not full
+ * @param maxInFlightCount the most batches without a response; requests beyond them wait and form larger batches
+ */
+public record BatchingSettings(int maxCommandCount, Duration linger, int maxInFlightCount) {
+    /** Sends each command by itself. */
+    public static final BatchingSettings DISABLED = new BatchingSettings(1, Duration.ZERO, 2048);
+}

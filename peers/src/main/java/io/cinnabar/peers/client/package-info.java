@@ -1,0 +1,2 @@
+/** The batching and retrying client, whichever library carries its batches. */
+package io.cinnabar.peers.client;

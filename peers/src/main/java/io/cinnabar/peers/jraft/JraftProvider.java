@@ -1,0 +1,45 @@
+package io.cinnabar.peers.jraft;
+
+import com.alipay.sofa.jraft.option.RpcOptions;
+import com.alipay.sofa.jraft.rpc.RpcClient;
+import com.alipay.sofa.jraft.util.RpcFactoryHelper;
+import io.cinnabar.benchmark.system.SystemProvider;
+import io.cinnabar.benchmark.system.SystemSettings;
+import io.cinnabar.benchmark.system.SystemUnderTest;
+import io.cinnabar.peers.PeerCluster;
+import io.cinnabar.peers.PeerSystem;
+import io.cinnabar.peers.client.BatchConnection;
+import io.cinnabar.peers.client.BatchingSettings;
+import java.time.Duration;
+import java.util.List;
+
+/** Starts a local SOFAJRaft cluster. */
+public final class JraftProvider implements SystemProvider {
+    private static final BatchingSettings BATCHING = new BatchingSettings(
+            1024, Duration.ofNanos(1000L * Integer.getInteger("linger", 250)), Integer.getInteger("inflight", 16));
+
+    /** A follower keeps every entry on the heap until it has applied it, so the heap must hold a whole backlog. */
+    private static final List<String> JAVA_OPTIONS = List.of("-XX:+UseG1GC", "-Xmx8g");
+
+    @Override
+    public String getName() {
+        return "jraft";
+    }
+
+    @Override
+    public SystemUnderTest open(SystemSettings settings) {
+        BoltTransport.configureProcess();
+        PeerCluster cluster = new PeerCluster(settings, JraftReplica.class, JAVA_OPTIONS);
+        return new PeerSystem(cluster, settings.isBatchingEnabled() ? BATCHING : BatchingSettings.DISABLED) {
+            @Override
+            protected BatchConnection openConnection() {
+                RpcClient client = RpcFactoryHelper.rpcFactory().createRpcClient();
+                client.init(new RpcOptions());
+                return new JraftConnection(client, cluster.getPorts());
+            }
+
+            @Override
+            protected void closeClient() {}
+        };
+    }
+}

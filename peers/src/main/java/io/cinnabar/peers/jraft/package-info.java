@@ -1,0 +1,2 @@
+/** The inventory on SOFAJRaft. */
+package io.cinnabar.peers.jraft;
