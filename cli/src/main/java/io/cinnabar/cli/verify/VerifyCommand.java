@@ -7,5 +7,5 @@ import picocli.CommandLine.Command;
 @Command(
         name = "verify",
         description = "Tests the guarantees under faults. Exits with a nonzero status on a violation.",
-        subcommands = {DigestsCommand.class, SimulateCommand.class})
+        subcommands = {DigestsCommand.class, FaultsCommand.class, SimulateCommand.class})
 public final class VerifyCommand {}

@@ -1,0 +1,18 @@
+package io.cinnabar.verification.faults.history;
+
+/** What a fault run checks. */
+public enum Promise {
+    LINEARIZABLE,
+    ACKNOWLEDGED_SALE_EXISTS,
+    NO_DOUBLE_SALE,
+    BOOKING_IS_ATOMIC,
+    NOT_APPLIED_IS_ABSENT,
+    REJECTION_HAS_CAUSE,
+    RETRY_RETURNS_FIRST_RESULT,
+    EQUAL_DIGESTS,
+    ONE_LEADER_PER_TERM,
+    NO_COMMIT_WITHOUT_MAJORITY,
+    VALID_REQUEST_IS_ACCEPTED,
+    NO_CRASH,
+    PROGRESS
+}

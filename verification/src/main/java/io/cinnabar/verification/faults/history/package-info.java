@@ -1,0 +1,2 @@
+/** Checks of what clients sent and received. No I/O. */
+package io.cinnabar.verification.faults.history;

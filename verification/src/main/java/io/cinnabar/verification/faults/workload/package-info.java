@@ -1,0 +1,2 @@
+/** The clients of a fault run, and their records. */
+package io.cinnabar.verification.faults.workload;
