@@ -106,6 +106,10 @@ final class CatchUp implements Transfer.Listener {
         return isStateUsable;
     }
 
+    boolean isRepairNeeded() {
+        return isRepairNeeded;
+    }
+
     @Nullable
     Transfer getTransfer() {
         return transfer;
@@ -239,7 +243,7 @@ final class CatchUp implements Transfer.Listener {
             return;
         }
         boolean canReplay = !isRepairNeeded && sources.hasEntry(host.getCommitIndex() + 1);
-        boolean canTransfer = sources.canServeSnapshot();
+        boolean canTransfer = sources.canServeSnapshot(isRepairNeeded ? 0 : host.getCommitIndex() + 1);
         Gap gap = measureGap();
         // A second transfer would discard the first one's state, and could end just as far behind.
         boolean isTransferExhausted =

@@ -220,7 +220,8 @@ public final class Recovery implements AutoCloseable {
     private void answerStatusRequest(int peerId, StatusRequest request) {
         server.leaseLog(peerId, request.nextIndex());
         LocalState state = getServableState();
-        long commitIndex = log.getLastReadableIndex();
+        // A peer that is behind does not campaign, so it must not wait for a replica that may be unable to supply it.
+        long commitIndex = catchUp.isRepairNeeded() ? 0 : log.getLastReadableIndex();
         StatusResponse response = new StatusResponse(
                 request.roundId(),
                 host.getTerm(),

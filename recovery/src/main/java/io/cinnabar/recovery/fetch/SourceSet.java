@@ -63,10 +63,11 @@ public final class SourceSet {
         return false;
     }
 
-    public boolean canServeSnapshot() {
+    /** Returns whether a source can serve its state, and has committed {@code minIndex}. */
+    public boolean canServeSnapshot(long minIndex) {
         for (Source source : sources) {
             StatusResponse status = source.getStatus();
-            if (status != null && status.canServeSnapshot()) {
+            if (status != null && status.canServeSnapshot() && source.getCommitIndex() >= minIndex) {
                 return true;
             }
         }
