@@ -13,13 +13,15 @@ final class LeadershipMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipMonitor.class);
 
     private final Raft raft;
+    private final ReplicaObserver observer;
     private final long leaderlessNanos;
     private long leaderTerm;
     private long leaderSeenNanos;
     private int leaderChangeCount;
     private @Nullable VotingState votingState;
 
-    LeadershipMonitor(Raft raft, long leaderlessNanos) {
+    LeadershipMonitor(Raft raft, ReplicaObserver observer, long leaderlessNanos) {
+        this.observer = observer;
         this.raft = raft;
         this.leaderlessNanos = leaderlessNanos;
     }
@@ -28,6 +30,7 @@ final class LeadershipMonitor {
     boolean pollNewLeader(long nowNanos) {
         if (votingState != raft.getVotingState()) {
             votingState = raft.getVotingState();
+            observer.onVotingStateChanged(votingState);
             LOGGER.info("votingState={} term={} lastIndex={}", votingState, raft.getTerm(), raft.getLastIndex());
         }
         if (raft.getLeaderId() == Raft.NO_REPLICA) {
@@ -40,6 +43,7 @@ final class LeadershipMonitor {
         }
         leaderTerm = raft.getTerm();
         leaderChangeCount++;
+        observer.onLeaderKnown(leaderTerm, raft.getLeaderId());
         LOGGER.info("leaderId={} term={} commitIndex={}", raft.getLeaderId(), leaderTerm, raft.getCommitIndex());
         return true;
     }

@@ -64,7 +64,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         reads = new ReadPipeline(settings.requests());
         raftEffects = new RaftEffects(environment, settings, storage, reads, core);
         raft = raftEffects.getRaft();
-        leadership = new LeadershipMonitor(raft, settings.requests().leaderlessNanos());
+        leadership = new LeadershipMonitor(raft, observer, settings.requests().leaderlessNanos());
         proposals = new ProposalRouter(
                 environment.getReplicaId(), environment.incarnation(), raft, environment.transport());
         commands = new CommandPipeline(environment.incarnation(), settings.requests(), proposals, latencyMonitor);
@@ -191,7 +191,6 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private void flush() {
         long nowNanos = environment.getNanos();
         if (leadership.pollNewLeader(nowNanos)) {
-            observer.onLeaderKnown(raft.getTerm(), raft.getLeaderId());
             commands.resendAll(nowNanos);
         }
         sendRequests(nowNanos);

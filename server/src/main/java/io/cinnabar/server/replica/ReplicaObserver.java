@@ -1,5 +1,6 @@
 package io.cinnabar.server.replica;
 
+import io.cinnabar.consensus.VotingState;
 import io.cinnabar.protocol.admin.StateDigest;
 import io.cinnabar.storage.LogEntry;
 
@@ -9,6 +10,8 @@ public interface ReplicaObserver {
 
     /** The replica has become the leader of {@code term}, or has learned who is. */
     default void onLeaderKnown(long term, int leaderId) {}
+
+    default void onVotingStateChanged(VotingState state) {}
 
     /** The replica holds the entry to be committed, and executes it. */
     default void onEntryDispatched(LogEntry entry) {}

@@ -39,6 +39,10 @@ final class MemoryFile {
         return Arrays.copyOf(visible.bytes, visible.size);
     }
 
+    byte[] copySyncedContent() {
+        return Arrays.copyOf(durable.bytes, durable.size);
+    }
+
     int read(long position, ByteBuffer target) {
         int byteCount = Math.clamp(visible.size - position, 0, target.remaining());
         if (byteCount > 0) {

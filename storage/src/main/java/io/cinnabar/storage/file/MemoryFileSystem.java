@@ -52,6 +52,7 @@ public final class MemoryFileSystem implements FileSystem {
     private int openHandleCount;
     private boolean isCrashed;
     private boolean isLocked;
+    private boolean hasLostSyncedData;
 
     public MemoryFileSystem(long seed) {
         this("memory", seed);
@@ -110,6 +111,7 @@ public final class MemoryFileSystem implements FileSystem {
 
     public synchronized void flipBit(String name, long bitOffset) {
         getFile(name).flipBit(bitOffset);
+        hasLostSyncedData = true;
     }
 
     /** Flips one bit of a random nonempty file and returns its name, or null if there is none. */
@@ -130,9 +132,19 @@ public final class MemoryFileSystem implements FileSystem {
         return new Image(Collections.unmodifiableSortedMap(images));
     }
 
+    /** Returns a new file system with the least that a power loss would leave of this one. */
+    public synchronized MemoryFileSystem copySyncedData() {
+        MemoryFileSystem copy = new MemoryFileSystem(directoryPath, 0);
+        durableFiles.forEach(
+                (name, file) -> copy.files.put(name, new MemoryFile(file.getIdentity(), file.copySyncedContent())));
+        copy.makeLinksDurable();
+        return copy;
+    }
+
     /** Restarts with the durable content of {@code image}. */
     public synchronized void restore(Image image, RestoreMode mode) {
         restart();
+        hasLostSyncedData = true;
         if (mode != RestoreMode.OVERWRITE_IN_PLACE) {
             files.clear();
         }
@@ -161,6 +173,11 @@ public final class MemoryFileSystem implements FileSystem {
     /** Returns whether the crash that {@link #crashAfter} scheduled has happened. */
     public synchronized boolean isCrashed() {
         return isCrashed;
+    }
+
+    /** Returns whether a bit was ever flipped, or the directory restored or erased. */
+    public synchronized boolean hasLostSyncedData() {
+        return hasLostSyncedData;
     }
 
     public synchronized long getOperationCount() {

@@ -83,6 +83,10 @@ public final class Simulation {
             clients.forEach(SimulatedClient::stop); // Recovery must not depend on traffic.
         }
         cluster.getNetwork().setBulkBytesPerSecond(FAULTLESS_BULK_BYTES_PER_SECOND);
+        if (context.drawChance(0.4)) {
+            ProgressChecker.checkProgress(cluster, faults.cutOffMinority());
+            cluster.getNetwork().heal();
+        }
         ProgressChecker.checkProgress(cluster, cluster.getMachines());
     }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.recovery.RouteChoice;
+import io.cinnabar.storage.EntryType;
+import io.cinnabar.storage.log.Log;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import io.cinnabar.verification.simulation.fault.Divergence;
 import java.util.ArrayList;
@@ -114,6 +116,28 @@ class RepairScenarioTests {
             scenario.startAll();
             scenario.checkPurchased(purchase);
             assertThat(victims).allMatch(victim -> victim.getStatus().repairCount() == 0);
+        }
+    }
+
+    /** The others must elect a leader, instead of waiting for an entry or a snapshot that cannot come. */
+    @ForEachClusterSize
+    void damagedReplicaThatKnowsTheHighestCommitIndexBlocksNoElection(int replicaCount) {
+        try (Scenario scenario = new Scenario(replicaCount, RARE_CHECKPOINTS)) {
+            SimulatedMachine victim = scenario.getLeader();
+            Command.Buy purchase = scenario.buySeat(victim, 0);
+            victim.administer(AdminRequest.CHECKPOINT);
+            scenario.waitUntil(() ->
+                    scenario.context.oracle().getEntry(scenario.getLastIndex()).type() == EntryType.CHECKPOINT);
+            scenario.listFollowers().forEach(SimulatedMachine::kill);
+            scenario.waitUntil(() -> victim.getStatus().checkpointIndex() > 0);
+            victim.kill();
+            Corruption.flipBitIn(victim, "checkpoint", purchase.details());
+            Log.delete(victim.getDisk());
+            victim.start();
+            scenario.runMillis(1000);
+            scenario.startAll();
+
+            scenario.checkPurchased(purchase);
         }
     }
 

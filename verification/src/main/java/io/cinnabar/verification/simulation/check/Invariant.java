@@ -7,6 +7,8 @@ public enum Invariant {
     ONE_LEADER_PER_TERM,
     /** All replicas execute the same entry at an index, whatever crashed in between. */
     ONE_COMMITTED_LOG,
+    /** An entry is executed, and so acknowledged, only after a majority has synced it. */
+    COMMITTED_IS_DURABLE,
     /** A reply is the oracle's result of an entry that was committed while the attempt was open. */
     REPLY_MATCHES_ORACLE,
     /** A read is the oracle's result at a position that was the latest at some time while the read was open. */
@@ -17,6 +19,8 @@ public enum Invariant {
     /** A command whose attempts were all refused as not applied never reaches the log. */
     REFUSAL_IS_FINAL,
     NO_SEAT_SOLD_TWICE,
+    /** Crashes, power losses and I/O errors never damage synced data, which a repair would otherwise hide. */
+    NO_UNEXPLAINED_DAMAGE,
     /** A replica stops only for an injected crash, I/O error or full disk. */
     NO_UNEXPECTED_EXCEPTION,
     /** Once faults stop, every replica serves, votes and reaches the oracle's digest. */

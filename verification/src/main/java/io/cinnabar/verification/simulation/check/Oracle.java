@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * The one committed log and its sequential execution. The first replica that executes an index defines its entry, so
@@ -33,11 +34,17 @@ public final class Oracle implements AutoCloseable {
     private final List<TrackedCommand> commands = new ArrayList<>();
     private final List<TrackedRead> openReads = new ArrayList<>();
     private final ByteWriter result = new ByteWriter();
+    private Consumer<LogEntry> commitListener = _ -> {};
     private long position;
 
     public Oracle(Counters counters) {
         this.counters = counters;
         ledger = new SeatLedger(counters);
+    }
+
+    /** Sets what receives each entry when the first replica executes it. */
+    public void setCommitListener(Consumer<LogEntry> listener) {
+        commitListener = listener;
     }
 
     public long getLastIndex() {
@@ -112,6 +119,7 @@ public final class Oracle implements AutoCloseable {
     }
 
     private void executeEntry(LogEntry entry) {
+        commitListener.accept(entry);
         log.add(entry);
         counters.increment(Counter.COMMITS);
         switch (entry.type()) {

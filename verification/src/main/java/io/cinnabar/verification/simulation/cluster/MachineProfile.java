@@ -34,13 +34,11 @@ public record MachineProfile(
         RouteChoice route = context.drawElement(List.of(RouteChoice.values()));
         long retentionBytes = context.drawLogUniform(16 * KIB, 2048 * KIB);
         SplittableRandom random = context.random();
+        int maxFileBytes = Integer.highestOneBit(Math.clamp(retentionBytes / 4, 8 * KIB, 512 * KIB));
         RequestSettings requests = RequestSettings.DEFAULT;
         ReplicaSettings settings = new ReplicaSettings(
                 RaftSettings.DEFAULTS.withMemoryScale((int) context.drawLogUniform(512, 8 * KIB)),
-                new LogSettings(
-                        16 * KIB,
-                        (int) Math.clamp(retentionBytes / 8, 16 * KIB, 64 * KIB) / (4 * KIB) * 4 * KIB,
-                        retentionBytes),
+                new LogSettings(Math.min(maxFileBytes, 8 * KIB << random.nextInt(3)), maxFileBytes, retentionBytes),
                 StoreSettings.TINY,
                 EngineSettings.TINY
                         .withScheduler(context.drawElement(List.of(SchedulerKind.values())), random.nextInt(1, 5))

@@ -1,10 +1,12 @@
 package io.cinnabar.verification.simulation.cluster;
 
+import io.cinnabar.consensus.VotingState;
 import io.cinnabar.protocol.admin.RecoveryStatus;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.admin.StateDigest;
 import io.cinnabar.server.replica.ReplicaObserver;
 import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.verification.simulation.check.Counter;
 import io.cinnabar.verification.simulation.check.Counters;
 import io.cinnabar.verification.simulation.check.Invariant;
@@ -13,16 +15,19 @@ import io.cinnabar.verification.simulation.check.Invariant;
 public final class ReplicaChecker implements ReplicaObserver {
     private final SimulationContext context;
     private final int replicaId;
+    private final MemoryFileSystem disk;
     private final Runnable distrustListener;
     private long dispatchedIndex;
     private long matchingDigestIndex;
+    private boolean wasCorrupted;
     private boolean mayBeDiverged;
     private long corruptionIndex;
     private long checkpointIndex;
-    private long planMillis = -1;
+    private long countedRecoveryMillis = -1;
     private int repairCount;
 
-    ReplicaChecker(SimulationContext context, int replicaId, Runnable distrustListener) {
+    ReplicaChecker(SimulationContext context, int replicaId, MemoryFileSystem disk, Runnable distrustListener) {
+        this.disk = disk;
         this.distrustListener = distrustListener;
         this.context = context;
         this.replicaId = replicaId;
@@ -47,6 +52,13 @@ public final class ReplicaChecker implements ReplicaObserver {
     public void onLeaderKnown(long term, int leaderId) {
         context.trace("replica %d: term=%d leaderId=%d", replicaId, term, leaderId);
         context.oracle().checkLeader(term, leaderId);
+    }
+
+    @Override
+    public void onVotingStateChanged(VotingState state) {
+        if (state == VotingState.STALE) {
+            checkDamageIsExplained();
+        }
     }
 
     @Override
@@ -79,11 +91,13 @@ public final class ReplicaChecker implements ReplicaObserver {
 
     void onStateCorrupted() {
         context.counters().increment(Counter.DIVERGENCES);
+        wasCorrupted = true;
         mayBeDiverged = true;
         corruptionIndex = context.oracle().getLastIndex();
     }
 
-    void countEvents(ReplicaStatus status) {
+    /** Counts what has happened since the previous status. */
+    void observeStatus(ReplicaStatus status) {
         Counters counters = context.counters();
         if (status.checkpointIndex() > checkpointIndex) {
             counters.increment(Counter.CHECKPOINTS);
@@ -91,9 +105,12 @@ public final class ReplicaChecker implements ReplicaObserver {
         checkpointIndex = status.checkpointIndex();
         counters.add(Counter.REPAIRS, status.repairCount() - repairCount);
         repairCount = status.repairCount();
+        if (repairCount > 0) {
+            checkDamageIsExplained();
+        }
         for (RecoveryStatus.Event event : status.recovery().timeline()) {
-            if (event.name().equals("log_pulled") && event.millis() != planMillis) {
-                planMillis = event.millis();
+            if (event.name().equals("log_pulled") && event.millis() != countedRecoveryMillis) {
+                countedRecoveryMillis = event.millis();
                 boolean isTransfer = status.recovery().route().equals("transfer");
                 counters.increment(isTransfer ? Counter.TRANSFER_RECOVERIES : Counter.REPLAY_RECOVERIES);
             }
@@ -103,7 +120,18 @@ public final class ReplicaChecker implements ReplicaObserver {
     void onProcessEnded() {
         dispatchedIndex = 0;
         matchingDigestIndex = 0;
-        planMillis = -1;
+        countedRecoveryMillis = -1;
         repairCount = 0;
+    }
+
+    boolean hasHadDataFault() {
+        return wasCorrupted || disk.hasLostSyncedData();
+    }
+
+    private void checkDamageIsExplained() {
+        if (!hasHadDataFault()) {
+            throw Invariant.NO_UNEXPLAINED_DAMAGE.createViolation(
+                    "replicaId=%d distrusts data that no fault has changed", replicaId);
+        }
     }
 }

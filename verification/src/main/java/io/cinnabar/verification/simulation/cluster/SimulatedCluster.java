@@ -21,6 +21,7 @@ public final class SimulatedCluster implements AutoCloseable {
     public SimulatedCluster(SimulationContext context, int replicaCount, Supplier<MachineProfile> profiles) {
         this.context = context;
         network = new SimulatedNetwork(context, machines, replicaCount);
+        context.oracle().setCommitListener(entry -> DurabilityChecker.checkEntry(machines, entry));
         UUID clusterId = new UUID(context.random().nextLong(), context.random().nextLong());
         for (int replicaId = 1; replicaId <= replicaCount; replicaId++) {
             DirectoryIdentity identity = new DirectoryIdentity(clusterId, replicaId, replicaCount);

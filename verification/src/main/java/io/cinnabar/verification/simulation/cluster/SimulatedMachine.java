@@ -49,7 +49,7 @@ public final class SimulatedMachine {
         this.profile = profile;
         disk = new MemoryFileSystem(
                 "replica-" + identity.replicaId(), context.random().nextLong());
-        checker = new ReplicaChecker(context, identity.replicaId(), this::handleDistrust);
+        checker = new ReplicaChecker(context, identity.replicaId(), disk, this::handleDistrust);
         ReplicaStorage.format(disk, identity);
     }
 
@@ -142,7 +142,7 @@ public final class SimulatedMachine {
         Process ended = process;
         if (ended != null) {
             context.trace("replica %d: stop", getId());
-            checker.countEvents(ended.replica().getStatus());
+
             checker.onProcessEnded();
             process = null;
             isDraining = false;
@@ -260,7 +260,7 @@ public final class SimulatedMachine {
     private void scheduleTick(Process target, long intervalNanos) {
         target.threads().schedule(ExecutorKind.CORE, intervalNanos, () -> {
             target.replica().tick();
-            checker.countEvents(target.replica().getStatus());
+            checker.observeStatus(target.replica().getStatus());
             scheduleTick(target, intervalNanos);
         });
     }

@@ -93,6 +93,27 @@ public final class FaultInjector {
         }
     }
 
+    /**
+     * After {@link #stop}, cuts off as many replicas as leave a majority of undamaged ones, in one or both directions.
+     * Returns the others, which must make progress by themselves.
+     */
+    public List<SimulatedMachine> cutOffMinority() {
+        List<SimulatedMachine> connected = new ArrayList<>(cluster.getMachines());
+        int count = isDivergenceUndetected()
+                ? 0
+                : cluster.getToleratedFaultCount()
+                        - cluster.listMachines(dataFaults::isVictim).size();
+        for (; count > 0; count--) {
+            SimulatedMachine machine = drawTarget();
+            if (connected.remove(machine)) {
+                List<SimulatedMachine> others = cluster.listMachines(other -> !other.equals(machine));
+                network.partition(
+                        random.nextBoolean() ? others : List.of(machine), LinkState.DROPPING, random.nextBoolean());
+            }
+        }
+        return connected;
+    }
+
     private void scheduleFault() {
         context.events().schedule(random.nextLong(2 * intervalNanos), () -> {
             if (!isStopped) {
@@ -249,7 +270,9 @@ public final class FaultInjector {
         networkFaultCount++;
         scheduleEnd(() -> {
             networkFaultCount--;
-            repair.run();
+            if (!isStopped) {
+                repair.run();
+            }
         });
     }
 
