@@ -98,6 +98,7 @@ public final class Main {
         subcommands.put("bench", () -> new BenchCommand());
         subcommands.put("verify", () -> new VerifyCommand());
         subcommands.put("completion", () -> new CompletionCommand());
+        subcommands.put(RecordAotCacheCommand.NAME, () -> new RecordAotCacheCommand());
         subcommands.put("help", () -> new CommandLine.HelpCommand());
         return subcommands;
     }

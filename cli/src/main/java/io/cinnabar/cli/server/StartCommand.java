@@ -76,7 +76,7 @@ public final class StartCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Server server = new Server(createConfiguration(), InventoryStateMachine::create);
+        Server server = startServer();
         // The disk is consistent at every instant, so the process ends without freeing anything.
         server.getFailure().thenRun(() -> Runtime.getRuntime().halt(ExitCode.SOFTWARE));
         Runtime.getRuntime().addShutdownHook(new Thread(server::drain, "shutdown"));
@@ -86,6 +86,11 @@ public final class StartCommand implements Callable<Integer> {
         }
         server.getFailure().join();
         return ExitCode.SOFTWARE;
+    }
+
+    /** Starts the replica, and leaves the end of the process to the caller. */
+    public Server startServer() throws IOException {
+        return new Server(createConfiguration(), InventoryStateMachine::create);
     }
 
     private ServerConfiguration createConfiguration() {

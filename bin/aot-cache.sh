@@ -1,0 +1,48 @@
+# Sourced by bin/cinnabar. A replica starts from an AOT cache of loaded classes and method profiles, which is valid
+# only for one JDK and one set of jars, so each installation records its own. CINNABAR_AOT_CACHE=off disables it.
+
+# Sets aot_cache to a file beside the jars, or in the user's cache directory if the installation is read-only.
+locate_aot_cache() {
+  local name=replica${JAVA_HOME//\//-}.aot
+  aot_cache=$library_directory/$name
+  if [[ ! -w $library_directory ]] && ! is_aot_cache_current; then
+    aot_cache=${XDG_CACHE_HOME:-${HOME:-/nonexistent}/.cache}/cinnabar/${library_directory//\//-}/$name
+  fi
+}
+
+is_aot_cache_current() {
+  local input
+  [[ -f $aot_cache ]] || return
+  for input in "$library_directory"/*.jar "$JAVA_HOME/release"; do
+    [[ ! $input -nt $aot_cache ]] || return
+  done
+}
+
+# A failure leaves an empty cache, so that it delays only one start.
+record_aot_cache() {
+  local output=$aot_cache.$$
+  echo "Recording an AOT cache for fast restarts, once for this installation..." >&2
+  if ! CINNABAR_AOT_CACHE=off "$JAVA_HOME/bin/java" "@$home/bin/jvm.options" "@$home/bin/replica.options" \
+    -XX:AOTCacheOutput="$output" "${program[@]}" record-aot-cache </dev/null >"$aot_cache.log" 2>&1; then
+    echo "warning: replicas will start more slowly, because recording failed; see $aot_cache.log" >&2
+    : >"$output"
+  fi
+  mv -f "$output" "$aot_cache"
+  rm -f "$output.config"
+}
+
+# Records the cache unless it is current. Of several concurrent launches, one records and the others wait for it.
+ensure_aot_cache() {
+  aot_cache=
+  [[ ${CINNABAR_AOT_CACHE:-} != off ]] || return 0
+  locate_aot_cache
+  is_aot_cache_current && return
+  if mkdir -p "${aot_cache%/*}" 2>/dev/null && [[ -w ${aot_cache%/*} ]]; then
+    {
+      ! command -v flock >/dev/null || flock 9
+      is_aot_cache_current || record_aot_cache
+    } 9>"$aot_cache.lock"
+  else
+    aot_cache=
+  fi
+}
