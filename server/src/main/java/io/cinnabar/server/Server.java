@@ -8,15 +8,21 @@ import io.cinnabar.server.network.NettyPeerTransport;
 import io.cinnabar.server.network.PeerSettings;
 import io.cinnabar.server.replica.Replica;
 import io.cinnabar.server.replica.ReplicaEnvironment;
+import io.cinnabar.server.replica.ReplicaObserver;
+import io.cinnabar.server.replica.ReplicaStorage;
 import io.cinnabar.server.runtime.ReplicaThreads;
 import io.cinnabar.server.security.ServerSecurity;
 import io.cinnabar.storage.file.DiskFileSystem;
+import io.cinnabar.storage.file.FileSystem;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.RuntimeMXBean;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -38,6 +44,18 @@ public final class Server implements AutoCloseable {
     public Server(ServerConfiguration configuration, Supplier<StateMachine> stateMachines) throws IOException {
         try {
             int replicaId = configuration.replicaId();
+            ReplicaThreads threads =
+                    new ReplicaThreads(configuration.settings().engine().workerCount(), this::onTaskFailure);
+            closeActions.add(threads::close);
+            Executor background = threads.getExecutors().background();
+            FileSystem fileSystem = new DiskFileSystem(configuration.dataDirectory());
+            // The disk and the network stack each take about a tenth of a second to start, so they start together.
+            CompletableFuture<ReplicaStorage> openingStorage = CompletableFuture.supplyAsync(
+                    () -> ReplicaStorage.open(
+                            fileSystem, configuration.getIdentity(), configuration.settings(), background),
+                    background);
+            Runnable closeStorage = () -> openingStorage.thenAccept(ReplicaStorage::close);
+            closeActions.add(closeStorage);
             ServerSecurity security =
                     ServerSecurity.load(configuration.securityDirectory(), configuration.cluster(), replicaId);
             closeActions.add(security::close);
@@ -47,21 +65,21 @@ public final class Server implements AutoCloseable {
                     security,
                     PeerSettings.DEFAULT.withDialAddresses(configuration.dialAddresses()));
             closeActions.addFirst(transport::close);
-            ReplicaThreads threads =
-                    new ReplicaThreads(configuration.settings().engine().workerCount(), this::onTaskFailure);
-            closeActions.addFirst(threads::close);
-            replica = Replica.open(
-                    new ReplicaEnvironment(
-                            configuration.getIdentity(),
-                            stateMachines,
-                            new DiskFileSystem(configuration.dataDirectory()),
-                            transport,
-                            threads.getExecutors(),
-                            System::nanoTime,
-                            System::currentTimeMillis,
-                            ManagementFactory.getRuntimeMXBean().getUptime(),
-                            new SecureRandom().nextLong()),
-                    configuration.settings());
+            long incarnation = new SecureRandom().nextLong();
+            RuntimeMXBean runtime = ManagementFactory.getRuntimeMXBean();
+            ReplicaStorage storage = waitForStorage(openingStorage);
+            ReplicaEnvironment environment = new ReplicaEnvironment(
+                    configuration.getIdentity(),
+                    stateMachines,
+                    fileSystem,
+                    transport,
+                    threads.getExecutors(),
+                    System::nanoTime,
+                    System::currentTimeMillis,
+                    runtime.getUptime(),
+                    incarnation);
+            replica = Replica.start(environment, configuration.settings(), storage, ReplicaObserver.NONE);
+            closeActions.remove(closeStorage);
             closeActions.addLast(replica::close);
             threads.startTimer(replica::tick);
             transport.start(replica.getPeerListener());
@@ -107,6 +125,14 @@ public final class Server implements AutoCloseable {
     public synchronized void close() {
         while (!closeActions.isEmpty()) {
             closeActions.remove().run();
+        }
+    }
+
+    private static ReplicaStorage waitForStorage(CompletableFuture<ReplicaStorage> openingStorage) {
+        try {
+            return openingStorage.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
     }
 

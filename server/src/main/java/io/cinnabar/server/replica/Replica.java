@@ -91,12 +91,22 @@ public final class Replica implements RequestHandler, AutoCloseable {
     }
 
     /** Opens the data directory, with blocking I/O. The caller then calls {@link #tick} and connects the peers. */
-    public static Replica open(ReplicaEnvironment environment, ReplicaSettings settings) {
-        return open(environment, settings, ReplicaObserver.NONE);
+    public static Replica open(ReplicaEnvironment environment, ReplicaSettings settings, ReplicaObserver observer) {
+        ReplicaStorage storage = ReplicaStorage.open(
+                environment.fileSystem(),
+                environment.identity(),
+                settings,
+                environment.executors().background());
+        return start(environment, settings, storage, observer);
     }
 
-    public static Replica open(ReplicaEnvironment environment, ReplicaSettings settings, ReplicaObserver observer) {
-        Replica replica = new Replica(environment, settings, ReplicaStorage.open(environment, settings), observer);
+    /** Is {@link #open} for storage that is already open, and takes ownership of it. */
+    public static Replica start(
+            ReplicaEnvironment environment,
+            ReplicaSettings settings,
+            ReplicaStorage storage,
+            ReplicaObserver observer) {
+        Replica replica = new Replica(environment, settings, storage, observer);
         replica.core.execute(() -> {
             replica.raft.tick(environment.getNanos(), environment.wallClock().getAsLong());
             replica.recovery.start();

@@ -10,6 +10,7 @@ import io.cinnabar.storage.metadata.DataDirectory;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,12 +28,12 @@ public record ReplicaStorage(DataDirectory directory, CheckpointStore checkpoint
         }
     }
 
-    static ReplicaStorage open(ReplicaEnvironment environment, ReplicaSettings settings) {
-        FileSystem fileSystem = environment.fileSystem();
-        DataDirectory directory = DataDirectory.open(fileSystem, environment.identity());
+    /** Opens the data directory, with blocking I/O. */
+    public static ReplicaStorage open(
+            FileSystem fileSystem, DirectoryIdentity identity, ReplicaSettings settings, Executor background) {
+        DataDirectory directory = DataDirectory.open(fileSystem, identity);
         try {
-            CheckpointStore checkpoints = CheckpointStore.open(
-                    fileSystem, settings.store(), environment.executors().background());
+            CheckpointStore checkpoints = CheckpointStore.open(fileSystem, settings.store(), background);
             OpenedLog log = Log.open(fileSystem, settings.log(), checkpoints.getPoint());
             return new ReplicaStorage(directory, checkpoints, log.log(), examineFiles(directory, checkpoints, log));
         } catch (RuntimeException e) {
