@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Runs a small cluster inside this JVM through every kind of rejoin, so that the JVM can record an AOT cache of the
@@ -91,7 +92,7 @@ public final class TrainingRun implements AutoCloseable {
 
     private void restartReplica(BenchmarkRun run, int replicaId, RouteChoice route, boolean isDiskErased)
             throws IOException {
-        serversById.remove(replicaId).close();
+        Objects.requireNonNull(serversById.remove(replicaId)).close();
         if (isDiskErased) {
             cluster.getReplica(replicaId).eraseData();
         }

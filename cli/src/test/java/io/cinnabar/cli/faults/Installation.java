@@ -22,6 +22,8 @@ final class Installation {
                 directory.resolve("bin/replica.options"),
                 "%n-Xms%1$d -Xmx%1$d -Xmn64m -XX:MaxDirectMemorySize=%1$d%n".formatted(REPLICA_HEAP_BYTES),
                 StandardOpenOption.APPEND);
+        // Recording takes longer than the test that it would speed up.
+        Files.writeString(directory.resolve("bin/aot-cache.sh"), "CINNABAR_AOT_CACHE=off\n", StandardOpenOption.APPEND);
         System.setProperty("cinnabar.home", directory.toString());
         return directory.resolve("bin/cinnabar");
     }
