@@ -49,7 +49,7 @@ class ConsensusScenarioTests {
 
     @ForEachClusterSize
     void acknowledgedPurchaseSurvivesPowerLossOfAllAndRestartOfAnyMajority(int replicaCount) {
-        for (int mask = 0; mask < 1 << replicaCount; mask++) {
+        for (int mask = 0; mask < (1 << replicaCount); mask++) {
             if (Integer.bitCount(mask) != replicaCount / 2 + 1) {
                 continue;
             }

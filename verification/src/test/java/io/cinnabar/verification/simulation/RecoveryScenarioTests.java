@@ -104,8 +104,8 @@ class RecoveryScenarioTests {
                 follower.getDisk().crashAfter(operationCount);
                 follower.start();
                 scenario.waitUntil(() -> !follower.isRunning()
-                        || Scenario.hasReached(follower, "sync_done")
-                                && Scenario.hasReached(follower, "checkpoint_committed"));
+                        || (Scenario.hasReached(follower, "sync_done")
+                                && Scenario.hasReached(follower, "checkpoint_committed")));
                 isInterrupted = !follower.isRunning();
                 follower.losePower();
                 follower.start();

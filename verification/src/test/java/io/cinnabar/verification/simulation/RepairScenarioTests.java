@@ -8,6 +8,7 @@ import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.log.Log;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
+import io.cinnabar.verification.simulation.cluster.SimulatedNetwork;
 import io.cinnabar.verification.simulation.fault.Divergence;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,21 +56,25 @@ class RepairScenarioTests {
         }
     }
 
-    /** Before any digest has revealed the divergence, a replica that was down transfers the state. */
+    /** The diverged leader answers first and supplies every segment, before any digest has exposed it. */
     @ForEachClusterSize
     void transferDoesNotCopyADivergedState(int replicaCount) {
-        for (int seed = 0; seed < 10; seed++) {
-            try (Scenario scenario = new Scenario(replicaCount, RARE_CHECKPOINTS, seed)) {
-                SimulatedMachine recovering = scenario.listFollowers().getFirst();
-                scenario.startLoad();
-                recovering.kill();
-                scenario.runMillis(1000);
-                diverge(scenario, scenario.listFollowers().getLast());
-                recovering.start();
-                scenario.runMillis(1000);
-
-                scenario.checkProgress();
+        try (Scenario scenario = new Scenario(replicaCount, RARE_CHECKPOINTS)) {
+            SimulatedMachine leader = scenario.getLeader();
+            SimulatedMachine recovering = scenario.listFollowers().getFirst();
+            scenario.startLoad();
+            recovering.kill();
+            scenario.runMillis(1000);
+            diverge(scenario, leader);
+            for (SimulatedMachine correct : scenario.listOthers(List.of(leader, recovering))) {
+                scenario.network.setLinkState(correct.getId(), recovering.getId(), SimulatedNetwork.LinkState.DROPPING);
             }
+            recovering.start();
+            scenario.waitUntil(() -> Scenario.hasReached(recovering, "segments_received"));
+            scenario.runMillis(100);
+            scenario.network.heal();
+
+            scenario.checkProgress();
         }
     }
 

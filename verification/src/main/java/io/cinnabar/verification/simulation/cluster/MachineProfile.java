@@ -38,7 +38,7 @@ public record MachineProfile(
         RequestSettings requests = RequestSettings.DEFAULT;
         ReplicaSettings settings = new ReplicaSettings(
                 RaftSettings.DEFAULTS.withMemoryScale((int) context.drawLogUniform(512, 8 * KIB)),
-                new LogSettings(Math.min(maxFileBytes, 8 * KIB << random.nextInt(3)), maxFileBytes, retentionBytes),
+                new LogSettings(Math.min(maxFileBytes, (8 * KIB) << random.nextInt(3)), maxFileBytes, retentionBytes),
                 StoreSettings.TINY,
                 EngineSettings.TINY
                         .withScheduler(context.drawElement(List.of(SchedulerKind.values())), random.nextInt(1, 5))

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedMachine {
     private static final long START_WALL_MILLIS = 1_800_000_000_000L;
 
-    private record Process(Replica replica, SimulatedThreads threads, PeerListener listener) {}
+    private record RunningReplica(Replica replica, SimulatedThreads threads, PeerListener listener) {}
 
     private final SimulationContext context;
     private final SimulatedNetwork network;
@@ -31,7 +31,7 @@ public final class SimulatedMachine {
     private final MemoryFileSystem disk;
     private final ReplicaChecker checker;
     private MachineProfile profile;
-    private @Nullable Process process;
+    private @Nullable RunningReplica process;
     private @Nullable StorageException storageFailure;
     private byte @Nullable [] corruptedEnvelope;
     private Runnable exitListener = () -> {};
@@ -139,7 +139,7 @@ public final class SimulatedMachine {
 
     /** Kills the process, if any. Unsynced writes survive. */
     public void kill() {
-        Process ended = process;
+        RunningReplica ended = process;
         if (ended != null) {
             context.trace("replica %d: stop", getId());
 
@@ -180,7 +180,7 @@ public final class SimulatedMachine {
     /** Shuts down as on SIGTERM, but without a timeout. */
     public void drain() {
         context.trace("replica %d: drain", getId());
-        Process draining = requireProcess();
+        RunningReplica draining = requireProcess();
         isDraining = true;
         draining.replica().drain(() -> draining.threads().schedule(ExecutorKind.CORE, 0, this::exit));
     }
@@ -204,7 +204,7 @@ public final class SimulatedMachine {
 
     /** Passes the batch to the replica. Returns false if no process is running. */
     public boolean submit(RequestBatch batch) {
-        Process target = process;
+        RunningReplica target = process;
         if (target != null) {
             target.threads()
                     .schedule(ExecutorKind.CORE, 0, () -> target.replica().submit(batch));
@@ -235,7 +235,7 @@ public final class SimulatedMachine {
                 0,
                 context.random().nextLong());
         Replica replica = Replica.open(environment, profile.settings(), checker);
-        process = new Process(replica, threads, replica.getPeerListener());
+        process = new RunningReplica(replica, threads, replica.getPeerListener());
         scheduleTick(process, profile.tickNanos());
         network.onProcessStarted(getId());
     }
@@ -257,7 +257,7 @@ public final class SimulatedMachine {
         }
     }
 
-    private void scheduleTick(Process target, long intervalNanos) {
+    private void scheduleTick(RunningReplica target, long intervalNanos) {
         target.threads().schedule(ExecutorKind.CORE, intervalNanos, () -> {
             target.replica().tick();
             checker.observeStatus(target.replica().getStatus());
@@ -300,7 +300,7 @@ public final class SimulatedMachine {
         exitListener.run();
     }
 
-    private Process requireProcess() {
+    private RunningReplica requireProcess() {
         if (process == null) {
             throw new IllegalStateException("replicaId=%d is not running".formatted(getId()));
         }
