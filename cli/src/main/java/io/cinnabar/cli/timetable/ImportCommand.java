@@ -1,5 +1,6 @@
 package io.cinnabar.cli.timetable;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.cinnabar.cli.support.ClientCommand;
 import io.cinnabar.cli.support.DurationConverter;
 import io.cinnabar.cli.support.ExitCodes;
@@ -76,7 +77,7 @@ public final class ImportCommand extends ClientCommand {
 
     private boolean isLoadStarted;
 
-    private record Outcome(boolean loaded, TimetableLoader.Report report) {}
+    private record Outcome(boolean loaded, @JsonUnwrapped TimetableLoader.Report report) {}
 
     @Override
     protected int run() throws IOException {
@@ -101,7 +102,7 @@ public final class ImportCommand extends ClientCommand {
             }
         }
         TimetableLoader.Report report = loader.getReport();
-        report.warnings().forEach(this::printWarning);
+        report.loadWarnings().forEach(this::printWarning);
         if (isJson) {
             getOut().println(Json.formatMerged(timetable.summary(), new Outcome(isLoadStarted, report)));
         } else {

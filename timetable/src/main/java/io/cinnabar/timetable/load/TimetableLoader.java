@@ -62,7 +62,7 @@ public final class TimetableLoader {
             int withdrawnCount,
             int expiredCount,
             List<Difference> differences,
-            List<String> warnings) {}
+            List<String> loadWarnings) {}
 
     private record Candidate(int index, DepartureDefinition definition) {}
 
