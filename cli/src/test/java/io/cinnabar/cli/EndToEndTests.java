@@ -34,7 +34,8 @@ import org.junit.jupiter.api.io.TempDir;
 class EndToEndTests {
     private static final String TRAIN_10 = "10,08:00:00,A,1\n10,09:00:00,B,2\n10,10:00:00,C,3\n";
     /** Calls at C twice, and has no pickup at E. */
-    private static final String TRAIN_20 = "20,11:00:00,C,1\n20,12:00:00,D,2\n20,13:00:00,C,3\n20,14:00:00,E,4,1\n20,15:00:00,A,5\n";
+    private static final String TRAIN_20 =
+            "20,11:00:00,C,1\n20,12:00:00,D,2\n20,13:00:00,C,3\n20,14:00:00,E,4,1\n20,15:00:00,A,5\n";
 
     private static final AtomicInteger DAY_COUNTER = new AtomicInteger();
 
@@ -57,7 +58,10 @@ class EndToEndTests {
 
     @BeforeEach
     void importTimetable() throws IOException {
-        assertThat(importFeed(TRAIN_10 + TRAIN_20, "--timeout 60s").assertExitCode(0).getText("/created_count")).isEqualTo("2");
+        assertThat(importFeed(TRAIN_10 + TRAIN_20, "--timeout 60s")
+                        .assertExitCode(0)
+                        .getText("/created_count"))
+                .isEqualTo("2");
     }
 
     @Test
@@ -78,15 +82,21 @@ class EndToEndTests {
         assertThat(booking.getText("/lines/0/seats/1/travel_class")).isEqualTo("first");
         assertThat(booking.getText("/lines/1/to/code")).isEqualTo("D");
         assertThat(booking.getText("/lines/1/seats/1/seat")).isEqualTo("8");
-        assertThat(Base64.getDecoder().decode(booking.getText("/details"))).asString(UTF_8).isEqualTo("Zoë");
+        assertThat(Base64.getDecoder().decode(booking.getText("/details")))
+                .asString(UTF_8)
+                .isEqualTo("Zoë");
     }
 
     @Test
     void repeatWithTheSameRequestIdAppliesOnce() {
         String command = "buy 10@ --count 3 --request-id " + UUID.randomUUID();
         assertThat(succeed(command).out()).isEqualTo(succeed(command).out());
-        assertThat(succeed("availability 10@").getText("/0/value/classes/1/free_seat_count")).isEqualTo("357");
-        assertThat(run(command + " --class first --json").assertExitCode(ExitCodes.NOT_APPLIED).getText("/failure/reason")).isEqualTo("REQUEST_ID_REUSED");
+        assertThat(succeed("availability 10@").getText("/0/value/classes/1/free_seat_count"))
+                .isEqualTo("357");
+        assertThat(run(command + " --class first --json")
+                        .assertExitCode(ExitCodes.NOT_APPLIED)
+                        .getText("/failure/reason"))
+                .isEqualTo("REQUEST_ID_REUSED");
     }
 
     @Test
@@ -98,7 +108,8 @@ class EndToEndTests {
         assertRejected("buy 10@ --class dining", "CLASS_NOT_FOUND");
         assertRejected("buy 10@ --from C --to A", "STOP_NOT_FOUND");
         assertRejected("buy 99@", "DEPARTURE_NOT_FOUND");
-        assertThat(assertRejected("buy 10@ 20@ --from E", "PICKUP_NOT_ALLOWED").getText("/rejection/line_index")).isEqualTo("1");
+        assertThat(assertRejected("buy 10@ 20@ --from E", "PICKUP_NOT_ALLOWED").getText("/rejection/line_index"))
+                .isEqualTo("1");
         Invocation mixed = run("availability 99@ 10@ --json").assertExitCode(ExitCodes.REJECTED);
         assertThat(mixed.getText("/0/rejection/cause")).isEqualTo("DEPARTURE_NOT_FOUND");
         assertThat(mixed.getText("/1/value/classes/0/free_seat_count")).isEqualTo("47");
@@ -114,7 +125,8 @@ class EndToEndTests {
 
     @Test
     void bookingsCanBeExchangedErasedCancelledAndReleased() {
-        String reference = succeed("buy 10@ --seats 1/1 20@ --seats 1/1 --details =Ada").getText("/reference");
+        String reference =
+                succeed("buy 10@ --seats 1/1 20@ --seats 1/1 --details =Ada").getText("/reference");
         Invocation exchange = succeed("exchange %s 10@ --to B --seats 2/5 --lines 0".formatted(reference));
         assertThat(exchange.getText("/added_lines/0/to/code")).isEqualTo("B");
         assertThat(run("manifest 10@ --csv --details").out()).contains("\"2\",\"5\",\"standard\",\"'=Ada\"");
@@ -127,15 +139,19 @@ class EndToEndTests {
         succeed("cancel %s --lines 1".formatted(reference));
         assertThat(run("booking " + reference).out()).contains("2/5").doesNotContain("Ada", "20@");
         assertThat(succeed("cancel " + reference).getText("/status")).isEqualTo("CANCELLED");
-        assertThat(succeed("release " + succeed("hold 10@").getText("/reference")).getText("/status")).isEqualTo("RELEASED");
+        assertThat(succeed("release " + succeed("hold 10@").getText("/reference"))
+                        .getText("/status"))
+                .isEqualTo("RELEASED");
     }
 
     @Test
     void departuresCanBeBlockedClosedAndRetired() {
         succeed("block 10@ 1/1,1/2 1/3");
         succeed("unblock 10@ 1/2");
-        assertThat(succeed("buy 10@ --class first").getText("/added_lines/0/seats/0/seat")).isEqualTo("2");
-        assertThat(succeed("availability 10@").getText("/0/value/classes/0/free_seat_count")).isEqualTo("45");
+        assertThat(succeed("buy 10@ --class first").getText("/added_lines/0/seats/0/seat"))
+                .isEqualTo("2");
+        assertThat(succeed("availability 10@").getText("/0/value/classes/0/free_seat_count"))
+                .isEqualTo("45");
         assertRejected("retire 10@", "SALES_OPEN");
         succeed("close-sales 10@");
         assertRejected("buy 10@", "SALES_CLOSED");
@@ -148,7 +164,8 @@ class EndToEndTests {
 
     @Test
     void conflictStopsTheWholeImportUnlessSkipped() throws IOException {
-        assertThat(importFeed(TRAIN_10 + TRAIN_20, "--diff").getText("/unchanged_count")).isEqualTo("2");
+        assertThat(importFeed(TRAIN_10 + TRAIN_20, "--diff").getText("/unchanged_count"))
+                .isEqualTo("2");
         String conflicting = succeed("buy 10@ --from B").getText("/reference");
         String retimed = succeed("buy 20@").getText("/reference");
         String changed = TRAIN_10.replace("10,09:00:00,B,2\n", "") + TRAIN_20.replace("11:00", "11:30");
@@ -161,23 +178,29 @@ class EndToEndTests {
 
         importFeed(changed, "--skip-conflicts").assertExitCode(ExitCodes.REJECTED);
         assertThat(succeed("booking " + retimed).getText("/lines/0/from/time")).endsWith("T11:30:00Z");
-        assertThat(succeed("booking " + conflicting).getText("/lines/0/from/code")).isEqualTo("B");
+        assertThat(succeed("booking " + conflicting).getText("/lines/0/from/code"))
+                .isEqualTo("B");
 
         succeed("cancel " + conflicting);
-        assertThat(importFeed(changed, "--close-withdrawn").assertExitCode(0).getText("/changed_count")).isEqualTo("1");
+        assertThat(importFeed(changed, "--close-withdrawn").assertExitCode(0).getText("/changed_count"))
+                .isEqualTo("1");
     }
 
     @Test
     void smallerCoachConflictsWithASoldSeat() throws IOException {
         succeed("buy 10@ --seats 2/72");
         Path compositions = Files.writeString(directory.resolve("compositions.csv"), "train,coach,layout\n10,2,first");
-        assertThat(importFeed(TRAIN_10 + TRAIN_20, "--compositions " + compositions).assertExitCode(ExitCodes.REJECTED).getText("/differences/0/conflicts/0/reason"))
+        assertThat(importFeed(TRAIN_10 + TRAIN_20, "--compositions " + compositions)
+                        .assertExitCode(ExitCodes.REJECTED)
+                        .getText("/differences/0/conflicts/0/reason"))
                 .isEqualTo("seat 2/72 is removed");
     }
 
     @Test
     void invalidFeedLoadsNothingAndWithdrawnTrainKeepsItsBookings() throws IOException {
-        assertThat(importFeed(TRAIN_10.replace("08:00", "07:00") + "20,noon,A,1", "--skip-conflicts").assertExitCode(1).err())
+        assertThat(importFeed(TRAIN_10.replace("08:00", "07:00") + "20,noon,A,1", "--skip-conflicts")
+                        .assertExitCode(1)
+                        .err())
                 .contains("stop_times.txt line 5: arrival_time='noon'");
         assertThat(succeed("departure 10@").getText("/stops/0/departure_time")).endsWith("T08:00:00Z");
 
@@ -192,29 +215,58 @@ class EndToEndTests {
     @Test
     void cachedDefinitionsNeverMisnameAStopAfterAnImport() throws IOException {
         try (CinnabarClient client = CinnabarClient.connect(ClientSettings.load(cluster.getClientFile()))) {
-            NamedInventory inventory = new NamedInventory(OperationSubmitter.forClient(client, Duration.ofMinutes(1)), 10);
+            NamedInventory inventory =
+                    new NamedInventory(OperationSubmitter.forClient(client, Duration.ofMinutes(1)), 10);
             List<NamedLineRequest> lines = List.of(new NamedLineRequest("10", date, "B", "C", null, null, null));
             NamedRange range = new NamedRange("10", date, "A", "B");
-            NamedReceipt first = inventory.hold(BookingId.createRandom(), lines, 600_000, null).join().requireValue();
+            NamedReceipt first = inventory
+                    .hold(BookingId.createRandom(), lines, 600_000, null)
+                    .join()
+                    .requireValue();
 
             // Each import moves B and C to other indexes, and the request after it starts with a stale definition.
             String withD = "10,07:00:00,D,0\n" + TRAIN_10 + TRAIN_20;
             importFeed(withD, "--skip-conflicts").assertExitCode(0);
             BookingId id = BookingId.createRandom();
             UUID requestId = UUID.randomUUID();
-            NamedReceipt second = inventory.hold(id, lines, 600_000, requestId).join().requireValue();
-            assertThat(succeed("booking " + second.reference()).getText("/lines/0/from/code")).isEqualTo("B");
-            assertThat(inventory.hold(id, lines, 600_000, requestId).join().value()).isEqualTo(second);
+            NamedReceipt second =
+                    inventory.hold(id, lines, 600_000, requestId).join().requireValue();
+            assertThat(succeed("booking " + second.reference()).getText("/lines/0/from/code"))
+                    .isEqualTo("B");
+            assertThat(inventory.hold(id, lines, 600_000, requestId).join().value())
+                    .isEqualTo(second);
 
             importFeed(TRAIN_10 + TRAIN_20, "--skip-conflicts").assertExitCode(0);
-            assertThat(inventory.getBooking(BookingReference.parse(first.reference())).join().requireValue().lines()).isEqualTo(first.addedLines());
-            assertThat(inventory.hold(id, lines, 600_000, requestId).join().rejection().currentReference()).isEqualTo(second.reference());
+            assertThat(inventory
+                            .getBooking(BookingReference.parse(first.reference()))
+                            .join()
+                            .requireValue()
+                            .lines())
+                    .isEqualTo(first.addedLines());
+            assertThat(inventory
+                            .hold(id, lines, 600_000, requestId)
+                            .join()
+                            .rejection()
+                            .currentReference())
+                    .isEqualTo(second.reference());
 
             importFeed(withD, "--skip-conflicts").assertExitCode(0);
-            assertThat(inventory.getSeatMap(new NamedRange("10", date, "D", "A")).join().requireValue().from().code()).isEqualTo("D");
+            assertThat(inventory
+                            .getSeatMap(new NamedRange("10", date, "D", "A"))
+                            .join()
+                            .requireValue()
+                            .from()
+                            .code())
+                    .isEqualTo("D");
 
             importFeed(TRAIN_10 + TRAIN_20, "--skip-conflicts").assertExitCode(0);
-            assertThat(inventory.getAvailability(List.of(range)).join().requireValue().getFirst().requireValue().classes())
+            assertThat(inventory
+                            .getAvailability(List.of(range))
+                            .join()
+                            .requireValue()
+                            .getFirst()
+                            .requireValue()
+                            .classes())
                     .allMatch(count -> count.freeSeatCount() == count.seatCount());
         }
     }
@@ -222,7 +274,8 @@ class EndToEndTests {
     @Test
     void administrativeCommandsWaitForTheirEffect() {
         int targetId = succeed("status").getNode("/leader_id").asInt() % 3 + 1;
-        assertThat(succeed("transfer-leader " + targetId).getNode("/leader_id").asInt()).isEqualTo(targetId);
+        assertThat(succeed("transfer-leader " + targetId).getNode("/leader_id").asInt())
+                .isEqualTo(targetId);
         succeed("checkpoint");
         Invocation digests = succeed("verify digests");
         Invocation status = succeed("status");
@@ -238,16 +291,23 @@ class EndToEndTests {
             Invocation.run("token", "issue", path, "kiosk", "--role", "read").assertExitCode(0);
             Invocation.run("certificate", "reissue", path, "1", "2").assertExitCode(0);
             assertThat(Invocation.run("token", "list", path).out()).containsPattern("kiosk +read");
-            Path kioskFile = Files.copy(secureDirectory.resolve("client-kiosk.properties"), secureDirectory.resolve("copy.properties"));
+            Path kioskFile = Files.copy(
+                    secureDirectory.resolve("client-kiosk.properties"), secureDirectory.resolve("copy.properties"));
             secure.close();
             secure.start();
             secure.runAs(kioskFile, "departure 1@2026-01-01 --timeout 60s").assertExitCode(ExitCodes.REJECTED);
-            assertThat(secure.runAs(kioskFile, "retire 1@2026-01-01").assertExitCode(ExitCodes.NOT_APPLIED).err()).contains("FORBIDDEN");
+            assertThat(secure.runAs(kioskFile, "retire 1@2026-01-01")
+                            .assertExitCode(ExitCodes.NOT_APPLIED)
+                            .err())
+                    .contains("FORBIDDEN");
 
             Invocation.run("token", "revoke", path, "kiosk").assertExitCode(0);
             secure.close();
             secure.start();
-            assertThat(secure.runAs(kioskFile, "status").assertExitCode(ExitCodes.NOT_APPLIED).err()).contains("UNAUTHENTICATED");
+            assertThat(secure.runAs(kioskFile, "status")
+                            .assertExitCode(ExitCodes.NOT_APPLIED)
+                            .err())
+                    .contains("UNAUTHENTICATED");
         }
     }
 
@@ -258,7 +318,8 @@ class EndToEndTests {
         Files.writeString(feed.resolve("stops.txt"), "stop_id,stop_name\nA,Alpha\nB,Bêta\nC,Gamma\nD,Delta\nE,Epsilon");
         Files.writeString(feed.resolve("calendar_dates.txt"), "service_id,date,exception_type\ns,%s,1".formatted(date));
         Files.writeString(feed.resolve("trips.txt"), "route_id,service_id,trip_id\nr,s,10\nr,s,20");
-        Files.writeString(feed.resolve("stop_times.txt"), "trip_id,arrival_time,stop_id,stop_sequence,pickup_type\n" + stopTimes);
+        Files.writeString(
+                feed.resolve("stop_times.txt"), "trip_id,arrival_time,stop_id,stop_sequence,pickup_type\n" + stopTimes);
         return cluster.run("import %s --from %s --to %s --json %s".formatted(feed, date, date, flags));
     }
 

@@ -1,8 +1,6 @@
 package io.cinnabar.cli;
 
-
 import io.cinnabar.cli.server.StartCommand;
-import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.localcluster.LoopbackPorts;
 import io.cinnabar.server.Server;
 import io.cinnabar.server.config.ClusterFormatter;
@@ -29,7 +27,10 @@ final class InProcessCluster implements AutoCloseable {
         String addresses = IntStream.range(0, REPLICA_COUNT)
                 .mapToObj(index -> "127.0.0.1:" + (basePort + index * PORTS_PER_REPLICA))
                 .collect(Collectors.joining(","));
-        Invocation.run(Stream.concat(Stream.of("format", directory.toString(), "--replicas", addresses), Stream.of(formatFlags)).toArray(String[]::new))
+        Invocation.run(Stream.concat(
+                                Stream.of("format", directory.toString(), "--replicas", addresses),
+                                Stream.of(formatFlags))
+                        .toArray(String[]::new))
                 .assertExitCode(0);
         start();
     }
@@ -37,8 +38,12 @@ final class InProcessCluster implements AutoCloseable {
     void start() throws IOException {
         for (int replicaId = 1; replicaId <= REPLICA_COUNT; replicaId++) {
             StartCommand command = CommandLine.populateCommand(
-                    new StartCommand(), ClusterFormatter.resolveReplicaDirectory(directory, replicaId).toString(), "--workers", "2");
-            servers.add(new Server(command.createConfiguration(), InventoryStateMachine::create));
+                    new StartCommand(),
+                    ClusterFormatter.resolveReplicaDirectory(directory, replicaId)
+                            .toString(),
+                    "--workers",
+                    "2");
+            servers.add(command.startServer());
         }
     }
 
@@ -52,7 +57,9 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     Invocation runAs(Path clientFile, String commandLine) {
-        return Invocation.run(Stream.concat(Stream.of(commandLine.split(" ")), Stream.of("--client", clientFile.toString())).toArray(String[]::new));
+        return Invocation.run(
+                Stream.concat(Stream.of(commandLine.split(" ")), Stream.of("--client", clientFile.toString()))
+                        .toArray(String[]::new));
     }
 
     @Override

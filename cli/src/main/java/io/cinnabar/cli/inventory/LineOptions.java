@@ -48,9 +48,13 @@ final class LineOptions {
     @Spec(Spec.Target.MIXEE)
     CommandSpec commandSpec;
 
-    /** {@code departures} are the values of the command's last positional parameter. */
+    /** {@code departures} are the values of the command's last positional parameter. It must have arity 1, so that picocli reports each as a match of its own. */
     List<NamedLineRequest> createLines(List<DepartureId> departures) {
         List<Map<String, String>> flagsByLine = groupFlags();
+        if (flagsByLine.size() != departures.size()) {
+            throw new IllegalStateException(
+                    "flags of lineCount=%d for departures=%s".formatted(flagsByLine.size(), departures));
+        }
         List<NamedLineRequest> lines = new ArrayList<>();
         for (DepartureId departure : departures) {
             Map<String, String> flags = flagsByLine.get(lines.size());

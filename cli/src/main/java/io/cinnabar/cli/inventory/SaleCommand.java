@@ -18,7 +18,8 @@ import picocli.CommandLine.Parameters;
 /** The commands that create a booking. */
 public abstract class SaleCommand extends InventoryCommand.Write {
     @Parameters(
-            arity = "1..*",
+            index = "0..*",
+            arity = "1",
             paramLabel = Converters.DEPARTURE_LABEL,
             converter = Converters.ToDeparture.class,
             description = LineOptions.DEPARTURES_DESCRIPTION)

@@ -101,7 +101,7 @@ public abstract class UpdateCommand extends InventoryCommand.Write {
     public static final class Exchange extends UpdateCommand {
         @Parameters(
                 index = "1..*",
-                arity = "1..*",
+                arity = "1",
                 paramLabel = Converters.DEPARTURE_LABEL,
                 converter = Converters.ToDeparture.class,
                 description = LineOptions.DEPARTURES_DESCRIPTION)

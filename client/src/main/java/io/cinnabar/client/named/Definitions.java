@@ -14,8 +14,23 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The definitions that one attempt at a request uses. A departure that is not loaded has no entry. */
-record Definitions(Map<DepartureId, NameResolver> resolvers) {
+/**
+ * The definitions that one attempt at a request uses. A departure that is not loaded has no entry.
+ *
+ * @param repeatCount how many attempts in a row before this one used the same definitions
+ */
+record Definitions(Map<DepartureId, NameResolver> resolvers, int repeatCount) {
+    Definitions(Map<DepartureId, NameResolver> resolvers) {
+        this(resolvers, 0);
+    }
+
+    /** Counts a repeat, which needs a new request id: a definition that was replaced and then restored leaves a stored rejection under the old one. */
+    Definitions follow(@Nullable Definitions previous) {
+        return previous != null && previous.combineHashes() == combineHashes()
+                ? new Definitions(resolvers, previous.repeatCount + 1)
+                : this;
+    }
+
     NameResolver getResolver(DepartureId departure) {
         NameResolver resolver = resolvers.get(departure);
         if (resolver == null) {

@@ -272,13 +272,13 @@ final class NameResolver {
         return matches.size() == 1 ? labels.indexOf(matches.get(0)) : -1;
     }
 
-    /** Removes case and accents. */
+    /** Removes case and accents, and makes no-break spaces plain. */
     private static String foldText(String text) {
         String lowerCase = text.toLowerCase(Locale.ROOT);
         return lowerCase.chars().allMatch(c -> c < 0x80)
                 ? lowerCase
                 : COMBINING_MARKS
-                        .matcher(Normalizer.normalize(lowerCase, Normalizer.Form.NFD))
+                        .matcher(Normalizer.normalize(lowerCase, Normalizer.Form.NFKD))
                         .replaceAll("");
     }
 }

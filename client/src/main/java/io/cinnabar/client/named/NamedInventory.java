@@ -99,7 +99,7 @@ public final class NamedInventory {
 
     public CompletableFuture<NamedResult<Change>> setSeatsBlocked(
             DepartureId departure, List<NamedSeat> seats, boolean blocked, @Nullable UUID requestId) {
-        return runWithDefinitions(List.of(departure), 0, (definitions, isCurrent) -> {
+        return runWithDefinitions(List.of(departure), (definitions, isCurrent) -> {
             NameResolver resolver = definitions.getResolver(departure);
             return operate(
                     new Command.SetSeatsBlocked(departure, resolver.resolveSeats(seats), blocked, resolver.getHash()),
@@ -117,7 +117,7 @@ public final class NamedInventory {
         checkCount("range count", ranges.size(), Limits.MAX_AVAILABILITY_RANGES);
         List<DepartureId> departures =
                 ranges.stream().map(NamedRange::toDepartureId).toList();
-        return runWithDefinitions(departures, 0, (definitions, isCurrent) -> {
+        return runWithDefinitions(departures, (definitions, isCurrent) -> {
             Map<Integer, NamedRejection> unresolved = new HashMap<>();
             List<LegRange> resolved = new ArrayList<>(ranges.size());
             for (int index = 0; index < ranges.size(); index++) {
@@ -143,7 +143,7 @@ public final class NamedInventory {
 
     public CompletableFuture<NamedResult<NamedSeatMap>> getSeatMap(NamedRange range) {
         DepartureId departure = range.toDepartureId();
-        return runWithDefinitions(List.of(departure), 0, (definitions, isCurrent) -> {
+        return runWithDefinitions(List.of(departure), (definitions, isCurrent) -> {
             NameResolver resolver = definitions.getResolver(departure);
             LegRange legs = resolver.resolveRange(range);
             return submitter
@@ -158,7 +158,6 @@ public final class NamedInventory {
     public CompletableFuture<NamedResult<NamedManifestPage>> getManifest(Query.GetManifest query) {
         return runWithDefinitions(
                 List.of(query.departure()),
-                0,
                 (definitions, isCurrent) -> submitter.submit(query, null).thenApply(result -> {
                     if (result.isAccepted()
                             && !result.getValue().bookings().stream().allMatch(definitions::canDescribe)) {
@@ -189,7 +188,6 @@ public final class NamedInventory {
         checkCount("line count", lines.size(), Limits.MAX_LINES_PER_BOOKING);
         return runWithDefinitions(
                 lines.stream().map(line -> line.toRange().toDepartureId()).toList(),
-                0,
                 (definitions, isCurrent) -> submitBookingCommand(
                         commandFactory.apply(definitions.resolveLines(lines)), definitions, requestId, 0));
     }
@@ -235,22 +233,27 @@ public final class NamedInventory {
         CompletableFuture<NamedResult<T>> run(Definitions definitions, boolean isCurrent);
     }
 
-    private <T> CompletableFuture<NamedResult<T>> runWithDefinitions(
-            List<DepartureId> departures, int attempt, Attempt<T> request) {
+    private <T> CompletableFuture<NamedResult<T>> runWithDefinitions(List<DepartureId> departures, Attempt<T> request) {
+        return runAttempt(departures, request, 0, null);
+    }
+
+    private <T> CompletableFuture<NamedResult<T>> runAttempt(
+            List<DepartureId> departures, Attempt<T> request, int attempt, @Nullable Definitions previous) {
         boolean isCurrent = attempt > 0;
-        return cache.load(departures, isCurrent)
-                .thenCompose(definitions -> {
-                    try {
-                        return request.run(definitions, isCurrent);
-                    } catch (UnresolvedNameException e) {
-                        // The name may exist in a definition that is newer than the cached one.
-                        return completedFuture(
-                                NamedResult.<T>reject(isCurrent ? e.getRejection() : DEFINITION_CHANGED));
-                    }
-                })
-                .thenCompose(result -> result.hasCause(Rejection.Cause.DEFINITION_CHANGED) && attempt + 1 < MAX_ATTEMPTS
-                        ? runWithDefinitions(departures, attempt + 1, request)
-                        : completedFuture(result));
+        return cache.load(departures, isCurrent).thenCompose(loaded -> {
+            Definitions definitions = loaded.follow(previous);
+            CompletableFuture<NamedResult<T>> outcome;
+            try {
+                outcome = request.run(definitions, isCurrent);
+            } catch (UnresolvedNameException e) {
+                // The name may exist in a definition that is newer than the cached one.
+                outcome = completedFuture(NamedResult.reject(isCurrent ? e.getRejection() : DEFINITION_CHANGED));
+            }
+            return outcome.thenCompose(
+                    result -> result.hasCause(Rejection.Cause.DEFINITION_CHANGED) && attempt + 1 < MAX_ATTEMPTS
+                            ? runAttempt(departures, request, attempt + 1, definitions)
+                            : completedFuture(result));
+        });
     }
 
     private static NamedResult<List<NamedResult<NamedAvailability>>> describeAvailability(
@@ -283,7 +286,8 @@ public final class NamedInventory {
         return requestId == null
                 ? null
                 : new UUID(
-                        requestId.getMostSignificantBits() ^ Hashes.hashId(definitions.combineHashes(), attempt),
+                        requestId.getMostSignificantBits()
+                                ^ Hashes.hashId(definitions.combineHashes() + definitions.repeatCount(), attempt),
                         requestId.getLeastSignificantBits());
     }
 

@@ -1,5 +1,7 @@
 package io.cinnabar.timetable.csv;
 
+import java.math.BigDecimal;
+import java.text.Normalizer;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.Map;
@@ -12,8 +14,10 @@ public final class CsvRow {
     /** A spreadsheet may write a whole number with a zero fraction. Three zeros could be a thousands group. */
     private static final Pattern INTEGER = Pattern.compile("\\+?([0-9]{1,10})(?:[.,]00?)?");
 
+    private static final Pattern EXPONENT_FORM = Pattern.compile("[0-9](?:\\.[0-9]{1,15})?[Ee]\\+0?[0-9]");
+
     private static final Pattern DATE =
-            Pattern.compile("([0-9]{4})(?:([0-9]{2})([0-9]{2})|[-/.]([0-9]{1,2})[-/.]([0-9]{1,2}))");
+            Pattern.compile("([0-9]{4})(?:([0-9]{2})([0-9]{2})(?:\\.0)?|[-/.]([0-9]{1,2})[-/.]([0-9]{1,2}))");
 
     private final Location location;
     private final Map<String, Integer> columnIndexes;
@@ -29,6 +33,7 @@ public final class CsvRow {
         return location;
     }
 
+    /** Returns the value in composed form, so that a name typed on macOS equals the same name typed elsewhere. */
     public String getText(String column) {
         Integer index = columnIndexes.get(column);
         if (index == null || index >= record.size()) {
@@ -42,7 +47,7 @@ public final class CsvRow {
                     "has bytes that are invalid in the file's encoding; save the file as UTF-8, or name its encoding,"
                             + " such as windows-1252, with --encoding or --feed-encoding");
         }
-        return value;
+        return Normalizer.normalize(value, Normalizer.Form.NFC);
     }
 
     public String requireText(String column) {
@@ -54,7 +59,7 @@ public final class CsvRow {
     }
 
     public int requireInteger(String column, int min, int max) {
-        Matcher matcher = INTEGER.matcher(requireText(column));
+        Matcher matcher = INTEGER.matcher(expandExponent(requireText(column)));
         long value = matcher.matches() ? Long.parseLong(matcher.group(1)) : Long.MIN_VALUE;
         if (value < min || value > max) {
             throw createError(column, "is not an integer in %d..%d".formatted(min, max));
@@ -69,7 +74,7 @@ public final class CsvRow {
 
     /** Accepts only dates that start with the year, because the order of day and month is otherwise ambiguous. */
     public LocalDate requireDate(String column) {
-        Matcher matcher = DATE.matcher(requireText(column));
+        Matcher matcher = DATE.matcher(expandExponent(requireText(column)));
         if (!matcher.matches()) {
             throw createError(column, "is not a date of the form YYYYMMDD or YYYY-MM-DD");
         }
@@ -86,6 +91,12 @@ public final class CsvRow {
 
     public InputException createError(String column, String problem) {
         return location.createError(column, getText(column), problem);
+    }
+
+    private static String expandExponent(String text) {
+        return text.indexOf('+') > 0 && EXPONENT_FORM.matcher(text).matches()
+                ? new BigDecimal(text).stripTrailingZeros().toPlainString()
+                : text;
     }
 
     /** Unlike {@link String#strip}, also removes no-break and zero-width spaces, which text pasted into a cell has. */

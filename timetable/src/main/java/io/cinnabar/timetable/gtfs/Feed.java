@@ -116,14 +116,18 @@ public final class Feed implements AutoCloseable {
 
     /** Does nothing if the file is absent or has no bytes. */
     void readOptionalFile(String fileName, List<String> requiredColumns, Consumer<CsvRow> consumer) {
+        if (hasFile(fileName) && !isEmptyFile(fileName)) {
+            readFile(fileName, requiredColumns, consumer);
+        }
+    }
+
+    boolean isEmptyFile(String fileName) {
         String entryName = entryNames.get(fileName);
-        if (entryName != null
+        return entryName != null
                 && (zip == null
                                 ? path.resolve(entryName).toFile().length()
                                 : zip.getEntry(entryName).getSize())
-                        > 0) {
-            readFile(fileName, requiredColumns, consumer);
-        }
+                        == 0;
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Stop;
 import io.cinnabar.timetable.csv.InputException;
+import io.cinnabar.timetable.csv.Location;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,6 +20,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Reads and validates a whole feed. It needs no cluster, and throws {@link InputException} for an unusable feed. */
 public final class GtfsImport {
@@ -46,6 +48,10 @@ public final class GtfsImport {
 
     private Timetable read(Feed feed) {
         ZoneId zone = readTimeZone(feed);
+        Stream.of("calendar.txt", "calendar_dates.txt", "frequencies.txt")
+                .filter(feed::isEmptyFile)
+                .forEach(fileName -> warnings.add(
+                        new Location(fileName, 1), "header", "", "is missing, so the file counts as absent"));
         ServiceCalendar.checkValidity(feed, settings.dates(), warnings);
         TripReader tripReader = new TripReader(feed, warnings);
         scheduleRuns(tripReader.readRuns(settings), zone);

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cinnabar.protocol.inventory.Limits;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
-import java.text.Normalizer;
 import java.util.UUID;
 import java.util.regex.Pattern;
 
@@ -26,11 +25,9 @@ final class Labels {
         return truncate(label, Limits.MAX_LABEL_BYTES - suffix.length()) + suffix;
     }
 
-    /** Returns {@code text} as one line in composed form, truncated if it is too long. */
+    /** Returns {@code text} as one line , truncated if it is too long. */
     static String toName(String text) {
-        return truncate(
-                Normalizer.normalize(LINE_BREAKS.matcher(text).replaceAll(" "), Normalizer.Form.NFC),
-                Limits.MAX_NAME_BYTES);
+        return truncate(LINE_BREAKS.matcher(text).replaceAll(" "), Limits.MAX_NAME_BYTES);
     }
 
     private static String truncate(String text, int maxBytes) {

@@ -40,7 +40,7 @@ final class ServiceCalendar {
     private ServiceCalendar() {}
 
     /** Returns, by service id, the indexes in {@code dates} on which the service runs. */
-    static Map<String, BitSet> readServices(Feed feed, DateRange dates) {
+    static Map<String, BitSet> readServices(Feed feed, DateRange dates, Warnings warnings) {
         if (!feed.hasFile(CALENDAR_FILE) && !feed.hasFile(EXCEPTIONS_FILE)) {
             throw new InputException("the feed has neither %s nor %s".formatted(CALENDAR_FILE, EXCEPTIONS_FILE));
         }
@@ -54,7 +54,7 @@ final class ServiceCalendar {
                 throw row.createError("end_date", "is before start_date=" + row.getText("start_date"));
             }
             Set<DayOfWeek> weekdays = EnumSet.allOf(DayOfWeek.class);
-            weekdays.removeIf(day -> row.getEnumeration(CALENDAR_COLUMNS.get(day.ordinal()), 1) == 0);
+            weekdays.removeIf(day -> row.requireInteger(CALENDAR_COLUMNS.get(day.ordinal()), 0, 1) == 0);
             BitSet days = services.computeIfAbsent(row.requireText("service_id"), _ -> new BitSet());
             int lastIndex = Math.min(dates.indexOf(end), allDates.size() - 1);
             for (int index = Math.max(dates.indexOf(start), 0); index <= lastIndex; index++) {
@@ -63,6 +63,7 @@ final class ServiceCalendar {
                 }
             }
         });
+        Set<String> weeklyServices = Set.copyOf(services.keySet());
         Map<Map.Entry<String, LocalDate>, Integer> exceptions = new HashMap<>();
         feed.readOptionalFile(EXCEPTIONS_FILE, EXCEPTION_COLUMNS, row -> {
             String serviceId = row.requireText("service_id");
@@ -70,6 +71,13 @@ final class ServiceCalendar {
             int type = row.requireInteger("exception_type", EXCEPTION_ADDED, EXCEPTION_REMOVED);
             BitSet days = services.computeIfAbsent(serviceId, _ -> new BitSet());
             if (dates.contains(date)) {
+                if (type == EXCEPTION_REMOVED && !weeklyServices.contains(serviceId)) {
+                    warnings.add(
+                            row.getLocation(),
+                            "service_id",
+                            serviceId,
+                            "is not in calendar.txt, so the row removes nothing");
+                }
                 if (exceptions.computeIfAbsent(Map.entry(serviceId, date), _ -> type) != type) {
                     throw row.createError(
                             "date", "is both added to and removed from service_id=" + InputException.quote(serviceId));

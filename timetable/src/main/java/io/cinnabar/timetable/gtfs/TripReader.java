@@ -47,7 +47,10 @@ final class TripReader {
     }
 
     List<Run> readRuns(ImportSettings settings) {
-        readTrips(readRouteTypes(), ServiceCalendar.readServices(feed, settings.dates()), settings.routeTypes());
+        readTrips(
+                readRouteTypes(),
+                ServiceCalendar.readServices(feed, settings.dates(), warnings),
+                settings.routeTypes());
         Stations stations = new Stations(feed);
         feed.readFile(
                 STOP_TIMES_FILE, List.of("trip_id", "stop_id", "stop_sequence"), row -> readStopTime(row, stations));

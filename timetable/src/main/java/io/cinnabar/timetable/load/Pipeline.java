@@ -11,11 +11,6 @@ import java.util.stream.Stream;
 
 /** Runs many asynchronous requests with a bounded number in flight. */
 final class Pipeline {
-    /** Departures at their size limit take 400 KiB, so this many stay within the client's 64 MiB. */
-    static final int COMMAND_WINDOW = 128;
-
-    static final int READ_WINDOW = 2048;
-
     private Pipeline() {}
 
     /** Calls {@code consumer} on the calling thread, in the order of {@code items}. The first failure is thrown. */

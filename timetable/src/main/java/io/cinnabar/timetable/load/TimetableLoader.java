@@ -38,6 +38,15 @@ public final class TimetableLoader {
     /** A cluster has no list of its departures, so withdrawn ones are found by reading candidates. */
     private static final long MAX_WITHDRAWAL_CANDIDATES = 2_000_000;
 
+    /** Requests in flight. Each round trip waits for a sync, so a load's time is inversely proportional to this. */
+    private static final int WINDOW = 2048;
+
+    /** Lower, because each request collects all bookings of a departure. */
+    private static final int MANIFEST_WINDOW = 256;
+
+    /** Three quarters of the client's default limit. */
+    private static final int MAX_IN_FLIGHT_BYTES = 48 << 20;
+
     private final CinnabarClient client;
     private final Timetable timetable;
     /** Indexes in the timetable's departures. */
@@ -45,6 +54,7 @@ public final class TimetableLoader {
 
     private final Map<DepartureId, Difference> differences = new LinkedHashMap<>();
     private final List<String> warnings = new ArrayList<>();
+    private int maxDefinitionBytes = 1;
     private int createdCount;
     private int unchangedCount;
     private int expiredCount;
@@ -79,11 +89,12 @@ public final class TimetableLoader {
         List<Replacement> changes = new ArrayList<>();
         Pipeline.run(
                 streamCandidates(IntStream.range(0, timetable.departures().size())),
-                Pipeline.READ_WINDOW,
+                WINDOW,
                 candidate -> client.submit(
                         new Query.GetDeparture(candidate.definition().id())),
                 (candidate, result) -> {
                     scheduled.add(candidate.definition().id());
+                    maxDefinitionBytes = Math.max(maxDefinitionBytes, estimateMaxBytes(candidate.definition()));
                     if (!result.isAccepted()) {
                         departuresToLoad.set(candidate.index());
                         createdCount++;
@@ -91,7 +102,7 @@ public final class TimetableLoader {
                         unchangedCount++;
                     } else {
                         changes.add(new Replacement(candidate, result.getValue()));
-                        if (changes.size() == Pipeline.READ_WINDOW) {
+                        if (changes.size() == WINDOW) {
                             describeChanges(changes);
                         }
                     }
@@ -105,7 +116,7 @@ public final class TimetableLoader {
         createdCount = 0;
         Pipeline.run(
                 streamCandidates(departuresToLoad.stream()),
-                Pipeline.COMMAND_WINDOW,
+                Math.min(WINDOW, MAX_IN_FLIGHT_BYTES / maxDefinitionBytes),
                 candidate -> client.submit(new Command.LoadDeparture(candidate.definition())),
                 (candidate, result) -> recordLoad(candidate.definition().id(), result));
     }
@@ -114,7 +125,7 @@ public final class TimetableLoader {
     public void closeWithdrawnDepartures() {
         Pipeline.run(
                 differences.values().stream().filter(difference -> difference.kind() == Difference.Kind.WITHDRAWN),
-                Pipeline.COMMAND_WINDOW,
+                WINDOW,
                 difference -> client.submit(new Command.SetSalesOpen(difference.toDepartureId(), false)),
                 (_, _) -> {});
     }
@@ -135,7 +146,7 @@ public final class TimetableLoader {
     private void describeChanges(List<Replacement> changes) {
         Pipeline.run(
                 changes.stream(),
-                Pipeline.COMMAND_WINDOW,
+                MANIFEST_WINDOW,
                 change -> readBookings(change.loaded().definition().id(), null, new ArrayList<>()),
                 (change, bookings) -> {
                     DepartureDefinition definition = change.candidate().definition();
@@ -170,7 +181,7 @@ public final class TimetableLoader {
                 dates.stream()
                         .flatMap(date -> trains.stream().map(train -> new DepartureId(train, date)))
                         .filter(id -> !scheduled.contains(id)),
-                Pipeline.READ_WINDOW,
+                WINDOW,
                 id -> client.submit(new Query.GetDeparture(id)),
                 (id, result) -> {
                     if (result.isAccepted()) {
@@ -179,7 +190,7 @@ public final class TimetableLoader {
                 });
         Pipeline.run(
                 withdrawn.stream(),
-                Pipeline.COMMAND_WINDOW,
+                MANIFEST_WINDOW,
                 id -> readBookings(id, null, new ArrayList<>()),
                 (id, bookings) -> differences.put(
                         id,
@@ -233,6 +244,15 @@ public final class TimetableLoader {
     private Stream<Candidate> streamCandidates(IntStream indexes) {
         return indexes.mapToObj(
                 index -> new Candidate(index, timetable.departures().get(index)));
+    }
+
+    /** Returns the encoded size if every text had its maximum length. */
+    private static int estimateMaxBytes(DepartureDefinition definition) {
+        int labelCount = definition.coaches().stream()
+                .mapToInt(coach -> coach.seatLabels().size() + 2)
+                .sum();
+        return (labelCount + 2 * definition.stops().size()) * Limits.MAX_LABEL_BYTES
+                + definition.stops().size() * Limits.MAX_NAME_BYTES;
     }
 
     private int countDifferences(Difference.Kind kind) {

@@ -14,7 +14,6 @@ import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -107,6 +106,9 @@ public final class RollingStock {
         List<String> labels = new ArrayList<>(layout == null ? List.of() : layout.seatLabels());
         List<String> rowLabels = SeatLabels.parse(row);
         if (rowLabels.isEmpty()) {
+            if (row.getText("seat_count").isEmpty()) {
+                throw row.createError("layout", "needs a value in the column seat_count or " + SeatLabels.COLUMN);
+            }
             int seatCount = row.requireInteger("seat_count", 1, Limits.MAX_SEATS_PER_COACH);
             if (layout != null) {
                 throw row.createError("layout", "has an earlier row, so this row needs " + SeatLabels.COLUMN);
@@ -173,7 +175,7 @@ public final class RollingStock {
     }
 
     private static String requireLabel(CsvRow row, String column) {
-        String label = Normalizer.normalize(row.requireText(column), Normalizer.Form.NFC);
+        String label = row.requireText(column);
         if (label.getBytes(UTF_8).length > Limits.MAX_LABEL_BYTES
                 || label.chars().anyMatch(Character::isISOControl)) {
             throw row.createError(column, "is not one line of at most %d bytes".formatted(Limits.MAX_LABEL_BYTES));

@@ -19,6 +19,7 @@ class CsvFileTests {
         for (String text : List.of(
                 "name,seat_count\ncafé,48\n\"a,b\",7",
                 "\uFEFFname;seat_count\r\ncafé;48,0\r\na,b;7\r\n;\r\n",
+                "name,seat_count\ncafe\u0301,4.8E+01\n\"a,b\",7E+00",
                 "sep=;\nFleet \"2026;;\n\n;Seat Count;Name;\n;48;café;\n;7;a,b;\n",
                 "name\tseat_count\tnote\rcafé\u00A0\t48\r\t\t\ra,b\t7\t\r",
                 "\"name\", \"seat_count\"\ncafé , 48\nname,seat_count\n \"a,b\" , \"7\"\n")) {
@@ -30,9 +31,12 @@ class CsvFileTests {
     void followsAByteOrderMarkAndNeverGuessesAnEncoding() {
         String text = "name,seat_count\ncafé,48\n\"a,b\",7";
         Charset windows = Charset.forName("windows-1252");
-        assertThat(readRows(("\uFEFF" + text).getBytes(StandardCharsets.UTF_16LE), UTF_8)).isEqualTo(EXPECTED_ROWS);
+        assertThat(readRows(("\uFEFF" + text).getBytes(StandardCharsets.UTF_16LE), UTF_8))
+                .isEqualTo(EXPECTED_ROWS);
         assertThat(readRows(text.getBytes(windows), windows)).isEqualTo(EXPECTED_ROWS);
-        assertThatThrownBy(() -> readRows(text.getBytes(windows), UTF_8)).hasMessageStartingWith("test.csv line 2: name=").hasMessageContaining("--encoding");
+        assertThatThrownBy(() -> readRows(text.getBytes(windows), UTF_8))
+                .hasMessageStartingWith("test.csv line 2: name=")
+                .hasMessageContaining("--encoding");
     }
 
     @Test
@@ -49,18 +53,25 @@ class CsvFileTests {
     void stopsReadingAtTheRowLimit() {
         for (String start : List.of("", "name,seat_count\n", "name,seat_count\n\"")) {
             ByteArrayInputStream input = new ByteArrayInputStream((start + "x,".repeat(1 << 20)).getBytes(UTF_8));
-            assertThatThrownBy(() -> CsvFile.read("test.csv", input, UTF_8, List.of("name"), _ -> {})).hasMessageContaining("longer than 65536");
+            assertThatThrownBy(() -> CsvFile.read("test.csv", input, UTF_8, List.of("name"), _ -> {}))
+                    .hasMessageContaining("longer than 65536");
             assertThat(input.available()).isGreaterThan(1 << 20);
         }
     }
 
     private static void assertError(String text, String expectedStart) {
-        assertThatThrownBy(() -> readRows(text.getBytes(UTF_8), UTF_8)).isInstanceOf(InputException.class).hasMessageStartingWith(expectedStart);
+        assertThatThrownBy(() -> readRows(text.getBytes(UTF_8), UTF_8))
+                .isInstanceOf(InputException.class)
+                .hasMessageStartingWith(expectedStart);
     }
 
     private static List<String> readRows(byte[] bytes, Charset encoding) {
         List<String> rows = new ArrayList<>();
-        CsvFile.read("test.csv", new ByteArrayInputStream(bytes), encoding, List.of("name", "seat_count"),
+        CsvFile.read(
+                "test.csv",
+                new ByteArrayInputStream(bytes),
+                encoding,
+                List.of("name", "seat_count"),
                 row -> rows.add(row.getText("name") + "|" + row.requireInteger("seat_count", 1, 9999)));
         return rows;
     }

@@ -27,7 +27,9 @@ class ManifestCsvTests {
     @Test
     void otherTextIsUnchangedAndAppearsOncePerBooking() throws IOException {
         String text = "Zoë \"Z\", 1;\r\n=2";
-        assertThat(export(text.getBytes(UTF_8))).extracting(row -> row.get("details")).containsExactly(text, "");
+        assertThat(export(text.getBytes(UTF_8)))
+                .extracting(row -> row.get("details"))
+                .containsExactly(text, "");
     }
 
     @Test
@@ -39,11 +41,18 @@ class ManifestCsvTests {
 
     private static List<CSVRecord> export(byte[] details) throws IOException {
         NamedStop stop = new NamedStop("A", "=Name", null);
-        NamedLine line = new NamedLine(0, "10", LocalDate.of(2026, 1, 1), stop, stop,
+        NamedLine line = new NamedLine(
+                0,
+                "10",
+                LocalDate.of(2026, 1, 1),
+                stop,
+                stop,
                 List.of(new NamedLine.BookedSeat("1", "1", "first"), new NamedLine.BookedSeat("1", "2", "first")));
         StringBuilder output = new StringBuilder();
-        new ManifestCsv(output).writeBooking(new NamedBooking("id", "R", BookingStatus.PURCHASED, 1, null, List.of(line), details));
-        try (CSVParser parser = CSVParser.parse(output.substring(1), CSVFormat.RFC4180.builder().setHeader().get())) {
+        new ManifestCsv(output)
+                .writeBooking(new NamedBooking("id", "R", BookingStatus.PURCHASED, 1, null, List.of(line), details));
+        try (CSVParser parser = CSVParser.parse(
+                output.substring(1), CSVFormat.RFC4180.builder().setHeader().get())) {
             return parser.getRecords();
         }
     }

@@ -13,8 +13,10 @@ import java.util.zip.ZipOutputStream;
 /** A small valid feed whose files a test replaces. Trip t1 (train 10) runs daily in 2026, from A by B to C. */
 final class FeedBuilder {
     static final String TRIPS_HEADER = "route_id,service_id,trip_id,trip_short_name\n";
-    static final String STOP_TIMES_HEADER = "trip_id,arrival_time,departure_time,stop_id,stop_sequence,pickup_type,drop_off_type\n";
-    static final String CALENDAR_HEADER = "service_id,monday,tuesday,wednesday,thursday,friday,saturday,sunday,start_date,end_date\n";
+    static final String STOP_TIMES_HEADER =
+            "trip_id,arrival_time,departure_time,stop_id,stop_sequence,pickup_type,drop_off_type\n";
+    static final String CALENDAR_HEADER =
+            "service_id,monday,tuesday,wednesday,thursday,friday,saturday,sunday,start_date,end_date\n";
 
     private final Map<String, String> files = new TreeMap<>();
 

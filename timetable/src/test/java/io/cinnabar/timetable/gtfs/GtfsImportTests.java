@@ -32,8 +32,10 @@ class GtfsImportTests {
     @Test
     void countsTimesFromNoonMinusTwelveHoursOnBothTransitionDays() throws IOException {
         feed.putStopTimes("t1,0:30:00,0:30:00,a,1", "t1,110:00:00,110:00:00,b,2");
-        assertThat(listArrivals(read("2026-03-07", "2026-03-07"))).containsExactly("2026-03-07T05:30:00Z", "2026-03-11T19:00:00Z");
-        assertThat(listArrivals(read("2026-03-08", "2026-03-08"))).containsExactly("2026-03-08T04:30:00Z", "2026-03-12T18:00:00Z");
+        assertThat(listArrivals(read("2026-03-07", "2026-03-07")))
+                .containsExactly("2026-03-07T05:30:00Z", "2026-03-11T19:00:00Z");
+        assertThat(listArrivals(read("2026-03-08", "2026-03-08")))
+                .containsExactly("2026-03-08T04:30:00Z", "2026-03-12T18:00:00Z");
         assertThat(listArrivals(read("2026-11-01", "2026-11-01"))).first().isEqualTo("2026-11-01T05:30:00Z");
     }
 
@@ -42,8 +44,11 @@ class GtfsImportTests {
         feed.putStopTimes("t1,10:00:00,,c,100,1,", "t1,,,b,20,3,1", "t1,,08:00,a,3,,", "t1,,08:00,a,3,,");
         Instant start = Instant.parse("2026-02-16T13:00:00Z");
         Instant end = Instant.parse("2026-02-16T15:00:00Z");
-        assertThat(read(MONDAY, MONDAY).departures().getFirst().stops()).containsExactly(
-                new Stop("A", "Alpha", start, start, true, true), new Stop("B", "Bêta", null, null, true, false), new Stop("C", "Gamma", end, end, false, true));
+        assertThat(read(MONDAY, MONDAY).departures().getFirst().stops())
+                .containsExactly(
+                        new Stop("A", "Alpha", start, start, true, true),
+                        new Stop("B", "Bêta", null, null, true, false),
+                        new Stop("C", "Gamma", end, end, false, true));
     }
 
     @Test
@@ -76,16 +81,21 @@ class GtfsImportTests {
 
     @Test
     void expandsOnlyExactFrequenciesAndExcludesTheEndTime() throws IOException {
-        feed.put("frequencies.txt", "trip_id,start_time,end_time,headway_secs,exact_times\nt1,06:00:00,07:00:00,1800,1\nt1,09:00:00,12:00:00,600,0");
+        feed.put(
+                "frequencies.txt",
+                "trip_id,start_time,end_time,headway_secs,exact_times\nt1,06:00:00,07:00:00,1800,1\nt1,09:00:00,12:00:00,600,0");
         Timetable timetable = read(MONDAY, MONDAY);
         assertThat(listTrains()).containsExactly("10-0600", "10-0630");
-        assertThat(timetable.departures().getLast().stops().get(1).departureTime()).isEqualTo("2026-02-16T12:35:00Z");
+        assertThat(timetable.departures().getLast().stops().get(1).departureTime())
+                .isEqualTo("2026-02-16T12:35:00Z");
         assertThat(timetable.summary().warnings()).singleElement().asString().startsWith("frequencies.txt line 3");
     }
 
     @Test
     void usesParentStationsAndIdsInPlaceOfAmbiguousCodes() throws IOException {
-        feed.put("stops.txt", "stop_id,stop_code,stop_name,parent_station\na,1,Platform 1,p\np,P,Central,\nb,X,East,\nc,X,West,");
+        feed.put(
+                "stops.txt",
+                "stop_id,stop_code,stop_name,parent_station\na,1,Platform 1,p\np,P,Central,\nb,X,East,\nc,X,West,");
         assertThat(read(MONDAY, MONDAY).departures().getFirst().stops())
                 .extracting(stop -> stop.code() + " " + stop.name())
                 .containsExactly("P Central", "b East", "c West");
@@ -93,8 +103,12 @@ class GtfsImportTests {
 
     @Test
     void keepsOverlongNumbersDistinct() throws IOException {
-        putTwoStopTrips("rail,daily,t1," + "é".repeat(40) + 1, "a", "08", "rail,daily,t2," + "é".repeat(40) + 2, "a", "09");
-        assertThat(listTrains()).hasSize(2).doesNotHaveDuplicates().allMatch(train -> train.matches("é{19}~[0-9a-f]{8}"));
+        putTwoStopTrips(
+                "rail,daily,t1," + "é".repeat(40) + 1, "a", "08", "rail,daily,t2," + "é".repeat(40) + 2, "a", "09");
+        assertThat(listTrains())
+                .hasSize(2)
+                .doesNotHaveDuplicates()
+                .allMatch(train -> train.matches("é{19}~[0-9a-f]{8}"));
     }
 
     @Test
@@ -107,23 +121,46 @@ class GtfsImportTests {
 
     @Test
     void schedulesCloseFromTheLastPickupAndRetirementFromTheArrival() throws IOException {
-        DepartureDefinition definition = read(feed.writeDirectory(directory), MONDAY, MONDAY, Duration.ofMinutes(5)).departures().getFirst();
+        DepartureDefinition definition = read(feed.writeDirectory(directory), MONDAY, MONDAY, Duration.ofMinutes(5))
+                .departures()
+                .getFirst();
         assertThat(definition.salesCloseTime()).isEqualTo("2026-02-16T14:00:00Z");
         assertThat(definition.retireTime()).isEqualTo("2026-02-16T15:05:00Z");
+    }
+
+    @Test
+    void warnsOfWhatMayHideOrInventADeparture() throws IOException {
+        feed.put("frequencies.txt", "")
+                .put("calendar_dates.txt", "service_id,date,exception_type\nDaily,20260216,2")
+                .putTrips("rail,daily,t1,10", "rail,dayly,t2,11");
+        assertThat(String.join("\n", read(MONDAY, MONDAY).summary().warnings()))
+                .contains(
+                        "frequencies.txt line 1",
+                        "calendar_dates.txt line 2: service_id='Daily'",
+                        "trips.txt line 3: service_id='dayly'");
     }
 
     @Test
     void errorsNameFileLineAndValue() {
         assertError(new FeedBuilder().putStopTimes("t1,8h,8h,a,1"), "stop_times.txt line 2: arrival_time='8h'");
         assertError(new FeedBuilder().putStopTimes("", "t1,,,zz,1"), "stop_times.txt line 3: stop_id='zz'");
-        assertError(new FeedBuilder().putStopTimes("t1,9:00:00,,a,1", "t1,8:00:00,,b,2"), "stop_times.txt line 3: arrival_time='08:00:00'");
-        assertError(new FeedBuilder().putStopTimes("t1,8:00:00,,a,1", "t1,9:00:00,,b,1"), "stop_times.txt line 3: stop_sequence='1'");
-        assertError(new FeedBuilder().putStopTimes("t1,8:00:00,,a,1", "t1,,,b,2"), "stop_times.txt line 3: trip_id='t1'");
-        assertError(new FeedBuilder().putTrips("tram,daily,t1,10"), "trips.txt line 2: route_id='tram'");
-        assertError(new FeedBuilder().putTrips("rail,daily,t1,10", "rail,daily,t1,11"), "trips.txt line 3: trip_id='t1'");
-        assertError(new FeedBuilder().put("agency.txt", "agency_timezone\nMars/Olympus"), "agency.txt line 2: agency_timezone='Mars/Olympus'");
         assertError(
-                new FeedBuilder().put("calendar.txt", FeedBuilder.CALENDAR_HEADER + "daily,1,1,1,1,1,1,1,01/02/2026,20261231"),
+                new FeedBuilder().putStopTimes("t1,9:00:00,,a,1", "t1,8:00:00,,b,2"),
+                "stop_times.txt line 3: arrival_time='08:00:00'");
+        assertError(
+                new FeedBuilder().putStopTimes("t1,8:00:00,,a,1", "t1,9:00:00,,b,1"),
+                "stop_times.txt line 3: stop_sequence='1'");
+        assertError(
+                new FeedBuilder().putStopTimes("t1,8:00:00,,a,1", "t1,,,b,2"), "stop_times.txt line 3: trip_id='t1'");
+        assertError(new FeedBuilder().putTrips("tram,daily,t1,10"), "trips.txt line 2: route_id='tram'");
+        assertError(
+                new FeedBuilder().putTrips("rail,daily,t1,10", "rail,daily,t1,11"), "trips.txt line 3: trip_id='t1'");
+        assertError(
+                new FeedBuilder().put("agency.txt", "agency_timezone\nMars/Olympus"),
+                "agency.txt line 2: agency_timezone='Mars/Olympus'");
+        assertError(
+                new FeedBuilder()
+                        .put("calendar.txt", FeedBuilder.CALENDAR_HEADER + "daily,1,1,1,1,1,1,1,01/02/2026,20261231"),
                 "calendar.txt line 2: start_date='01/02/2026'");
         assertError(new FeedBuilder().remove("stops.txt"), "has no stops.txt");
         assertError(new FeedBuilder().putTrips("bus,daily,t1,10"), "no departure from=2026-02-16");
@@ -132,24 +169,35 @@ class GtfsImportTests {
     @Test
     void refusesInputBeyondLimits() {
         assertError(
-                new FeedBuilder().putStopTimes(IntStream.range(0, 129).mapToObj(index -> "t1,8:00:00,,a," + index).toArray(String[]::new)),
+                new FeedBuilder()
+                        .putStopTimes(IntStream.range(0, 129)
+                                .mapToObj(index -> "t1,8:00:00,,a," + index)
+                                .toArray(String[]::new)),
                 "trips.txt line 2: trip_id='t1' has 129 stops");
         assertError(
-                new FeedBuilder().put("frequencies.txt", "trip_id,start_time,end_time,headway_secs,exact_times\nt1,0:00:00,999:00:00,1,1"),
+                new FeedBuilder()
+                        .put(
+                                "frequencies.txt",
+                                "trip_id,start_time,end_time,headway_secs,exact_times\nt1,0:00:00,999:00:00,1,1"),
                 "frequencies.txt line 2: headway_secs='1'");
     }
 
     @Test
     void readsAZipWithOrWithoutASubdirectory() throws IOException {
         List<DepartureDefinition> expected = read(MONDAY, MONDAY).departures();
-        assertThat(read(feed.writeZip(directory, ""), MONDAY, MONDAY, null).departures()).isEqualTo(expected);
-        assertThat(read(feed.writeZip(directory, "gtfs/", "__MACOSX/gtfs/._"), MONDAY, MONDAY, null).departures()).isEqualTo(expected);
-        assertThatThrownBy(() -> read(feed.writeZip(directory, "one/", "two/"), MONDAY, MONDAY, null)).hasMessageContaining("several feeds");
+        assertThat(read(feed.writeZip(directory, ""), MONDAY, MONDAY, null).departures())
+                .isEqualTo(expected);
+        assertThat(read(feed.writeZip(directory, "gtfs/", "__MACOSX/gtfs/._"), MONDAY, MONDAY, null)
+                        .departures())
+                .isEqualTo(expected);
+        assertThatThrownBy(() -> read(feed.writeZip(directory, "one/", "two/"), MONDAY, MONDAY, null))
+                .hasMessageContaining("several feeds");
     }
 
     @Test
     void refusesAZipBombEvenIfItUnderstatesItsSize() throws IOException {
-        Path zipFile = feed.put("trips.txt", FeedBuilder.TRIPS_HEADER + "\n".repeat(20 << 20)).writeZip(directory, "");
+        Path zipFile = feed.put("trips.txt", FeedBuilder.TRIPS_HEADER + "\n".repeat(20 << 20))
+                .writeZip(directory, "");
         assertThatThrownBy(() -> read(zipFile, MONDAY, MONDAY, null)).hasMessageContaining("more than 100 times");
 
         // trips.txt has the last central directory header, whose size field is 22 bytes before its name.
@@ -159,9 +207,19 @@ class GtfsImportTests {
         assertThatThrownBy(() -> read(zipFile, MONDAY, MONDAY, null)).hasMessageContaining("declared size");
     }
 
-    private void putTwoStopTrips(String firstRow, String firstStop, String firstHour, String secondRow, String secondStop, String secondHour) {
-        feed.putTrips(firstRow, secondRow).putStopTimes(
-                "t1,%s:00:00,,%s,1".formatted(firstHour, firstStop), "t1,12:00:00,,c,2", "t2,%s:00:00,,%s,1".formatted(secondHour, secondStop), "t2,12:00:00,,c,2");
+    private void putTwoStopTrips(
+            String firstRow,
+            String firstStop,
+            String firstHour,
+            String secondRow,
+            String secondStop,
+            String secondHour) {
+        feed.putTrips(firstRow, secondRow)
+                .putStopTimes(
+                        "t1,%s:00:00,,%s,1".formatted(firstHour, firstStop),
+                        "t1,12:00:00,,c,2",
+                        "t2,%s:00:00,,%s,1".formatted(secondHour, secondStop),
+                        "t2,12:00:00,,c,2");
     }
 
     private void assertError(FeedBuilder invalidFeed, String expectedMessage) {
@@ -176,20 +234,32 @@ class GtfsImportTests {
 
     private static Timetable read(Path path, String from, String to, Duration scheduleOffset) {
         try (Feed opened = Feed.open(path, UTF_8)) {
-            return GtfsImport.readTimetable(opened, new ImportSettings(
-                    new DateRange(LocalDate.parse(from), LocalDate.parse(to)), RollingStock.load(null, null, UTF_8), ImportSettings.RAIL_ROUTE_TYPES, scheduleOffset, scheduleOffset));
+            return GtfsImport.readTimetable(
+                    opened,
+                    new ImportSettings(
+                            new DateRange(LocalDate.parse(from), LocalDate.parse(to)),
+                            RollingStock.load(null, null, UTF_8),
+                            ImportSettings.RAIL_ROUTE_TYPES,
+                            scheduleOffset,
+                            scheduleOffset));
         }
     }
 
     private List<String> listTrains() throws IOException {
-        return read(MONDAY, MONDAY).departures().stream().map(definition -> definition.id().getTrain()).toList();
+        return read(MONDAY, MONDAY).departures().stream()
+                .map(definition -> definition.id().getTrain())
+                .toList();
     }
 
     private static List<String> listIds(Timetable timetable) {
-        return timetable.departures().stream().map(definition -> definition.id().toString()).toList();
+        return timetable.departures().stream()
+                .map(definition -> definition.id().toString())
+                .toList();
     }
 
     private static List<String> listArrivals(Timetable timetable) {
-        return timetable.departures().getFirst().stops().stream().map(stop -> String.valueOf(stop.arrivalTime())).toList();
+        return timetable.departures().getFirst().stops().stream()
+                .map(stop -> String.valueOf(stop.arrivalTime()))
+                .toList();
     }
 }

@@ -25,9 +25,13 @@ class RollingStockTests {
 
     @Test
     void expandsCountsRangesAndFurtherRows() throws IOException {
-        RollingStock stock = load("small,2,,2,\nnight,sleeper,Berths,,\"1A..2B, 09 - 10\"\nNight,sleeper,berths,1,X", "7,A,small\n7,B,NIGHT");
-        assertThat(stock.getCoaches("7", "7")).containsExactly(
-                Coach.createNumbered("A", "2", 2), new Coach("B", "sleeper", Coach.Kind.BERTHS, List.of("1A", "1B", "2A", "2B", "09", "10", "X")));
+        RollingStock stock = load(
+                "small,2,,2,\nnight,sleeper,Berths,,\"1A..2B, 09 - 10\"\nNight,sleeper,berths,1,X",
+                "7,A,small\n7,B,NIGHT");
+        assertThat(stock.getCoaches("7", "7"))
+                .containsExactly(
+                        Coach.createNumbered("A", "2", 2),
+                        new Coach("B", "sleeper", Coach.Kind.BERTHS, List.of("1A", "1B", "2A", "2B", "09", "10", "X")));
     }
 
     @Test
@@ -52,16 +56,22 @@ class RollingStockTests {
         assertError("x,2,,2,\nx,1,,,9", DEFAULT_COMPOSITION, "layouts.csv line 3: layout='x'");
         assertError("x,2,,2,", "7,A,y", "compositions.csv line 2: layout='y'");
         assertError("x,2,,2,", "7,A,x\n7,A,x", "compositions.csv line 3: coach='A'");
-        assertError("x,2,,2,", IntStream.range(0, 33).mapToObj(index -> "7," + index + ",x\n").collect(Collectors.joining()), "line 34: train='7'");
+        assertError(
+                "x,2,,2,",
+                IntStream.range(0, 33).mapToObj(index -> "7," + index + ",x\n").collect(Collectors.joining()),
+                "line 34: train='7'");
     }
 
     private void assertError(String layouts, String compositions, String expectedMessage) {
-        assertThatThrownBy(() -> load(layouts, compositions)).isInstanceOf(InputException.class).hasMessageContaining(expectedMessage);
+        assertThatThrownBy(() -> load(layouts, compositions))
+                .isInstanceOf(InputException.class)
+                .hasMessageContaining(expectedMessage);
     }
 
     private RollingStock load(String layouts, String compositions) throws IOException {
         return RollingStock.load(
-                Files.writeString(directory.resolve("layouts.csv"), "layout,class,kind,seat_count,seat_labels\n" + layouts),
+                Files.writeString(
+                        directory.resolve("layouts.csv"), "layout,class,kind,seat_count,seat_labels\n" + layouts),
                 Files.writeString(directory.resolve("compositions.csv"), "train,coach,layout\n" + compositions),
                 UTF_8);
     }
