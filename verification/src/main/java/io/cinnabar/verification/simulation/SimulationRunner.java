@@ -16,7 +16,7 @@ public final class SimulationRunner {
     /** A run ends early after this many failed seeds. */
     private static final int MAX_FAILURE_COUNT = 100;
 
-    /** @param failures the outcomes with a violation, by seed */
+    /** The totals of a run. {@code failures} holds the outcomes with a violation, by seed. */
     public record Report(long seedCount, Counters counters, List<Simulation.Outcome> failures) {}
 
     private final long endSeed;
