@@ -1,7 +1,6 @@
 package io.cinnabar.engine;
 
 import io.cinnabar.protocol.ByteWriter;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * One segment, restricted to the parts that a request declared; any other access throws {@link IllegalStateException}.
@@ -15,13 +14,13 @@ public interface SegmentAccess {
     int getPartLength(int part);
 
     /** Points {@code view} at the part, until it is resized. The caller must not write through it. */
-    void wrapForRead(int part, UnsafeBuffer view);
+    void wrapForRead(int part, PartBuffer view);
 
     /** Points {@code view} at the part, until it is resized. */
-    void wrapForWrite(int part, UnsafeBuffer view);
+    void wrapForWrite(int part, PartBuffer view);
 
     /** Sets the part's length in amortized constant time per byte, zeroes added bytes, and wraps it for writing. */
-    void resizePart(int part, int length, UnsafeBuffer view);
+    void resizePart(int part, int length, PartBuffer view);
 
     /** Returns the bytes in the part's details, including records that the state machine no longer refers to. */
     int getDetailsLength(int part);

@@ -29,6 +29,11 @@ public interface StateMachine {
     /** Returns whether a valid command needs the admin role rather than the sell role. */
     boolean isAdministrative(byte[] array, int offset);
 
+    /** Reports what a valid request will probably access in the segment of its key at {@code keyIndex}. */
+    default void listAccesses(byte[] array, int offset, int keyIndex, boolean isCommand, AccessHints hints) {
+        hints.addParts(Envelope.ALL_PARTS, 1);
+    }
+
     /** Executes a command and appends its result. */
     void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result);
 

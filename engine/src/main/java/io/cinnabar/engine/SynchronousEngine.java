@@ -4,6 +4,7 @@ import io.cinnabar.engine.segment.DamagedSegmentException;
 import io.cinnabar.engine.segment.DetailsDescriptor;
 import io.cinnabar.engine.segment.DetailsLoader;
 import io.cinnabar.engine.segment.MemoryUsage;
+import io.cinnabar.engine.segment.Prefetcher;
 import io.cinnabar.engine.segment.RequestContext;
 import io.cinnabar.engine.segment.SegmentHead;
 import io.cinnabar.engine.segment.SegmentInstallation;
@@ -32,10 +33,8 @@ public final class SynchronousEngine implements AutoCloseable {
     private final SegmentTable table;
     private final SnapshotRegistry snapshots;
     private final RequestContext context;
+    private final Prefetcher prefetcher;
     private long entryIndex;
-
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
-    private int prefetchSum;
 
     public SynchronousEngine(StateMachine stateMachine) {
         this.stateMachine = stateMachine;
@@ -43,6 +42,7 @@ public final class SynchronousEngine implements AutoCloseable {
         this.table = new SegmentTable(memory);
         this.snapshots = new SnapshotRegistry(memory, Runnable::run, Runnable::run);
         this.context = new RequestContext(memory);
+        this.prefetcher = new Prefetcher(stateMachine);
     }
 
     /** Executes a valid command as an entry of its own, and appends its result. */
@@ -73,22 +73,20 @@ public final class SynchronousEngine implements AutoCloseable {
     }
 
     /**
-     * Loads what {@code count} adjacent envelopes declare into the processor's cache, as a worker of {@link Engine}
-     * does, so that their cache misses overlap. About 16 are best.
+     * Loads the memory of {@code count} valid, adjacent requests into the processor's cache, as a worker of
+     * {@link Engine} does, so that their cache misses overlap. About 32 are best.
      */
-    public void prefetch(byte[] array, int offset, int count) {
+    public void prefetch(byte[] array, int offset, int count, boolean isCommand) {
         requireOpen();
         int envelopeOffset = offset;
         for (int index = 0; index < count; index++) {
             for (int keyIndex = 0; keyIndex < Envelope.getKeyCount(array, envelopeOffset); keyIndex++) {
                 int id = table.findId(Envelope.getSegmentKey(array, envelopeOffset, keyIndex));
-                if (id != SegmentTable.ABSENT_ID) {
-                    long partMask = Envelope.getPartMask(array, envelopeOffset, keyIndex);
-                    prefetchSum += table.getSegment(id).prefetchParts(partMask | 1L << Envelope.HEADER_PART);
-                }
+                prefetcher.addRequest(id, table.getSegment(id), 0, array, envelopeOffset, keyIndex, isCommand);
             }
             envelopeOffset += Envelope.getLength(array, envelopeOffset);
         }
+        prefetcher.load(table.getSegmentsById());
     }
 
     /** Executes a valid read, and appends its result. */

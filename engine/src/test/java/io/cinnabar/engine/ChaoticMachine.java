@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
 import org.agrona.collections.IntArrayList;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * A state machine whose every write and result depends on all that the request may read, so any reordering of
@@ -18,7 +17,7 @@ class ChaoticMachine implements StateMachine {
     static final int DETAILS_PART = 5;
     static final long DETAILS_PART_MASK = 0b11L << DETAILS_PART;
 
-    private final UnsafeBuffer view = new UnsafeBuffer(0, 0);
+    private final PartBuffer view = new PartBuffer();
     private final ByteWriter records = new ByteWriter();
     private final LongConsumer midCommandHook;
 
@@ -133,10 +132,10 @@ class ChaoticMachine implements StateMachine {
                 continue;
             }
             segment.wrapForRead(part, view);
-            for (int index = 0; index < view.capacity(); index++) {
+            for (int index = 0; index < view.getLength(); index++) {
                 hash = 31 * hash + view.getByte(index);
             }
-            hash = 31 * (31 * hash + view.capacity()) + segment.getDetailsLength(part);
+            hash = 31 * (31 * hash + view.getLength()) + segment.getDetailsLength(part);
             if (includesRecords) {
                 readRecords(segment, part);
                 hash += Arrays.hashCode(records.toByteArray());
@@ -151,7 +150,7 @@ class ChaoticMachine implements StateMachine {
         } else {
             segment.wrapForWrite(part, view);
         }
-        view.putLong(random.nextInt(view.capacity() - Long.BYTES + 1), random.nextLong());
+        view.putLong(random.nextInt(view.getLength() - Long.BYTES + 1), random.nextLong());
         if (hasDetails(part)) {
             mutateDetails(segment, part, random);
         }

@@ -13,7 +13,6 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.function.Consumer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +20,7 @@ final class SegmentAccessTest {
     private static final long KEY = 42;
     private static final int PART = ChaoticMachine.DETAILS_PART;
 
-    private final UnsafeBuffer view = new UnsafeBuffer(0, 0);
+    private final PartBuffer view = new PartBuffer();
     private final DelegatingMachine machine = new DelegatingMachine();
     private final SynchronousEngine engine = new SynchronousEngine(machine);
 
@@ -67,20 +66,22 @@ final class SegmentAccessTest {
     void resizeKeepsContentAndZeroesAddedBytes() {
         execute(1L << 8, segment -> {
             segment.resizePart(8, 16, view);
-            view.setMemory(0, 16, (byte) 7);
+            view.putLong(0, 0x0707070707070707L);
+            view.putLong(8, 0x0707070707070707L);
             segment.resizePart(8, 2, view);
             segment.resizePart(8, 100_000, view);
             byte[] expected = new byte[100_000];
             expected[0] = expected[1] = 7;
-            byte[] actual = new byte[view.capacity()];
-            view.getBytes(0, actual);
+            byte[] actual = new byte[view.getLength()];
+            view.getBytes(0, actual, 0, actual.length);
             assertThat(actual).isEqualTo(expected);
         });
         assertThat(engine.getMemoryUsage().mutableBytes()).isEqualTo(100_000);
         assertThat(engine.getMemoryUsage().allocatedBytes()).isLessThan(115_000);
 
         execute(1L << 8, segment -> segment.resizePart(8, 10, view));
-        assertThat(engine.getMemoryUsage().allocatedBytes()).isLessThan(200);
+        // The directory and a small block remain.
+        assertThat(engine.getMemoryUsage().allocatedBytes()).isLessThan(1000);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.cinnabar.inventory;
 
+import io.cinnabar.engine.AccessHints;
 import io.cinnabar.engine.ExecutionContext;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.deduplication.DeduplicatingStateMachine;
@@ -53,6 +54,11 @@ public final class InventoryStateMachine implements StateMachine {
     public boolean isAdministrative(byte[] array, int offset) {
         return Opcode.read(new ByteReader(array, Envelope.getCommandBodyOffset(array, offset), 1))
                 .isAdministrative();
+    }
+
+    @Override
+    public void listAccesses(byte[] array, int offset, int keyIndex, boolean isCommand, AccessHints hints) {
+        RequestAccesses.listAccesses(array, offset, isCommand, hints);
     }
 
     @Override

@@ -2,7 +2,6 @@ package io.cinnabar.inventory;
 
 import io.cinnabar.engine.table.RecordTable;
 import io.cinnabar.inventory.state.BookingDraft;
-import io.cinnabar.inventory.state.CoachOccupancy;
 import io.cinnabar.inventory.state.DepartureCursor;
 import io.cinnabar.inventory.state.DepartureHeader;
 import io.cinnabar.inventory.state.Line;
@@ -112,10 +111,15 @@ final class LineAllocator {
                 return Cause.SEAT_NOT_FOUND;
             }
         }
+        long freeSeats = 0;
         for (int index = 0; index < line.seatCount; index++) {
-            CoachOccupancy coach = departures.getCoachForWrite(Line.getCoachIndex(line.seats[index]));
-            int seatIndex = Line.getSeatIndex(line.seats[index]);
-            if (coach.isBlocked(seatIndex) || coach.isOccupied(seatIndex, line.fromStop, line.toStop)) {
+            char seat = line.seats[index];
+            if (index == 0 || seat / Long.SIZE != line.seats[index - 1] / Long.SIZE) {
+                freeSeats = departures
+                        .getCoachForWrite(Line.getCoachIndex(seat))
+                        .getFreeSeats(Line.getSeatIndex(seat) / Long.SIZE, line.fromStop, line.toStop);
+            }
+            if ((freeSeats & 1L << seat) == 0) {
                 return Cause.SEAT_UNAVAILABLE;
             }
         }

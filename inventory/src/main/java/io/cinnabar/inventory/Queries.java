@@ -127,15 +127,31 @@ final class Queries {
 
     private static void writeSeatStates(
             ByteWriter result, CoachOccupancy coach, int seatCount, int fromStop, int toStop) {
-        int statesOffset = result.getLength();
+        int statesOffset = result.reserve(seatCount);
+        byte[] states = result.getArray();
         for (int seatIndex = 0; seatIndex < seatCount; seatIndex++) {
-            SeatMap.State unoccupiedState = coach.isBlocked(seatIndex) ? SeatMap.State.BLOCKED : SeatMap.State.FREE;
-            result.writeEnum(coach.isOccupied(seatIndex, fromStop, toStop) ? SeatMap.State.HELD : unoccupiedState);
+            SeatMap.State state = coach.isBlocked(seatIndex) ? SeatMap.State.BLOCKED : SeatMap.State.FREE;
+            states[statesOffset + seatIndex] = (byte) state.ordinal();
         }
+        markOccupiedSeats(states, statesOffset, coach, seatCount, fromStop, toStop, SeatMap.State.HELD);
         coach.ignoreHolds();
-        for (int seatIndex = 0; seatIndex < seatCount; seatIndex++) {
-            if (coach.isOccupied(seatIndex, fromStop, toStop)) {
-                result.getArray()[statesOffset + seatIndex] = (byte) SeatMap.State.SOLD.ordinal();
+        markOccupiedSeats(states, statesOffset, coach, seatCount, fromStop, toStop, SeatMap.State.SOLD);
+    }
+
+    private static void markOccupiedSeats(
+            byte[] states,
+            int offset,
+            CoachOccupancy coach,
+            int seatCount,
+            int fromStop,
+            int toStop,
+            SeatMap.State state) {
+        for (int wordIndex = 0; wordIndex < coach.getWordCount(); wordIndex++) {
+            for (long seats = coach.getOccupiedSeats(wordIndex, fromStop, toStop); seats != 0; seats &= seats - 1) {
+                int seatIndex = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(seats);
+                if (seatIndex < seatCount) {
+                    states[offset + seatIndex] = (byte) state.ordinal();
+                }
             }
         }
     }

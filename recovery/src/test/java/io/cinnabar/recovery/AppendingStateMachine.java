@@ -1,20 +1,20 @@
 package io.cinnabar.recovery;
 
 import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.PartBuffer;
 import io.cinnabar.engine.SegmentAccess;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Envelope;
 import java.util.Arrays;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** Folds each command into a part of its segments, and appends details, so that any missed command shows. */
 final class AppendingStateMachine implements StateMachine {
     private static final int PART = Envelope.FIRST_APPLICATION_PART;
     private static final int COMPACTION_INTERVAL = 23;
 
-    private final UnsafeBuffer view = new UnsafeBuffer();
+    private final PartBuffer view = new PartBuffer();
 
     static byte[] encodeCommand(long[] keys, int value, int partLength, int detailsLength) {
         ByteWriter writer = new ByteWriter();

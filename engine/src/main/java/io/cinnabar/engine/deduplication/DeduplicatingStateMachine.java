@@ -2,14 +2,15 @@ package io.cinnabar.engine.deduplication;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.cinnabar.engine.AccessHints;
 import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.PartBuffer;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.table.RecordTable;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Hashes;
 import io.cinnabar.protocol.ResultCode;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Stores each command's result in a result part of its home segment until the command's deadline, answers a retry from
@@ -61,6 +62,15 @@ public final class DeduplicatingStateMachine implements StateMachine {
     }
 
     @Override
+    public void listAccesses(byte[] array, int offset, int keyIndex, boolean isCommand, AccessHints hints) {
+        if (isCommand && keyIndex == 0) {
+            long idLow = Envelope.getRequestIdLow(array, offset);
+            hints.addRecord(Envelope.getResultPart(idLow), Envelope.getRequestIdHigh(array, offset), idLow);
+        }
+        delegate.listAccesses(array, offset, keyIndex, isCommand, hints);
+    }
+
+    @Override
     public void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
         long logTime = context.getLogTime();
         long deadline = Envelope.getDeadline(array, offset);
@@ -105,7 +115,7 @@ public final class DeduplicatingStateMachine implements StateMachine {
     }
 
     private void answerRetry(int record, int fingerprint, long deadline, ByteWriter result) {
-        UnsafeBuffer buffer = results.getBuffer();
+        PartBuffer buffer = results.getBuffer();
         if (buffer.getInt(record + FINGERPRINT_OFFSET) != fingerprint) {
             result.writeEnum(ResultCode.REQUEST_ID_REUSED);
             return;
@@ -122,10 +132,10 @@ public final class DeduplicatingStateMachine implements StateMachine {
 
     private void putDeadline(int record, long deadline) {
         results.getBuffer().putInt(record, (int) deadline);
-        results.getBuffer().putShort(record + Integer.BYTES, (short) (deadline >>> Integer.SIZE));
+        results.getBuffer().putChar(record + Integer.BYTES, (char) (deadline >>> Integer.SIZE));
     }
 
-    private static long getDeadline(UnsafeBuffer buffer, int record) {
+    private static long getDeadline(PartBuffer buffer, int record) {
         return buffer.getLong(record) & DEADLINE_MASK;
     }
 

@@ -28,6 +28,8 @@ final class Batch {
     static final int EXCLUSIVE = 1 << 1;
     /** Must copy the segment for the open snapshots first. */
     static final int PRESERVING = 1 << 2;
+    /** Waits for an installation or a handoff, until which another thread may be changing the segment. */
+    static final int AWAITING = 1 << 3;
 
     static final int RECORD_BYTES = 32;
 
@@ -35,6 +37,7 @@ final class Batch {
     static final long NO_REFERENCE = 0;
 
     private static final VarHandle WORD = MethodHandles.arrayElementVarHandle(long[].class);
+    private static final boolean[] NO_FLAGS = {};
     private static final int ACCESS_BITS = 24;
     private static final int RECORD_WORDS = RECORD_BYTES / Long.BYTES;
 
@@ -72,6 +75,9 @@ final class Batch {
     /** Set by the late scheduler: the edges into this batch's operations. */
     long @Nullable [] edges;
 
+    /** Of a sweep, by access: whether the worker left the segment empty. */
+    final boolean[] isEmptied;
+
     /** What this batch counts for in the window. */
     long byteCount;
 
@@ -86,6 +92,7 @@ final class Batch {
         this.logTime = source.logTime();
         this.snapshotEpoch = source.snapshotEpoch();
         this.results = results;
+        this.isEmptied = kind == Kind.SWEEP ? new boolean[expectedAccessCount] : NO_FLAGS;
         this.words = new long[expectedAccessCount * RECORD_WORDS + TRAILER_WORDS];
     }
 

@@ -228,7 +228,7 @@ public final class Dispatcher {
                 continue;
             }
             if (demandsById[id] == NOT_DEMANDED) {
-                batch.addFlags(access, Batch.EXCLUSIVE);
+                batch.addFlags(access, Batch.EXCLUSIVE | Batch.AWAITING);
                 batch.addDependencies(batch.getOperation(access), 1);
                 waitingAccesses.addInt(access);
             }
@@ -255,8 +255,7 @@ public final class Dispatcher {
     private void removeEmptySegments(Batch sweep) {
         for (int access = 0; access < sweep.getAccessCount(); access++) {
             int id = sweep.getSegmentId(access);
-            if (activity.getLastSequence(id) == sweep.sequence
-                    && table.getSegment(id).isEmpty()) {
+            if (sweep.isEmptied[access] && activity.getLastSequence(id) == sweep.sequence) {
                 table.remove(id);
                 activity.clearRequests(id);
             }

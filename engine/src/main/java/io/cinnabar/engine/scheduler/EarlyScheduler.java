@@ -82,7 +82,7 @@ final class EarlyScheduler implements Scheduler {
     private static void addHandoffAccess(Batch handoffs, int keyIndex, int segmentId, int worker) {
         int access = handoffs.addAccess(0, 0, keyIndex, 2, Envelope.ALL_PARTS);
         handoffs.setSegmentId(access, segmentId);
-        handoffs.addFlags(access, Batch.EXCLUSIVE);
+        handoffs.addFlags(access, Batch.EXCLUSIVE | Batch.AWAITING);
         handoffs.setWorker(access, worker);
     }
 

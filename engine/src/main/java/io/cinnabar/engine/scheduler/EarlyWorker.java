@@ -35,7 +35,7 @@ final class EarlyWorker extends Worker {
         this.workerIndex = workerIndex;
         this.workers = workers;
         this.runner = new OperationRunner(environment, workerIndex);
-        this.stream = new AccessStream(queue, batches, parkedSegments::containsKey);
+        this.stream = new AccessStream(queue, batches, runner, this::getHeldMask);
     }
 
     /** Asks this worker to run an operation whose accesses have all arrived. Called on any thread. */
@@ -143,6 +143,11 @@ final class EarlyWorker extends Worker {
             // A release can only be handled after this, since this thread handles it.
             hold(batch.getSegmentId(access), batch.getMask(access));
         }
+    }
+
+    private long getHeldMask(int segmentId) {
+        ParkedSegment segment = parkedSegments.get(segmentId);
+        return segment == null ? 0 : segment.heldMask;
     }
 
     private void hold(int segmentId, long mask) {

@@ -1,6 +1,7 @@
 package io.cinnabar.engine.scheduler;
 
 import io.cinnabar.engine.StateMachine;
+import io.cinnabar.engine.segment.Prefetcher;
 import io.cinnabar.engine.segment.RequestContext;
 import io.cinnabar.engine.segment.Segment;
 import io.cinnabar.engine.snapshot.SnapshotRegistry;
@@ -17,6 +18,7 @@ final class OperationRunner {
     private final SnapshotRegistry snapshots;
     private final Consumer<Batch> completionHandler;
     private final RequestContext context;
+    private final Prefetcher prefetcher;
     private final ByteWriter result = new ByteWriter();
     private @Nullable Batch countedBatch;
     private int completedAccessCount;
@@ -27,10 +29,33 @@ final class OperationRunner {
         this.snapshots = environment.snapshots();
         this.completionHandler = environment.completionHandler();
         this.context = new RequestContext(environment.memory());
+        this.prefetcher = new Prefetcher(stateMachine);
     }
 
     static Segment getSegment(Batch batch, int access) {
         return Objects.requireNonNull(batch.segmentsById[batch.getSegmentId(access)]);
+    }
+
+    /** Adds an access to the next {@link #prefetch}. Until then, other threads may write only {@code busyMask}. */
+    void addPrefetch(Batch batch, int access, long busyMask) {
+        switch (batch.kind) {
+            case COMMANDS, READS ->
+                prefetcher.addRequest(
+                        batch.getSegmentId(access),
+                        getSegment(batch, access),
+                        busyMask,
+                        batch.array,
+                        batch.getEnvelopeOffset(access),
+                        batch.getKeyIndex(access),
+                        batch.kind == Batch.Kind.COMMANDS);
+            case SWEEP -> prefetcher.addSweep(batch.getSegmentId(access), getSegment(batch, access), busyMask);
+            case HANDOFF -> {}
+        }
+    }
+
+    /** Loads the memory of the added accesses, none of which is newer than {@code newestBatch}. */
+    void prefetch(Batch newestBatch) {
+        prefetcher.load(newestBatch.segmentsById);
     }
 
     void execute(Batch batch, int operation) {
@@ -40,7 +65,10 @@ final class OperationRunner {
         }
         switch (batch.kind) {
             case COMMANDS, READS -> executeRequest(batch, operation);
-            case SWEEP -> sweep(batch, operation);
+            case SWEEP -> {
+                sweep(batch, operation);
+                batch.isEmptied[operation] = getSegment(batch, operation).isEmpty();
+            }
             case HANDOFF -> {}
         }
     }

@@ -3,16 +3,26 @@ package io.cinnabar.engine.segment;
 import static io.cinnabar.engine.segment.DetailsRecords.RECORD_HEADER_BYTES;
 
 import io.cinnabar.protocol.ByteWriter;
+import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.UnsafeApi;
 
 /**
- * One generation of a part's details: a prefix that may still be on disk, and a resident tail that grows.
+ * One generation of a part's details: a prefix that may still be on disk, and a resident tail. The tail is a
+ * list of extents, each with whole records, so an append never copies earlier ones.
  *
  * <p>The request that holds the part appends and reads without a lock. Snapshots hold a reference and read only below
- * the length at their point; the monitor keeps the tail from moving while they do.
+ * the length at their point; they take the monitor to look up an extent.
  */
 public final class Details {
+    // The words of an extent.
+    private static final int ADDRESS = 0;
+    private static final int RANGE = 1; // capacity << 32 | offset in the details
+    private static final int EXTENT_WORDS = 2;
+
+    private static final int MIN_EXTENT_BYTES = 512;
+    private static final long[] NO_EXTENTS = {};
+
     private final SegmentMemory memory;
     private final long key;
     private final int part;
@@ -22,8 +32,10 @@ public final class Details {
     private final DetailsLoader loader;
 
     private volatile long prefixAddress;
-    private long tailAddress;
-    private int tailCapacity;
+    private long[] extents = NO_EXTENTS;
+    private int extentCount;
+    private long appendAddress;
+    private int spareBytes;
     private int length;
     private long hash;
     private int referenceCount = 1;
@@ -69,11 +81,21 @@ public final class Details {
     int appendRecord(byte[] source, int sourceOffset, int contentLength) {
         int detailsOffset = length;
         long recordHash = DetailsRecords.hashRecord(detailsOffset, source, sourceOffset, contentLength);
-        long address = extendTail(RECORD_HEADER_BYTES + contentLength);
+        int recordBytes = RECORD_HEADER_BYTES + contentLength;
+        if (recordBytes > spareBytes) {
+            // A multiple of the record's size wastes nothing if later records have that size too.
+            addExtent(Math.ceilDiv(Math.max(MIN_EXTENT_BYTES, length >> 3), recordBytes) * recordBytes);
+        }
+        long address = extendTail(recordBytes);
         UnsafeApi.putInt(address, contentLength);
         SegmentMemory.copyIn(source, sourceOffset, address + RECORD_HEADER_BYTES, contentLength);
         hash += recordHash;
         return detailsOffset;
+    }
+
+    /** Adds the memory that an append of {@code byteCount} bytes would write to. */
+    void listAppendLines(int byteCount, CacheLines lines) {
+        lines.addRange(appendAddress, Math.min(byteCount, spareBytes));
     }
 
     void readRecord(int detailsOffset, ByteWriter target) {
@@ -91,6 +113,7 @@ public final class Details {
             newLength = Math.addExact(newLength, RECORD_HEADER_BYTES + contentLength);
         }
         Details compacted = createEmpty(memory, key, part, newGeneration);
+        compacted.addExtent(newLength);
         long targetAddress = compacted.extendTail(newLength);
         int newOffset = 0;
         for (int index = 0; index < count; index++) {
@@ -107,19 +130,20 @@ public final class Details {
     /** Allocates the tail of details that are being installed, up to {@code newLength}. */
     void reserveSuffix(int newLength) {
         // With no spare capacity, the first append after a transfer would copy the whole suffix.
-        resizeTail(SegmentMemory.getGrownCapacity(newLength - prefixLength));
-        length = newLength;
+        if (newLength > prefixLength) {
+            addExtent(newLength - prefixLength);
+            extendTail(newLength - prefixLength);
+        }
     }
 
     void writeSuffix(int detailsOffset, byte[] source, int sourceOffset, int byteCount) {
         Objects.checkFromIndexSize(detailsOffset - prefixLength, byteCount, length - prefixLength);
-        SegmentMemory.copyIn(source, sourceOffset, tailAddress + detailsOffset - prefixLength, byteCount);
+        SegmentMemory.copyIn(source, sourceOffset, appendAddress - (length - detailsOffset), byteCount);
     }
 
     void verifySuffix(long expectedHash) {
-        int suffixLength = length - prefixLength;
-        hash = prefixHash + DetailsRecords.hashMemory(prefixLength, tailAddress, suffixLength);
-        DetailsRecords.checkHash(prefixLength, suffixLength, hash, expectedHash);
+        hash = prefixHash + hashTail(length);
+        DetailsRecords.checkHash(prefixLength, length - prefixLength, hash, expectedHash);
     }
 
     /** Makes the prefix resident, unless it is or these details are freed. Holds no lock while {@code source} runs. */
@@ -157,19 +181,17 @@ public final class Details {
             loadPrefix(loader);
             SegmentMemory.copyOut(prefixAddress + detailsOffset, target.getArray(), targetOffset, prefixBytes);
         }
-        synchronized (this) {
-            long address = tailAddress + detailsOffset + prefixBytes - prefixLength;
-            SegmentMemory.copyOut(address, target.getArray(), targetOffset + prefixBytes, byteCount - prefixBytes);
-        }
+        forEachTailRange(detailsOffset + prefixBytes, detailsOffset + byteCount, (offset, address, rangeBytes) -> {
+            SegmentMemory.copyOut(address, target.getArray(), targetOffset + offset - detailsOffset, rangeBytes);
+            return 0;
+        });
     }
 
     /** Hashes the first {@code byteCount} bytes anew, except for a non-resident prefix. The caller holds a reference. */
     public long computeHash(int byteCount) {
         long address = prefixAddress;
         long actualPrefixHash = address == 0 ? prefixHash : DetailsRecords.hashMemory(0, address, prefixLength);
-        synchronized (this) {
-            return actualPrefixHash + DetailsRecords.hashMemory(prefixLength, tailAddress, byteCount - prefixLength);
-        }
+        return actualPrefixHash + hashTail(byteCount);
     }
 
     /** Adds a reference, unless these details are freed. */
@@ -188,7 +210,10 @@ public final class Details {
         if (--referenceCount > 0) {
             return;
         }
-        resizeTail(0);
+        for (int extent = 0; extent < extentCount; extent++) {
+            memory.free(
+                    extents[extent * EXTENT_WORDS + ADDRESS], extents[extent * EXTENT_WORDS + RANGE] >>> Integer.SIZE);
+        }
         if (prefixAddress == 0) {
             memory.addNonResidentBytes(-prefixLength);
         } else {
@@ -213,26 +238,85 @@ public final class Details {
             address = prefixAddress + detailsOffset;
             limit = prefixLength;
         } else {
-            address = tailAddress + detailsOffset - prefixLength;
-            limit = length;
+            int extent = findExtent(Objects.checkIndex(detailsOffset, length));
+            address = getAddress(extent, detailsOffset);
+            limit = getEndOffset(extent, length);
         }
         Objects.checkFromIndexSize(detailsOffset, RECORD_HEADER_BYTES, limit);
         Objects.checkFromIndexSize(detailsOffset + RECORD_HEADER_BYTES, UnsafeApi.getInt(address), limit);
         return address;
     }
 
-    /** Adds {@code byteCount} unspecified bytes and returns their address. */
+    /** Adds {@code byteCount} unspecified bytes to the last extent, and returns their address. */
     private long extendTail(int byteCount) {
-        int tailLength = length - prefixLength;
         length = Math.addExact(length, byteCount);
-        if (tailLength + byteCount > tailCapacity) {
-            resizeTail(SegmentMemory.getGrownCapacity(tailLength + byteCount));
-        }
-        return tailAddress + tailLength;
+        spareBytes -= byteCount;
+        appendAddress += byteCount;
+        return appendAddress - byteCount;
     }
 
-    private synchronized void resizeTail(int capacity) {
-        tailAddress = memory.reallocate(tailAddress, tailCapacity, capacity);
-        tailCapacity = capacity;
+    private synchronized void addExtent(int capacity) {
+        int base = extentCount * EXTENT_WORDS;
+        if (base == extents.length) {
+            extents = Arrays.copyOf(extents, 2 * base + 2 * EXTENT_WORDS);
+        }
+        appendAddress = memory.allocate(capacity);
+        spareBytes = capacity;
+        extents[base + ADDRESS] = appendAddress;
+        extents[base + RANGE] = (long) capacity << Integer.SIZE | length;
+        extentCount++;
+    }
+
+    /** Returns the last extent that starts at or before {@code detailsOffset}, which is in the tail. */
+    private int findExtent(int detailsOffset) {
+        int low = 0;
+        for (int high = extentCount - 1; low < high; ) {
+            int middle = (low + high + 1) >>> 1;
+            if (getStartOffset(middle) <= detailsOffset) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
+    }
+
+    private int getStartOffset(int extent) {
+        return (int) extents[extent * EXTENT_WORDS + RANGE];
+    }
+
+    /** Returns the end of the extent's records, or {@code limit} if that is lower. It must not exceed the length. */
+    private int getEndOffset(int extent, int limit) {
+        return extent + 1 == extentCount ? limit : Math.min(limit, getStartOffset(extent + 1));
+    }
+
+    private long getAddress(int extent, int detailsOffset) {
+        return extents[extent * EXTENT_WORDS + ADDRESS] + detailsOffset - getStartOffset(extent);
+    }
+
+    private long hashTail(int endOffset) {
+        return forEachTailRange(prefixLength, endOffset, DetailsRecords::hashMemory);
+    }
+
+    /** Visits a range of the tail extent by extent, without the monitor, and returns the sum of the results. */
+    private long forEachTailRange(int startOffset, int endOffset, RangeVisitor visitor) {
+        long sum = 0;
+        for (int offset = startOffset; offset < endOffset; ) {
+            long address;
+            int byteCount;
+            synchronized (this) {
+                int extent = findExtent(offset);
+                address = getAddress(extent, offset);
+                byteCount = getEndOffset(extent, endOffset) - offset;
+            }
+            sum += visitor.visit(offset, address, byteCount);
+            offset += byteCount;
+        }
+        return sum;
+    }
+
+    @FunctionalInterface
+    private interface RangeVisitor {
+        long visit(int detailsOffset, long address, int byteCount);
     }
 }

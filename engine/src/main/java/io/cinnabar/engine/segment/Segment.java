@@ -8,24 +8,22 @@ import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The storage of one segment. Each non-empty part is one native block of {@code [i32 length][i32 capacity][bytes]}, so
- * requests on different parts write to no common memory.
+ * The storage of one segment: a {@link PartDirectory}, one native block per part, and the parts' details.
  *
  * <p>The scheduler gives each part to one request at a time. Methods that cover the whole segment need every part, or
  * the segment's monitor while a snapshot keeps writers out.
  */
 public final class Segment implements SegmentState {
-    private static final int CAPACITY_OFFSET = 4;
-    private static final int BLOCK_HEADER_BYTES = 8;
-    private static final int MAX_IDLE_CAPACITY = 128;
-    private static final long[] NO_PARTS = new long[Long.SIZE];
+    private static final int INITIAL_SPARE_BYTES = 40;
+    private static final int SPARE_BYTES = 128;
+    private static final int MAX_IDLE_BYTES = 1024;
     private static final @Nullable Details[] NO_DETAILS = new Details[Long.SIZE];
 
     private final long key;
     private final SegmentMemory memory;
-    private long[] blockAddresses = NO_PARTS;
+    private long directory = PartDirectory.EMPTY;
+    private long usedPartMask;
     private @Nullable Details[] detailsByRank = NO_DETAILS;
-    private long cachedHash = SegmentHead.ABSENT_HASH;
     private long snapshotEpoch;
 
     /** Creates a segment that may only be read until it gets contents by {@link #adopt}. */
@@ -36,7 +34,7 @@ public final class Segment implements SegmentState {
 
     static Segment createEmpty(long key, SegmentMemory memory) {
         Segment segment = new Segment(key, memory);
-        segment.blockAddresses = new long[memory.getPartCount()];
+        segment.directory = PartDirectory.allocate(memory);
         segment.detailsByRank = new Details[Long.bitCount(memory.getDetailsPartMask())];
         return segment;
     }
@@ -56,17 +54,22 @@ public final class Segment implements SegmentState {
 
     @Override
     public boolean isEmpty() {
-        return (getPartMask() | getDetailsMask()) == 0;
+        for (int part = 0; part < memory.getPartCount(); part++) {
+            if (getPartLength(part) != 0) {
+                return false;
+            }
+        }
+        return getDetailsMask() == 0;
     }
 
     @Override
     public long getHash(ByteWriter scratch) {
-        if (cachedHash == SegmentHead.ABSENT_HASH) {
+        if (getCachedHash() == SegmentHead.ABSENT_HASH) {
             scratch.truncate(0);
             copyHead(scratch);
-            cachedHash = SegmentHead.computeHash(scratch.getArray(), 0, scratch.getLength());
+            PartDirectory.setHash(directory, SegmentHead.computeHash(scratch.getArray(), 0, scratch.getLength()));
         }
-        return cachedHash;
+        return getCachedHash();
     }
 
     @Override
@@ -90,40 +93,41 @@ public final class Segment implements SegmentState {
         return details == null ? 0 : details.getLength();
     }
 
-    /**
-     * Loads the first bytes of the header and of the parts in {@code partMask} into the processor's cache. Returns a
-     * meaningless value that the caller must use, or the compiler removes the loads. No request may be running.
-     */
-    public int prefetchParts(long partMask) {
-        long[] addresses = blockAddresses;
-        int sum = 0;
-        for (long mask = partMask & memory.getPartMask(); mask != 0; mask &= mask - 1) {
-            long address = addresses[Long.numberOfTrailingZeros(mask)];
-            sum += address == 0 ? 0 : UnsafeApi.getInt(address);
-        }
-        return sum;
+    long getDirectory() {
+        return directory;
+    }
+
+    /** Returns the parts that have had a block. Concurrent requests may lose a bit, so this is only a hint. */
+    long getUsedPartMask() {
+        return usedPartMask;
     }
 
     int getPartLength(int part) {
-        long address = blockAddresses[part];
-        return address == 0 ? 0 : UnsafeApi.getInt(address);
+        return PartDirectory.getLength(PartDirectory.getEntry(directory, part));
     }
 
     long getPartAddress(int part) {
-        return blockAddresses[part] + BLOCK_HEADER_BYTES;
+        return PartDirectory.getAddress(PartDirectory.getEntry(directory, part));
     }
 
-    /** Sets the part's length. Added bytes are unspecified. */
-    void setPartLength(int part, int length) {
-        int capacity = getPartCapacity(part);
-        if (length == 0) {
-            setPartCapacity(part, 0);
-            return;
-        }
-        if (length > capacity || capacity - length > (length >> 1) + MAX_IDLE_CAPACITY) {
-            setPartCapacity(part, SegmentMemory.getGrownCapacity(length));
-        }
-        UnsafeApi.putInt(blockAddresses[part], length);
+    /** Returns whether a block suits a part of {@code length} bytes. A small one outlives its contents. */
+    static boolean isCapacitySuitable(int capacity, int length) {
+        return length <= capacity && capacity - length <= (length >> 1) + MAX_IDLE_BYTES;
+    }
+
+    /**
+     * Sets the part's length, with a new capacity. Added bytes are unspecified. A reallocation costs several cache
+     * misses, so a part that has grown once gets room for a few more records.
+     */
+    void reallocatePart(int part, int length) {
+        long entry = PartDirectory.getEntry(directory, part);
+        int oldCapacity = PartDirectory.getCapacity(entry);
+        long spareBytes = oldCapacity == 0 ? INITIAL_SPARE_BYTES + (length >> 4) : SPARE_BYTES + (length >> 3);
+        int capacity = length == 0 ? 0 : (int) Math.min(Integer.MAX_VALUE, length + spareBytes);
+        PartDirectory.setBlock(
+                entry, memory.reallocate(PartDirectory.getAddress(entry), oldCapacity, capacity), capacity);
+        PartDirectory.setLength(entry, length);
+        usedPartMask |= 1L << part;
     }
 
     @Nullable
@@ -150,22 +154,16 @@ public final class Segment implements SegmentState {
         return all;
     }
 
-    void invalidateHash() {
-        // The test keeps the cache line shared between workers that write different parts.
-        if (cachedHash != SegmentHead.ABSENT_HASH) {
-            cachedHash = SegmentHead.ABSENT_HASH;
-        }
-    }
-
     long getCachedHash() {
-        return cachedHash;
+        return PartDirectory.getHash(directory);
     }
 
     /** Takes over the contents of {@code source}, which must not be used again. */
     void adopt(Segment source, long hash) {
-        blockAddresses = source.blockAddresses;
+        directory = source.directory;
+        usedPartMask = source.usedPartMask;
         detailsByRank = source.detailsByRank;
-        cachedHash = hash;
+        PartDirectory.setHash(directory, hash);
     }
 
     int getHeadLength() {
@@ -174,7 +172,7 @@ public final class Segment implements SegmentState {
 
     long getMutableBytes() {
         long byteCount = 0;
-        for (int part = 0; part < blockAddresses.length; part++) {
+        for (int part = 0; part < memory.getPartCount(); part++) {
             byteCount += getPartLength(part);
         }
         return byteCount;
@@ -206,31 +204,21 @@ public final class Segment implements SegmentState {
         }
     }
 
+    /** Leaves an empty segment that may only be read. */
     void free() {
-        for (long mask = getPartMask(); mask != 0; mask &= mask - 1) {
-            setPartCapacity(Long.numberOfTrailingZeros(mask), 0);
+        if (directory == PartDirectory.EMPTY) {
+            return;
         }
+        for (int part = 0; part < memory.getPartCount(); part++) {
+            if (getPartAddress(part) != 0) {
+                reallocatePart(part, 0);
+            }
+        }
+        PartDirectory.free(memory, directory);
+        directory = PartDirectory.EMPTY;
         for (Details details : getAllDetails()) {
             setDetails(details.getPart(), null);
         }
-    }
-
-    private int getPartCapacity(int part) {
-        long address = blockAddresses[part];
-        return address == 0 ? 0 : UnsafeApi.getInt(address + CAPACITY_OFFSET);
-    }
-
-    private void setPartCapacity(int part, int capacity) {
-        long address =
-                memory.reallocate(blockAddresses[part], getBlockBytes(getPartCapacity(part)), getBlockBytes(capacity));
-        blockAddresses[part] = address;
-        if (capacity > 0) {
-            UnsafeApi.putInt(address + CAPACITY_OFFSET, capacity);
-        }
-    }
-
-    private static long getBlockBytes(int capacity) {
-        return capacity == 0 ? 0 : (long) BLOCK_HEADER_BYTES + capacity;
     }
 
     private int getDetailsRank(int part) {
@@ -239,8 +227,8 @@ public final class Segment implements SegmentState {
 
     private long getPartMask() {
         long mask = 0;
-        for (int part = 0; part < blockAddresses.length; part++) {
-            mask |= blockAddresses[part] == 0 ? 0 : 1L << part;
+        for (int part = 0; part < memory.getPartCount(); part++) {
+            mask |= getPartLength(part) == 0 ? 0 : 1L << part;
         }
         return mask;
     }

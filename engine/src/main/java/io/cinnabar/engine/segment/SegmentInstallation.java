@@ -111,7 +111,7 @@ public final class SegmentInstallation {
         for (long mask = partMask; mask != 0; mask &= mask - 1, lengthPosition += Integer.BYTES) {
             int part = Long.numberOfTrailingZeros(mask);
             int partLength = Bytes.getInt(head, lengthPosition);
-            segment.setPartLength(part, partLength);
+            segment.reallocatePart(part, partLength);
             SegmentMemory.copyIn(head, partPosition, segment.getPartAddress(part), partLength);
             partPosition += partLength;
         }

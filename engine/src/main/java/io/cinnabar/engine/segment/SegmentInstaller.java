@@ -74,11 +74,17 @@ public final class SegmentInstaller {
 
     /** Installs a key that turned out to have no head. Returns as {@link SegmentInstallation#commit} does. */
     public boolean installEmpty(long key) {
+        getIndex(key);
         if (!memory.enter()) {
             return false;
         }
         try {
-            return publish(Segment.createEmpty(key, memory), SegmentHead.ABSENT_HASH, 0);
+            Segment empty = Segment.createEmpty(key, memory);
+            boolean isPublished = publish(empty, SegmentHead.ABSENT_HASH, 0);
+            if (!isPublished) {
+                empty.free();
+            }
+            return isPublished;
         } finally {
             memory.exit();
         }

@@ -94,11 +94,6 @@ public final class SegmentMemory {
         reallocate(address, capacity, 0);
     }
 
-    /** Returns the capacity for a block that has outgrown its own: geometric, with little slack. */
-    static int getGrownCapacity(int length) {
-        return (int) Math.min(Integer.MAX_VALUE, 32L + length + (length >> 3));
-    }
-
     static void copyIn(byte[] source, int sourceOffset, long address, int length) {
         Objects.checkFromIndexSize(sourceOffset, length, source.length);
         UnsafeApi.copyMemory(source, BufferUtil.ARRAY_BASE_OFFSET + sourceOffset, null, address, length);

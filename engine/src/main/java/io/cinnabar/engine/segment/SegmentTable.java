@@ -49,6 +49,11 @@ public final class SegmentTable {
 
     /** Removes an empty segment that no request is using. */
     public void remove(int id) {
+        Segment segment = getSegment(id);
+        // A snapshot may still be reading it.
+        synchronized (segment) {
+            segment.free();
+        }
         long key = keysById[id];
         idsByKey.remove(key);
         getBucket(getSweepBucket(key)).fastUnorderedRemoveInt(id);

@@ -1,11 +1,10 @@
 package io.cinnabar.engine.segment;
 
+import io.cinnabar.engine.PartBuffer;
 import io.cinnabar.engine.SegmentAccess;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
 import java.util.Objects;
-import org.agrona.UnsafeApi;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** A reusable {@link SegmentAccess} that enforces the declared mask. Confined to the thread of its context. */
 final class SegmentView implements SegmentAccess {
@@ -17,6 +16,8 @@ final class SegmentView implements SegmentAccess {
     private long key;
     // An id rather than a reference: storing a reference costs a garbage collector barrier per request.
     private int segmentId;
+    private long directory;
+    private boolean isWritten;
     private long readableMask;
     private long writableMask;
 
@@ -29,6 +30,8 @@ final class SegmentView implements SegmentAccess {
     void bind(long newKey, int newSegmentId, long declaredMask, boolean isWritable) {
         key = newKey;
         segmentId = newSegmentId;
+        directory = context.resolve(newSegmentId).getDirectory();
+        isWritten = false;
         readableMask = (declaredMask | HEADER_MASK) & existingMask;
         long mask = declaredMask == Envelope.ALL_PARTS ? readableMask : readableMask & ~HEADER_MASK;
         writableMask = isWritable ? mask : 0;
@@ -41,34 +44,36 @@ final class SegmentView implements SegmentAccess {
 
     @Override
     public int getPartLength(int part) {
-        return getForRead(part).getPartLength(part);
+        return PartDirectory.getLength(getEntryForRead(part));
     }
 
     @Override
-    public void wrapForRead(int part, UnsafeBuffer view) {
-        wrapPart(getForRead(part), part, view);
+    public void wrapForRead(int part, PartBuffer view) {
+        wrapEntry(getEntryForRead(part), view);
     }
 
     @Override
-    public void wrapForWrite(int part, UnsafeBuffer view) {
-        wrapPart(getForWrite(part), part, view);
+    public void wrapForWrite(int part, PartBuffer view) {
+        wrapEntry(getEntryForWrite(part), view);
     }
 
     @Override
-    public void resizePart(int part, int length, UnsafeBuffer view) {
+    public void resizePart(int part, int length, PartBuffer view) {
         if (length < 0) {
             throw new IllegalArgumentException("length=%d of part=%d is negative".formatted(length, part));
         }
-        Segment segment = getForWrite(part);
-        int oldLength = segment.getPartLength(part);
-        if (length != oldLength) {
-            segment.setPartLength(part, length);
-            context.addStateBytes(length - oldLength, 0);
+        long entry = getEntryForWrite(part);
+        int addedBytes = length - PartDirectory.getLength(entry);
+        if (Segment.isCapacitySuitable(PartDirectory.getCapacity(entry), length)) {
+            PartDirectory.setLength(entry, length);
+        } else {
+            context.resolve(segmentId).reallocatePart(part, length);
         }
-        if (length > oldLength) {
-            UnsafeApi.setMemory(segment.getPartAddress(part) + oldLength, length - oldLength, (byte) 0);
+        context.addStateBytes(addedBytes, 0);
+        wrapEntry(entry, view);
+        if (addedBytes > 0) {
+            view.clearBytes(length - addedBytes, addedBytes);
         }
-        wrapPart(segment, part, view);
     }
 
     @Override
@@ -114,18 +119,41 @@ final class SegmentView implements SegmentAccess {
     }
 
     private Segment getForWrite(int part) {
+        getEntryForWrite(part);
+        return context.resolve(segmentId);
+    }
+
+    private long getEntryForRead(int part) {
+        checkPart(part, readableMask, "readable");
+        return PartDirectory.getEntry(directory, part);
+    }
+
+    private long getEntryForWrite(int part) {
         checkPart(part, writableMask, "writable");
+        if (!isWritten) {
+            beginWriting();
+        }
+        return PartDirectory.getEntry(directory, part);
+    }
+
+    private void beginWriting() {
+        isWritten = true;
         context.announceWrite();
-        Segment segment = context.resolve(segmentId);
-        segment.invalidateHash();
-        return segment;
+        // The test keeps the cache line shared between workers that write different parts.
+        if (PartDirectory.getHash(directory) != SegmentHead.ABSENT_HASH) {
+            PartDirectory.setHash(directory, SegmentHead.ABSENT_HASH);
+        }
     }
 
     private void checkPart(int part, long mask, String maskName) {
         if (part >>> 6 != 0 || (mask >>> part & 1) == 0) {
-            throw new IllegalStateException(
-                    "part=%d of key=%x is outside the %s mask %x".formatted(part, key, maskName, mask));
+            throw createMaskException(part, mask, maskName);
         }
+    }
+
+    private IllegalStateException createMaskException(int part, long mask, String maskName) {
+        return new IllegalStateException(
+                "part=%d of key=%x is outside the %s mask %x".formatted(part, key, maskName, mask));
     }
 
     private Details requireDetails(Segment segment, int part) {
@@ -136,7 +164,7 @@ final class SegmentView implements SegmentAccess {
         return details;
     }
 
-    private static void wrapPart(Segment segment, int part, UnsafeBuffer view) {
-        view.wrap(segment.getPartAddress(part), segment.getPartLength(part));
+    private static void wrapEntry(long entry, PartBuffer view) {
+        view.wrap(PartDirectory.getAddress(entry), PartDirectory.getLength(entry));
     }
 }

@@ -1,9 +1,10 @@
 package io.cinnabar.engine.table;
 
+import io.cinnabar.engine.PartBuffer;
 import io.cinnabar.engine.SegmentAccess;
-import io.cinnabar.protocol.Hashes;
 import java.util.Objects;
-import org.agrona.concurrent.UnsafeBuffer;
+import java.util.function.LongConsumer;
+import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,7 @@ public final class RecordTable {
     @FunctionalInterface
     public interface DiscardPolicy {
         /** Returns the first log time at which the record is invisible, or {@link #NEVER}. */
-        long getDiscardTime(UnsafeBuffer buffer, int payloadOffset);
+        long getDiscardTime(PartBuffer buffer, int payloadOffset);
     }
 
     public static final long NEVER = Long.MAX_VALUE;
@@ -51,18 +52,52 @@ public final class RecordTable {
     private static final int OFFSET_BITS = 26;
     private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
     private static final int MIN_SLOT_COUNT = 4;
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+    private static final int TYPICAL_PROBE_COUNT = 6;
+    private static final int TYPICAL_RECORD_BYTES = 48;
 
     /** Bounds the rebuilds that refused insertions cause in a full table. */
     private static final long FULL_RECLAIM_INTERVAL_MILLIS = 1000;
 
     private final DiscardPolicy discardPolicy;
-    private final UnsafeBuffer buffer = new UnsafeBuffer(0, 0);
+    private final PartBuffer buffer = new PartBuffer();
     private @Nullable SegmentAccess segment;
     private int part;
     private long logTime;
 
     public RecordTable(DiscardPolicy discardPolicy) {
         this.discardPolicy = discardPolicy;
+    }
+
+    /** Returns the hash that selects an id's slot. It is part of the stored format. */
+    public static long hashId(long idHigh, long idLow) {
+        long product = (idHigh * HASH_MULTIPLIER + idLow) * HASH_MULTIPLIER;
+        return (product ^ product >>> Integer.SIZE) * HASH_MULTIPLIER;
+    }
+
+    /** For prefetching: reports the slots that a typical lookup reads, in the non-empty table at {@code address}. */
+    public static void listSlotAddresses(long address, long idHash, LongConsumer consumer) {
+        int slotCount = UnsafeApi.getInt(address + SLOT_COUNT_OFFSET);
+        int index = getHomeIndex(idHash, slotCount);
+        consumer.accept(address + getSlotOffset(index));
+        consumer.accept(address + getSlotOffset(Math.min(index + TYPICAL_PROBE_COUNT, slotCount - 1)));
+    }
+
+    /** For prefetching: reports the records that a lookup compares, in the non-empty table at {@code address}. */
+    public static void listRecordAddresses(long address, int length, long idHash, LongConsumer consumer) {
+        int slotCount = UnsafeApi.getInt(address + SLOT_COUNT_OFFSET);
+        int tag = getTag(idHash);
+        for (int index = getHomeIndex(idHash, slotCount); ; index = getNextIndex(index, slotCount)) {
+            int slot = UnsafeApi.getInt(address + getSlotOffset(index));
+            if (slot == 0) {
+                return;
+            }
+            if ((slot & ~OFFSET_MASK) == tag) {
+                int recordOffset = getRecordOffset(slot, slotCount);
+                consumer.accept(address + recordOffset);
+                consumer.accept(address + Math.min(recordOffset + TYPICAL_RECORD_BYTES, length) - 1);
+            }
+        }
     }
 
     /** Points the table at a part, for reading. */
@@ -74,7 +109,7 @@ public final class RecordTable {
     }
 
     /** Returns the view in which payload offsets are valid. */
-    public UnsafeBuffer getBuffer() {
+    public PartBuffer getBuffer() {
         return buffer;
     }
 
@@ -89,15 +124,15 @@ public final class RecordTable {
             return NOT_FOUND;
         }
         int slotCount = buffer.getInt(SLOT_COUNT_OFFSET);
-        long hash = Hashes.hashId(idHigh, idLow);
+        long hash = hashId(idHigh, idLow);
         int tag = getTag(hash);
-        for (int index = getHomeIndex(hash, slotCount); ; index = index + 1 == slotCount ? 0 : index + 1) {
+        for (int index = getHomeIndex(hash, slotCount); ; index = getNextIndex(index, slotCount)) {
             int slot = buffer.getInt(getSlotOffset(index));
             if (slot == 0) {
                 return NOT_FOUND;
             }
             if ((slot & ~OFFSET_MASK) == tag) {
-                int record = getSlotOffset(slotCount) + (slot & OFFSET_MASK) - 1 + RECORD_HEADER_BYTES;
+                int record = getRecordOffset(slot, slotCount) + RECORD_HEADER_BYTES;
                 if (getIdLow(record) == idLow && getIdHigh(record) == idHigh && isVisible(record)) {
                     return record;
                 }
@@ -158,7 +193,7 @@ public final class RecordTable {
             rebuild();
         }
         boolean isNew = isEmpty();
-        int recordOffset = isNew ? getSlotOffset(MIN_SLOT_COUNT) : buffer.capacity();
+        int recordOffset = isNew ? getSlotOffset(MIN_SLOT_COUNT) : buffer.getLength();
         if (payloadLength > MAX_PAYLOAD_LENGTH || getRecordBytes() >= OFFSET_MASK) {
             throw new IllegalStateException(
                     "payloadLength=%d does not fit after recordBytes=%d".formatted(payloadLength, getRecordBytes()));
@@ -172,17 +207,17 @@ public final class RecordTable {
             buffer.putLong(RECLAIM_TIME_OFFSET, discardTime);
         }
         addToInt(RECORD_COUNT_OFFSET, 1);
-        buffer.putShort(recordOffset, (short) (RECORD_HEADER_BYTES + payloadLength));
+        buffer.putChar(recordOffset, (char) (RECORD_HEADER_BYTES + payloadLength));
         buffer.putLong(record - 2 * Long.BYTES, idHigh);
         buffer.putLong(record - Long.BYTES, idLow);
-        addSlot(record, buffer.getInt(SLOT_COUNT_OFFSET));
+        addSlot(record, hashId(idHigh, idLow), buffer.getInt(SLOT_COUNT_OFFSET));
         return record;
     }
 
     /** Removes a record of a table that is prepared for writing. */
     public void remove(int record) {
         int recordLength = getRecordLength(record);
-        buffer.putShort(record - RECORD_HEADER_BYTES, (short) (recordLength | REMOVED_FLAG));
+        buffer.putChar(record - RECORD_HEADER_BYTES, (char) (recordLength | REMOVED_FLAG));
         addToInt(REMOVED_BYTES_OFFSET, recordLength);
         if (8L * buffer.getInt(REMOVED_BYTES_OFFSET) > getRecordBytes()) {
             rebuild();
@@ -204,21 +239,32 @@ public final class RecordTable {
             getSegment().resizePart(part, 0, buffer);
             return;
         }
-        // The load factor starts at 0.57, and the table is rebuilt at 0.8.
-        int slotCount = MIN_SLOT_COUNT + (int) (buffer.getInt(RECORD_COUNT_OFFSET) * 7L / 4);
+        int slotCount = chooseSlotCount();
         int recordsOffset = getSlotOffset(slotCount);
         int partLength = recordsOffset + recordBytes;
-        if (partLength > buffer.capacity()) {
+        if (partLength > buffer.getLength()) {
             getSegment().resizePart(part, partLength, buffer);
         }
-        buffer.putBytes(recordsOffset, buffer, oldRecordsOffset, recordBytes);
+        buffer.moveBytes(oldRecordsOffset, recordsOffset, recordBytes);
         getSegment().resizePart(part, partLength, buffer);
         buffer.putInt(SLOT_COUNT_OFFSET, slotCount);
-        buffer.setMemory(SLOTS_OFFSET, recordsOffset - SLOTS_OFFSET, (byte) 0);
-        for (int record = recordsOffset + RECORD_HEADER_BYTES;
-                record <= partLength;
+        buffer.clearBytes(SLOTS_OFFSET, recordsOffset - SLOTS_OFFSET);
+        addSlots(slotCount);
+    }
+
+    /** Aims at a load factor of 0.57, and keeps a count that is close so that the records need not move again. */
+    private int chooseSlotCount() {
+        int slotCount = MIN_SLOT_COUNT + (int) (buffer.getInt(RECORD_COUNT_OFFSET) * 7L / 4);
+        int oldSlotCount = buffer.getInt(SLOT_COUNT_OFFSET);
+        return Math.abs(oldSlotCount - slotCount) <= slotCount >> 3 ? oldSlotCount : slotCount;
+    }
+
+    private void addSlots(int slotCount) {
+        int end = buffer.getLength();
+        for (int record = getSlotOffset(slotCount) + RECORD_HEADER_BYTES;
+                record <= end;
                 record += getRecordLength(record)) {
-            addSlot(record, slotCount);
+            addSlot(record, hashId(getIdHigh(record), getIdLow(record)), slotCount);
         }
     }
 
@@ -230,7 +276,8 @@ public final class RecordTable {
         int expiringCount = 0;
         long lifetimeSum = 0;
         int offset = targetOffset;
-        while (offset < buffer.capacity()) {
+        int end = buffer.getLength();
+        while (offset < end) {
             int record = offset + RECORD_HEADER_BYTES;
             int nextOffset = offset + getRecordLength(record);
             long discardTime = getDiscardTime(record);
@@ -254,24 +301,21 @@ public final class RecordTable {
     }
 
     private int moveRun(int startOffset, int endOffset, int targetOffset) {
-        if (startOffset != targetOffset && startOffset != endOffset) {
-            buffer.putBytes(targetOffset, buffer, startOffset, endOffset - startOffset);
-        }
+        buffer.moveBytes(startOffset, targetOffset, endOffset - startOffset);
         return targetOffset + endOffset - startOffset;
     }
 
-    private void addSlot(int record, int slotCount) {
-        long hash = Hashes.hashId(getIdHigh(record), getIdLow(record));
+    private void addSlot(int record, long hash, int slotCount) {
         int index = getHomeIndex(hash, slotCount);
         while (buffer.getInt(getSlotOffset(index)) != 0) {
-            index = index + 1 == slotCount ? 0 : index + 1;
+            index = getNextIndex(index, slotCount);
         }
         buffer.putInt(
                 getSlotOffset(index), getTag(hash) | (record - RECORD_HEADER_BYTES - getSlotOffset(slotCount) + 1));
     }
 
     private int findVisible(int firstRecord) {
-        for (int record = firstRecord; record <= buffer.capacity(); record += getRecordLength(record)) {
+        for (int record = firstRecord; record <= buffer.getLength(); record += getRecordLength(record)) {
             if (isVisible(record)) {
                 return record;
             }
@@ -284,20 +328,20 @@ public final class RecordTable {
     }
 
     private long getDiscardTime(int record) {
-        boolean isRemoved = (buffer.getShort(record - RECORD_HEADER_BYTES) & REMOVED_FLAG) != 0;
+        boolean isRemoved = (buffer.getChar(record - RECORD_HEADER_BYTES) & REMOVED_FLAG) != 0;
         return isRemoved ? Long.MIN_VALUE : discardPolicy.getDiscardTime(buffer, record);
     }
 
     private int getRecordLength(int record) {
-        return buffer.getShort(record - RECORD_HEADER_BYTES) & (REMOVED_FLAG - 1);
+        return buffer.getChar(record - RECORD_HEADER_BYTES) & (REMOVED_FLAG - 1);
     }
 
     private boolean isEmpty() {
-        return buffer.capacity() == 0;
+        return buffer.getLength() == 0;
     }
 
     private int getRecordBytes() {
-        return isEmpty() ? 0 : buffer.capacity() - getRecordsOffset();
+        return isEmpty() ? 0 : buffer.getLength() - getRecordsOffset();
     }
 
     private int getRecordsOffset() {
@@ -316,11 +360,18 @@ public final class RecordTable {
         return SLOTS_OFFSET + index * Integer.BYTES;
     }
 
+    private static int getRecordOffset(int slot, int slotCount) {
+        return getSlotOffset(slotCount) + (slot & OFFSET_MASK) - 1;
+    }
+
+    private static int getNextIndex(int index, int slotCount) {
+        return index + 1 == slotCount ? 0 : index + 1;
+    }
+
     private static int getHomeIndex(long hash, int slotCount) {
         return (int) (((hash >>> Integer.SIZE) * slotCount) >>> Integer.SIZE);
     }
 
-    /** Avoids the lowest bits of the hash, which an owner may use to choose the part. */
     private static int getTag(long hash) {
         return (int) hash & ~OFFSET_MASK;
     }

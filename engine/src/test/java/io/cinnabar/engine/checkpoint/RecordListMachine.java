@@ -1,20 +1,20 @@
 package io.cinnabar.engine.checkpoint;
 
 import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.PartBuffer;
 import io.cinnabar.engine.SegmentAccess;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
 import java.util.SplittableRandom;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** Each part is a list of the offsets of its details records. A command changes one part of each of its segments. */
 final class RecordListMachine implements StateMachine {
     private static final int FIRST_PART = Envelope.FIRST_APPLICATION_PART;
     private static final int PART_COUNT = FIRST_PART + 2;
 
-    private final UnsafeBuffer view = new UnsafeBuffer();
+    private final PartBuffer view = new PartBuffer();
 
     enum Action {
         APPEND,

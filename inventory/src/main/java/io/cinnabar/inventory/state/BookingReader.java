@@ -1,9 +1,9 @@
 package io.cinnabar.inventory.state;
 
+import io.cinnabar.engine.PartBuffer;
 import io.cinnabar.engine.table.RecordTable;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** Fills a {@link BookingDraft} from the shares in {@link BookingTable}s. */
 public final class BookingReader {
@@ -27,7 +27,7 @@ public final class BookingReader {
         departures.select(keyIndex);
         BookingTable table = departures.getBookings(part);
         RecordTable records = table.getRecords();
-        UnsafeBuffer buffer = records.getBuffer();
+        PartBuffer buffer = records.getBuffer();
         long state = table.getState(record);
         booking.reset(records.getIdHigh(record), records.getIdLow(record));
         booking.version = buffer.getInt(record + BookingTable.VERSION_OFFSET);
@@ -75,7 +75,7 @@ public final class BookingReader {
 
     /** Returns the coach mask of the lines. */
     private int readLines(BookingTable table, int keyIndex, int record) {
-        UnsafeBuffer buffer = table.getRecords().getBuffer();
+        PartBuffer buffer = table.getRecords().getBuffer();
         int endOffset = record + table.getRecords().getPayloadLength(record);
         int coachMask = 0;
         int offset = table.getLinesOffset(record);

@@ -1,8 +1,8 @@
 package io.cinnabar.inventory.state;
 
+import io.cinnabar.engine.PartBuffer;
 import io.cinnabar.engine.table.RecordTable;
 import io.cinnabar.protocol.ByteWriter;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Writes a {@link BookingDraft} back. Every departure of the booking stores a share with its own lines and a copy of
@@ -135,7 +135,7 @@ public final class BookingWriter {
         }
     }
 
-    private void writeFields(UnsafeBuffer buffer, int record, long state) {
+    private void writeFields(PartBuffer buffer, int record, long state) {
         buffer.putLong(record, state);
         buffer.putInt(record + BookingTable.VERSION_OFFSET, booking.version);
         long ownSegmentKey = departures.getSegment().getKey();
@@ -150,7 +150,7 @@ public final class BookingWriter {
     }
 
     private void writeLines(BookingTable table, int lineMask, int record) {
-        UnsafeBuffer buffer = table.getRecords().getBuffer();
+        PartBuffer buffer = table.getRecords().getBuffer();
         int offset = table.getLinesOffset(record);
         for (int remaining = lineMask; remaining != 0; remaining &= remaining - 1) {
             Line line = booking.getFirstLine(remaining);

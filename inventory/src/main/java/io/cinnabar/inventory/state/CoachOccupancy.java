@@ -1,10 +1,10 @@
 package io.cinnabar.inventory.state;
 
+import io.cinnabar.engine.PartBuffer;
 import io.cinnabar.engine.SegmentAccess;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Parts;
 import java.util.Objects;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * The free seats of a range are the complement of the OR of its rows, 64 seats at a time. Expired holds are a prefix of
- * the holds: a write removes them first, and a read removes them from a private copy of the matrix.
+ * the holds: a write removes them first, and a read leaves out their bits.
  */
 public final class CoachOccupancy {
     /** In place of an expiry time: the seat is sold. */
@@ -30,16 +30,20 @@ public final class CoachOccupancy {
     private static final int STOP_MASK = (1 << STOP_BITS) - 1;
     private static final int SEAT_SHIFT = 2 * STOP_BITS;
     private static final int EXPIRY_SHIFT = SEAT_SHIFT + Byte.SIZE;
-    private static final int MAX_MATRIX_BYTES = Limits.MAX_STOPS * Limits.MAX_SEATS_PER_COACH / Byte.SIZE;
 
-    private final UnsafeBuffer buffer = new UnsafeBuffer(0, 0);
-    private final UnsafeBuffer matrixCopy = new UnsafeBuffer(new byte[MAX_MATRIX_BYTES]);
-    private UnsafeBuffer matrix = buffer;
+    /** A hold is usually added or removed among the latest few. */
+    private static final int LINEAR_SEARCH_BYTES = 8 * Long.BYTES;
+
+    private final PartBuffer buffer = new PartBuffer();
+    private final long[] ignoredSeatsByLeg = new long[Limits.MAX_STOPS];
     private @Nullable SegmentAccess segment;
     private int part;
     private int seatCount;
     private int rowBytes;
     private int holdsOffset;
+
+    /** The getters report the seats of the holds before this offset as free. */
+    private int ignoredHoldsEnd;
 
     void create(SegmentAccess newSegment, DepartureHeader header, int coachIndex) {
         select(newSegment, header, coachIndex);
@@ -49,9 +53,8 @@ public final class CoachOccupancy {
     void wrapForRead(SegmentAccess newSegment, DepartureHeader header, int coachIndex, long logTime) {
         select(newSegment, header, coachIndex);
         newSegment.wrapForRead(part, buffer);
-        if (isExpired(holdsOffset, logTime)) {
-            copyMatrix();
-            clearExpiredHolds(logTime);
+        while (isExpired(ignoredHoldsEnd, logTime)) {
+            ignoredHoldsEnd += Long.BYTES;
         }
     }
 
@@ -79,7 +82,7 @@ public final class CoachOccupancy {
 
     /** Returns the seats, from {@code 64 * wordIndex} on, that are not blocked and are free on each leg of a range. */
     public long getFreeSeats(int wordIndex, int fromStop, int toStop) {
-        long unavailable = matrix.getLong(wordIndex * Long.BYTES) | getOccupiedSeats(wordIndex, fromStop, toStop);
+        long unavailable = buffer.getLong(wordIndex * Long.BYTES) | getOccupiedSeats(wordIndex, fromStop, toStop);
         int remainingSeatCount = seatCount - wordIndex * Long.SIZE;
         return remainingSeatCount >= Long.SIZE ? ~unavailable : ~unavailable & ((1L << remainingSeatCount) - 1);
     }
@@ -92,43 +95,37 @@ public final class CoachOccupancy {
         return freeSeatCount;
     }
 
-    public boolean isOccupied(int seatIndex, int fromStop, int toStop) {
-        return (getOccupiedSeats(seatIndex / Long.SIZE, fromStop, toStop) & (1L << seatIndex)) != 0;
-    }
-
     public boolean isBlocked(int seatIndex) {
-        return (matrix.getByte(seatIndex / Byte.SIZE) & getBit(seatIndex)) != 0;
+        return (buffer.getByte(seatIndex / Byte.SIZE) & getBit(seatIndex)) != 0;
     }
 
     /** Makes the getters report held seats as free, until the next wrap. The part does not change. */
     public void ignoreHolds() {
-        copyMatrix();
-        clearExpiredHolds(MAX_EXPIRY_TIME);
+        ignoredHoldsEnd = buffer.getLength();
     }
 
     public void setBlocked(int seatIndex, boolean blocked) {
-        setBits(seatIndex, 0, 1, blocked);
+        setBits(seatIndex / Byte.SIZE, getBit(seatIndex), 0, 1, blocked);
     }
 
-    void setOccupied(int seatIndex, int fromStop, int toStop, boolean occupied) {
-        setBits(seatIndex, fromStop + 1, toStop + 1, occupied);
+    /** Marks the seats {@code 8 * byteIndex + i} for each bit {@code i} of {@code seatBits}. */
+    void setOccupied(int byteIndex, int seatBits, int fromStop, int toStop, boolean occupied) {
+        setBits(byteIndex, seatBits, fromStop + 1, toStop + 1, occupied);
     }
 
     void addHold(int seatIndex, int fromStop, int toStop, long expiryTime) {
         long hold = packHold(seatIndex, fromStop, toStop, expiryTime);
         int offset = findHoldOffset(hold);
-        int tailBytes = buffer.capacity() - offset;
-        resize(buffer.capacity() + Long.BYTES);
-        if (tailBytes > 0) {
-            buffer.putBytes(offset + Long.BYTES, buffer, offset, tailBytes);
-        }
+        int tailBytes = buffer.getLength() - offset;
+        resize(buffer.getLength() + Long.BYTES);
+        buffer.moveBytes(offset, offset + Long.BYTES, tailBytes);
         buffer.putLong(offset, hold);
     }
 
     void removeHold(int seatIndex, int fromStop, int toStop, long expiryTime) {
         long hold = packHold(seatIndex, fromStop, toStop, expiryTime);
         int offset = findHoldOffset(hold);
-        if (offset == buffer.capacity() || buffer.getLong(offset) != hold) {
+        if (offset == buffer.getLength() || buffer.getLong(offset) != hold) {
             throw new IllegalStateException("part=%d has no hold of seatIndex=%d for stops %d..%d with expiryTime=%d"
                     .formatted(part, seatIndex, fromStop, toStop, expiryTime));
         }
@@ -136,36 +133,52 @@ public final class CoachOccupancy {
     }
 
     private void select(SegmentAccess newSegment, DepartureHeader header, int coachIndex) {
-        segment = newSegment;
+        if (segment != newSegment) { // The test avoids a garbage collector barrier.
+            segment = newSegment;
+        }
         part = Parts.FIRST_COACH_PART + coachIndex;
         seatCount = header.getSeatCount(coachIndex);
         rowBytes = (seatCount + Byte.SIZE - 1) / Byte.SIZE;
         holdsOffset = (header.getStopCount() - 1) * rowBytes + getWordCount() * Long.BYTES;
-        matrix = buffer;
+        ignoredHoldsEnd = holdsOffset;
     }
 
-    /** The bits beyond the coach's last seat are unspecified, because they belong to the next row. */
-    private long getOccupiedSeats(int wordIndex, int fromStop, int toStop) {
+    /** Returns the seats, from {@code 64 * wordIndex} on, that are sold or held on a leg of a range. Bits beyond the coach's last seat are unspecified. */
+    public long getOccupiedSeats(int wordIndex, int fromStop, int toStop) {
+        if (ignoredHoldsEnd > holdsOffset) {
+            return getOccupiedSeatsWithoutIgnored(wordIndex, fromStop, toStop);
+        }
         long occupied = 0;
         int offset = (fromStop + 1) * rowBytes + wordIndex * Long.BYTES;
         for (int leg = fromStop; leg < toStop; leg++, offset += rowBytes) {
-            occupied |= matrix.getLong(offset);
+            occupied |= buffer.getLong(offset);
         }
         return occupied;
     }
 
-    private void setBits(int seatIndex, int firstRow, int endRow, boolean value) {
-        int bit = getBit(seatIndex);
-        int newBit = value ? bit : 0;
-        int offset = firstRow * rowBytes + seatIndex / Byte.SIZE;
-        for (int row = firstRow; row < endRow; row++, offset += rowBytes) {
-            matrix.putByte(offset, (byte) ((matrix.getByte(offset) & ~bit) | newBit));
+    private long getOccupiedSeatsWithoutIgnored(int wordIndex, int fromStop, int toStop) {
+        for (int offset = holdsOffset; offset < ignoredHoldsEnd; offset += Long.BYTES) {
+            int hold = (int) buffer.getLong(offset);
+            int endLeg = getSeatIndex(hold) / Long.SIZE == wordIndex ? Math.min(toStop, getToStop(hold)) : 0;
+            for (int leg = Math.max(fromStop, getFromStop(hold)); leg < endLeg; leg++) {
+                ignoredSeatsByLeg[leg] |= 1L << getSeatIndex(hold);
+            }
         }
+        long occupied = 0;
+        int offset = (fromStop + 1) * rowBytes + wordIndex * Long.BYTES;
+        for (int leg = fromStop; leg < toStop; leg++, offset += rowBytes) {
+            occupied |= buffer.getLong(offset) & ~ignoredSeatsByLeg[leg];
+            ignoredSeatsByLeg[leg] = 0;
+        }
+        return occupied;
     }
 
-    private void copyMatrix() {
-        matrixCopy.putBytes(0, buffer, 0, holdsOffset);
-        matrix = matrixCopy;
+    private void setBits(int byteIndex, int bits, int firstRow, int endRow, boolean value) {
+        int newBits = value ? bits : 0;
+        int end = endRow * rowBytes;
+        for (int offset = firstRow * rowBytes + byteIndex; offset < end; offset += rowBytes) {
+            buffer.putByte(offset, (byte) ((buffer.getByte(offset) & ~bits) | newBits));
+        }
     }
 
     /** Clears the matrix bits of the holds that have expired at {@code time}, and returns the offset after them. */
@@ -173,19 +186,26 @@ public final class CoachOccupancy {
         int offset = holdsOffset;
         for (; isExpired(offset, time); offset += Long.BYTES) {
             int hold = (int) buffer.getLong(offset);
-            setOccupied((hold >>> SEAT_SHIFT) & 0xFF, (hold >>> STOP_BITS) & STOP_MASK, hold & STOP_MASK, false);
+            int seatIndex = getSeatIndex(hold);
+            setOccupied(seatIndex / Byte.SIZE, getBit(seatIndex), getFromStop(hold), getToStop(hold), false);
         }
         return offset;
     }
 
     private boolean isExpired(int holdOffset, long time) {
-        return holdOffset < buffer.capacity() && buffer.getLong(holdOffset) >>> EXPIRY_SHIFT <= time;
+        return holdOffset < buffer.getLength() && buffer.getLong(holdOffset) >>> EXPIRY_SHIFT <= time;
     }
 
     /** Returns the offset of the first hold that is not less than {@code hold}. */
     private int findHoldOffset(long hold) {
+        int offset = buffer.getLength();
+        for (int limit = Math.max(holdsOffset, offset - LINEAR_SEARCH_BYTES); offset > limit; offset -= Long.BYTES) {
+            if (Long.compareUnsigned(buffer.getLong(offset - Long.BYTES), hold) < 0) {
+                return offset;
+            }
+        }
         int low = 0;
-        int high = (buffer.capacity() - holdsOffset) / Long.BYTES;
+        int high = (offset - holdsOffset) / Long.BYTES;
         while (low < high) {
             int middle = (low + high) >>> 1;
             if (Long.compareUnsigned(buffer.getLong(holdsOffset + middle * Long.BYTES), hold) < 0) {
@@ -198,10 +218,8 @@ public final class CoachOccupancy {
     }
 
     private void removeHolds(int startOffset, int endOffset) {
-        int tailBytes = buffer.capacity() - endOffset;
-        if (tailBytes > 0) {
-            buffer.putBytes(startOffset, buffer, endOffset, tailBytes);
-        }
+        int tailBytes = buffer.getLength() - endOffset;
+        buffer.moveBytes(endOffset, startOffset, tailBytes);
         resize(startOffset + tailBytes);
     }
 
@@ -213,7 +231,19 @@ public final class CoachOccupancy {
         return expiryTime << EXPIRY_SHIFT | (long) seatIndex << SEAT_SHIFT | (long) fromStop << STOP_BITS | toStop;
     }
 
-    private static int getBit(int seatIndex) {
+    private static int getSeatIndex(int hold) {
+        return (hold >>> SEAT_SHIFT) & 0xFF;
+    }
+
+    private static int getFromStop(int hold) {
+        return (hold >>> STOP_BITS) & STOP_MASK;
+    }
+
+    private static int getToStop(int hold) {
+        return hold & STOP_MASK;
+    }
+
+    static int getBit(int seatIndex) {
         return 1 << (seatIndex % Byte.SIZE);
     }
 }

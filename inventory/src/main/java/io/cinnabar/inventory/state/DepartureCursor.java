@@ -1,12 +1,12 @@
 package io.cinnabar.inventory.state;
 
 import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.PartBuffer;
 import io.cinnabar.engine.SegmentAccess;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.Parts;
 import java.util.Objects;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,7 +122,7 @@ public final class DepartureCursor {
         for (int part = Parts.FIRST_BOOKING_PART; part < Parts.FIRST_COACH_PART; part++) {
             getBookings(part).clear();
         }
-        getSegment().resizePart(Envelope.HEADER_PART, 0, new UnsafeBuffer(0, 0));
+        getSegment().resizePart(Envelope.HEADER_PART, 0, new PartBuffer());
         header.wrap(getSegment(), logTime);
     }
 
@@ -143,16 +143,22 @@ public final class DepartureCursor {
 
     private void setOccupied(Line line, boolean occupied) {
         select(line.keyIndex);
-        for (int index = 0; index < line.seatCount; index++) {
-            char seat = line.seats[index];
-            getCoachForWrite(Line.getCoachIndex(seat))
-                    .setOccupied(Line.getSeatIndex(seat), line.fromStop, line.toStop, occupied);
+        // Adjacent seats usually share a byte of each row, and are then marked together.
+        for (int index = 0; index < line.seatCount; ) {
+            char firstSeat = line.seats[index];
+            int seatBits = 0;
+            for (; index < line.seatCount && line.seats[index] / Byte.SIZE == firstSeat / Byte.SIZE; index++) {
+                seatBits |= CoachOccupancy.getBit(line.seats[index]);
+            }
+            getCoachForWrite(Line.getCoachIndex(firstSeat))
+                    .setOccupied(
+                            Line.getSeatIndex(firstSeat) / Byte.SIZE, seatBits, line.fromStop, line.toStop, occupied);
         }
     }
 
     private void clearCoaches() {
         writableCoachIndex = NONE;
-        UnsafeBuffer view = new UnsafeBuffer(0, 0);
+        PartBuffer view = new PartBuffer();
         int coachCount = header.isStored() ? header.getCoachCount() : 0;
         for (int coachIndex = 0; coachIndex < coachCount; coachIndex++) {
             getSegment().resizePart(Parts.FIRST_COACH_PART + coachIndex, 0, view);

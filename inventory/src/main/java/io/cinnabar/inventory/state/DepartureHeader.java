@@ -1,5 +1,6 @@
 package io.cinnabar.inventory.state;
 
+import io.cinnabar.engine.PartBuffer;
 import io.cinnabar.engine.SegmentAccess;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
@@ -11,7 +12,6 @@ import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Stop;
 import java.time.Instant;
 import java.util.List;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +44,7 @@ public final class DepartureHeader {
     private static final int PICKUP_FLAG = 1;
     private static final int DROP_OFF_FLAG = 2;
 
-    private final UnsafeBuffer buffer = new UnsafeBuffer(0, 0);
+    private final PartBuffer buffer = new PartBuffer();
     private long logTime;
 
     void wrap(SegmentAccess segment, long newLogTime) {
@@ -93,7 +93,7 @@ public final class DepartureHeader {
 
     /** Returns whether the header has bytes, which it keeps from the retire time until the next sweep. */
     boolean isStored() {
-        return buffer.capacity() != 0;
+        return buffer.getLength() != 0;
     }
 
     /** Returns whether the departure is loaded and not retired. The other getters require this. */
@@ -161,12 +161,12 @@ public final class DepartureHeader {
     }
 
     public void writeDefinition(ByteWriter target) {
-        copyDefinitionPrefix(target, buffer.capacity() - getDefinitionOffset());
+        copyDefinitionPrefix(target, buffer.getLength() - getDefinitionOffset());
     }
 
     /** Writes the encoded departure id, with which the definition starts: a string and a 32-bit date. */
     public void writeId(ByteWriter target) {
-        copyDefinitionPrefix(target, Short.BYTES + buffer.getShort(getDefinitionOffset()) + Integer.BYTES);
+        copyDefinitionPrefix(target, Short.BYTES + buffer.getChar(getDefinitionOffset()) + Integer.BYTES);
     }
 
     public DepartureDefinition decodeDefinition() {

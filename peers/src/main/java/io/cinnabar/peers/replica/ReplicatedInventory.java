@@ -15,7 +15,7 @@ import java.util.List;
 
 /** The inventory, driven by a peer's log. Confined to the thread that applies it, except {@link #getProgress}. */
 public final class ReplicatedInventory {
-    private static final int PREFETCH_COUNT = 16;
+    private static final int PREFETCH_COUNT = 32;
     private static final long SWEEP_INTERVAL_MILLIS =
             MaintenanceSettings.DEFAULT.sweepMillis() / SweepEntry.BUCKET_COUNT;
 
@@ -99,7 +99,7 @@ public final class ReplicatedInventory {
         int offset = BatchFormat.HEADER_BYTES;
         for (int commandIndex = 0; commandIndex < count; commandIndex++) {
             if (commandIndex % PREFETCH_COUNT == 0) {
-                engine.prefetch(batch, offset, Math.min(PREFETCH_COUNT, count - commandIndex));
+                engine.prefetch(batch, offset, Math.min(PREFETCH_COUNT, count - commandIndex), true);
             }
             // Command index 0 is the sweep's, whose generation no command may share.
             engine.executeCommand(batch, offset, logTime, index, commandIndex + 1, response);
