@@ -120,6 +120,7 @@ public final class Workload {
         };
     }
 
+    @SuppressWarnings("NullAway") // It misses the annotation on the array of details in the constructor of Exchange.
     private Command<?> drawUpdate(Receipt receipt) {
         BookingReference reference = receipt.reference();
         int version = random.nextBoolean() ? receipt.version() : Command.ANY_VERSION;
