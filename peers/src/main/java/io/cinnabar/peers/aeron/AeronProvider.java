@@ -13,8 +13,7 @@ import java.util.List;
 
 /** Starts a local Aeron cluster, and a media driver in this process for its clients. */
 public final class AeronProvider implements SystemProvider {
-    private static final BatchingSettings BATCHING = new BatchingSettings(
-            1024, Duration.ofNanos(1000L * Integer.getInteger("linger", 100)), Integer.getInteger("inflight", 64));
+    private static final BatchingSettings BATCHING = new BatchingSettings(1024, Duration.ofNanos(250_000), 64);
 
     private static final List<String> JAVA_OPTIONS =
             List.of("-XX:+UseParallelGC", "-Xmx2g", "-Dagrona.disable.bounds.checks=true");

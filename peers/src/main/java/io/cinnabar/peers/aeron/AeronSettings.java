@@ -47,11 +47,7 @@ record AeronSettings(ReplicaArguments arguments) {
 
     /** Five replicas have more agents than the machine has cores, so an idle agent parks, but only briefly. */
     static IdleStrategy createIdleStrategy() {
-        return new BackoffIdleStrategy(
-                Integer.getInteger("spins", 100),
-                Integer.getInteger("yields", 10),
-                1000,
-                Integer.getInteger("park", 50_000));
+        return new BackoffIdleStrategy(100, 2, 1000, 200_000);
     }
 
     static MediaDriver.Context createDriverContext(Path aeronDirectory) {

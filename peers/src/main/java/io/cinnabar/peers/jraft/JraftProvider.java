@@ -15,8 +15,7 @@ import java.util.List;
 
 /** Starts a local SOFAJRaft cluster. */
 public final class JraftProvider implements SystemProvider {
-    private static final BatchingSettings BATCHING = new BatchingSettings(
-            1024, Duration.ofNanos(1000L * Integer.getInteger("linger", 250)), Integer.getInteger("inflight", 16));
+    private static final BatchingSettings BATCHING = new BatchingSettings(1024, Duration.ofMillis(1), 16);
 
     /** A follower keeps every entry on the heap until it has applied it, so the heap must hold a whole backlog. */
     private static final List<String> JAVA_OPTIONS = List.of("-XX:+UseG1GC", "-Xmx8g");

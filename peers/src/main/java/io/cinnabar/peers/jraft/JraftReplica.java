@@ -73,7 +73,7 @@ public final class JraftReplica {
         raft.setSyncMeta(true);
         raft.setOpenStatistics(false);
         // A snapshot is copied with one call at a time, so the size of a call decides its rate.
-        raft.setMaxByteCountPerRpc(Integer.getInteger("rpcbytes", 4 << 20));
+        raft.setMaxByteCountPerRpc(4 << 20);
         raft.setMaxBodySize(1 << 20);
         raft.setMaxAppendBufferSize(4 << 20);
         raft.setMaxReplicatorInflightMsgs(128);
