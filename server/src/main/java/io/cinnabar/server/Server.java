@@ -86,6 +86,7 @@ public final class Server implements AutoCloseable {
             ClientListener listener = ClientListener.start(
                     configuration.cluster(),
                     replicaId,
+                    transport::getAddresses,
                     security,
                     replica,
                     stateMachines,

@@ -47,7 +47,8 @@ final class ConfigurationDefaults implements IDefaultValueProvider {
             fileProperties.load(reader);
         }
         for (String key : fileProperties.stringPropertyNames()) {
-            if (command.findOption("--" + key) == null) {
+            // The other commands read only the keys that identify the replica.
+            if (command.userObject() instanceof StartCommand && command.findOption("--" + key) == null) {
                 throw new IllegalArgumentException("unknown key='%s' in file=%s".formatted(key, file));
             }
         }

@@ -3,6 +3,7 @@ package io.cinnabar.cli.server;
 import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.ReplicaAddress;
+import io.cinnabar.storage.file.FileSystem;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -16,7 +17,7 @@ import picocli.CommandLine.Spec;
 
 /** {@code cinnabar format}. */
 @Command(name = "format", description = "Creates a new cluster: a directory for each replica, and client.properties.")
-public final class FormatCommand implements Callable<Integer> {
+public class FormatCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec;
 
@@ -37,7 +38,10 @@ public final class FormatCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         ClusterConfiguration cluster = ClusterFormatter.format(
-                directory, addresses.stream().map(ReplicaAddress::parse).toList(), isTlsForced);
+                directory,
+                addresses.stream().map(ReplicaAddress::parse).toList(),
+                isTlsForced,
+                this::writeInitialState);
         PrintWriter out = spec.commandLine().getOut();
         out.printf("Created cluster %s. Move each directory to its machine, and run there:%n", cluster.clusterId());
         for (int replicaId = 1; replicaId <= cluster.getReplicaCount(); replicaId++) {
@@ -48,4 +52,7 @@ public final class FormatCommand implements Callable<Integer> {
         out.flush();
         return 0;
     }
+
+    /** Adds nothing: a formatted cluster has no departures. */
+    void writeInitialState(int replicaId, FileSystem dataDirectory) throws IOException {}
 }

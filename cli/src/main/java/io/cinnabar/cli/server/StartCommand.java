@@ -5,7 +5,6 @@ import io.cinnabar.engine.SchedulerKind;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.server.Server;
-import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.ReplicaAddress;
 import io.cinnabar.server.config.ServerConfiguration;
@@ -15,17 +14,13 @@ import io.cinnabar.storage.log.LogSettings;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** {@code cinnabar start}. */
 @Command(
@@ -33,21 +28,8 @@ import picocli.CommandLine.Parameters;
         description = "Runs one replica. A flag overrides CINNABAR_FLAG_NAME, which overrides cinnabar.properties.",
         defaultValueProvider = ConfigurationDefaults.class)
 public final class StartCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "DIRECTORY", description = "The replica's directory, which format created.")
-    Path directory;
-
-    @Option(names = "--cluster-id", description = "The cluster's id.")
-    @Nullable
-    UUID clusterId;
-
-    @Option(names = "--replica-id", description = "This replica's position in --replicas, from 1.")
-    int replicaId;
-
-    @Option(names = "--replicas", paramLabel = "HOST:PORT", split = ",", description = "All replicas' addresses.")
-    List<String> addresses = List.of();
-
-    @Option(names = "--data-directory", description = "The log and checkpoint, relative to DIRECTORY.")
-    Path dataDirectory = Path.of(ClusterFormatter.DATA_DIRECTORY);
+    @Mixin
+    ReplicaOptions replica;
 
     @Option(names = "--workers", description = "Threads that execute commands.")
     int workerCount = Math.min(8, Runtime.getRuntime().availableProcessors());
@@ -94,18 +76,14 @@ public final class StartCommand implements Callable<Integer> {
     }
 
     private ServerConfiguration createConfiguration() {
-        if (clusterId == null) {
-            throw new IllegalArgumentException("cluster-id is set neither by a flag nor in " + directory);
-        }
         Map<Integer, InetSocketAddress> dialAddresses = new HashMap<>();
         peerProxies.forEach((peerId, address) ->
                 dialAddresses.put(peerId, ReplicaAddress.parse(address).resolveClientAddress()));
         return new ServerConfiguration(
-                new ClusterConfiguration(
-                        clusterId, addresses.stream().map(ReplicaAddress::parse).toList()),
-                replicaId,
-                directory.resolve(dataDirectory),
-                directory.resolve(ClusterFormatter.SECURITY_DIRECTORY),
+                replica.getCluster(),
+                replica.replicaId,
+                replica.resolveDataDirectory(),
+                replica.directory.resolve(ClusterFormatter.SECURITY_DIRECTORY),
                 dialAddresses,
                 ReplicaSettings.create(scheduler, workerCount, route, checkpointLogBytes, logRetentionBytes));
     }

@@ -8,8 +8,10 @@ import java.util.UUID;
  *
  * @param laneIndex 0 for the control connection; above 0 for a bulk connection
  * @param processId random for each start of the sender, so that connections to its earlier process can be closed
+ * @param senderAddress the HOST:PORT at which the sender accepts clients, which is new on a replaced machine
  */
-public record PeerHello(UUID clusterId, int senderId, int receiverId, int laneIndex, long processId) {
+public record PeerHello(
+        UUID clusterId, int senderId, int receiverId, int laneIndex, long processId, String senderAddress) {
     public static PeerHello decode(byte[] payload) {
         ByteReader reader = Frame.openHandshake(payload);
         PeerHello hello = new PeerHello(
@@ -17,7 +19,8 @@ public record PeerHello(UUID clusterId, int senderId, int receiverId, int laneIn
                 reader.readUnsignedByte(),
                 reader.readUnsignedByte(),
                 reader.readUnsignedByte(),
-                reader.readLong());
+                reader.readLong(),
+                reader.readString());
         reader.requireEnd();
         return hello;
     }
@@ -30,6 +33,7 @@ public record PeerHello(UUID clusterId, int senderId, int receiverId, int laneIn
                 .writeByte(receiverId)
                 .writeByte(laneIndex)
                 .writeLong(processId)
+                .writeString(senderAddress)
                 .finish();
     }
 }

@@ -1,8 +1,11 @@
 package io.cinnabar.server.config;
 
+import io.cinnabar.storage.metadata.DirectoryIdentity;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * The identity and members of a cluster.
@@ -22,6 +25,21 @@ public record ClusterConfiguration(UUID clusterId, List<ReplicaAddress> addresse
 
     public int getReplicaCount() {
         return addresses.size();
+    }
+
+    public DirectoryIdentity getIdentity(int replicaId) {
+        return new DirectoryIdentity(clusterId, replicaId, getReplicaCount());
+    }
+
+    public ClusterConfiguration withAddress(int replicaId, ReplicaAddress address) {
+        List<ReplicaAddress> newAddresses = new ArrayList<>(addresses);
+        newAddresses.set(addresses.indexOf(getAddress(replicaId)), address);
+        return new ClusterConfiguration(clusterId, newAddresses);
+    }
+
+    /** Returns the addresses separated by commas, as flags and settings files list them. */
+    public String formatAddresses() {
+        return addresses.stream().map(ReplicaAddress::toString).collect(Collectors.joining(","));
     }
 
     public ReplicaAddress getAddress(int replicaId) {

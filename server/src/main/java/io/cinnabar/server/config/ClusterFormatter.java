@@ -3,13 +3,12 @@ package io.cinnabar.server.config;
 import io.cinnabar.server.replica.ReplicaStorage;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.storage.file.DiskFileSystem;
-import io.cinnabar.storage.metadata.DirectoryIdentity;
+import io.cinnabar.storage.file.FileSystem;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Collectors;
 
 /** Creates a new cluster: a directory for each replica, to be moved to its machine, and the clients' settings. */
 public final class ClusterFormatter {
@@ -19,8 +18,21 @@ public final class ClusterFormatter {
 
     private ClusterFormatter() {}
 
-    /** Uses TLS if {@code forceTls} or if any address is not on loopback. */
+    /** Fills the data directory of each new replica, as from a backup. */
+    @FunctionalInterface
+    public interface InitialState {
+        void write(int replicaId, FileSystem dataDirectory) throws IOException;
+    }
+
+    /** Creates a cluster with an empty state. */
     public static ClusterConfiguration format(Path directory, List<ReplicaAddress> addresses, boolean forceTls)
+            throws IOException {
+        return format(directory, addresses, forceTls, (replicaId, dataDirectory) -> {});
+    }
+
+    /** Uses TLS if {@code forceTls} or if any address is not on loopback. */
+    public static ClusterConfiguration format(
+            Path directory, List<ReplicaAddress> addresses, boolean forceTls, InitialState initialState)
             throws IOException {
         ClusterConfiguration cluster = new ClusterConfiguration(UUID.randomUUID(), addresses);
         for (int replicaId = 1; replicaId <= cluster.getReplicaCount(); replicaId++) {
@@ -30,11 +42,14 @@ public final class ClusterFormatter {
         Files.createDirectories(directory);
         CredentialIssuer.format(directory, cluster, forceTls);
         for (int replicaId = 1; replicaId <= cluster.getReplicaCount(); replicaId++) {
-            Path replicaDirectory = resolveReplicaDirectory(directory, replicaId);
-            ReplicaStorage.format(
-                    new DiskFileSystem(replicaDirectory.resolve(DATA_DIRECTORY)),
-                    new DirectoryIdentity(cluster.clusterId(), replicaId, cluster.getReplicaCount()));
-            writeConfiguration(replicaDirectory, cluster, replicaId);
+            FileSystem dataDirectory = new DiskFileSystem(
+                    resolveReplicaDirectory(directory, replicaId).resolve(DATA_DIRECTORY));
+            ReplicaStorage.format(dataDirectory, cluster.getIdentity(replicaId));
+            initialState.write(replicaId, dataDirectory);
+        }
+        // These come last, so that no replica of an interrupted restore can start without its state.
+        for (int replicaId = 1; replicaId <= cluster.getReplicaCount(); replicaId++) {
+            writeConfiguration(resolveReplicaDirectory(directory, replicaId), cluster, replicaId);
         }
         return cluster;
     }
@@ -43,22 +58,21 @@ public final class ClusterFormatter {
         return clusterDirectory.resolve("replica-" + replicaId);
     }
 
-    private static void requireAbsent(Path path) {
+    static void requireAbsent(Path path) {
         if (Files.exists(path)) {
-            throw new IllegalArgumentException("path=%s exists, and format never overwrites a cluster".formatted(path));
+            throw new IllegalArgumentException("path=%s exists and will not be overwritten".formatted(path));
         }
     }
 
-    private static void writeConfiguration(Path replicaDirectory, ClusterConfiguration cluster, int replicaId)
+    static void writeConfiguration(Path replicaDirectory, ClusterConfiguration cluster, int replicaId)
             throws IOException {
-        String addresses =
-                cluster.addresses().stream().map(ReplicaAddress::toString).collect(Collectors.joining(","));
-        Files.writeString(
-                replicaDirectory.resolve(CONFIGURATION_FILE), """
+
+        Files.writeString(replicaDirectory.resolve(CONFIGURATION_FILE), """
                 # Every option of `cinnabar start` can be set here, without its leading dashes.
                 cluster-id=%s
                 replica-id=%d
                 replicas=%s
-                """.formatted(cluster.clusterId(), replicaId, addresses));
+                """.formatted(
+                        cluster.clusterId(), replicaId, cluster.formatAddresses()));
     }
 }

@@ -20,6 +20,6 @@ public record ServerConfiguration(
         ReplicaSettings settings) {
 
     public DirectoryIdentity getIdentity() {
-        return new DirectoryIdentity(cluster.clusterId(), replicaId, cluster.getReplicaCount());
+        return cluster.getIdentity(replicaId);
     }
 }

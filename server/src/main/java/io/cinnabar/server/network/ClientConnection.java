@@ -131,7 +131,7 @@ final class ClientConnection extends FramedConnection {
         session = established;
         setFrameLimits(Frame.MAX_REQUEST_BYTES, MAX_EAGER_BYTES);
         Welcome welcome = new Welcome(
-                context.clusterId(), context.replicaId(), established.role(), getServingState(), context.members());
+                context.clusterId(), context.replicaId(), established.role(), getServingState(), context.listMembers());
         writeFrame(FrameType.WELCOME, 0, welcome.encode());
     }
 
@@ -162,9 +162,9 @@ final class ClientConnection extends FramedConnection {
         reader.requireEnd();
         if (request.action() != AdminRequest.Action.GET_STATUS && role != Role.ADMIN) {
             sendInvalid(frameId, List.of(RequestValidator.createForbidden(0, role, Role.ADMIN)));
-        } else if (request.argument() > context.members().size()) {
+        } else if (request.argument() > context.listMembers().size()) {
             String message = "replicaId=%d is outside 0..%d"
-                    .formatted(request.argument(), context.members().size());
+                    .formatted(request.argument(), context.listMembers().size());
             sendInvalid(frameId, List.of(new InvalidRequest(0, Refusal.MALFORMED, message)));
         } else {
             context.handler().administer(request, beginResponse(frameId, false, 1, payload.length)::onStatus);

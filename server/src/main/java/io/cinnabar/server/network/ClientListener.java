@@ -27,12 +27,16 @@ public final class ClientListener implements AutoCloseable {
     record Context(
             UUID clusterId,
             int replicaId,
-            List<String> members,
+            Supplier<List<ReplicaAddress>> addresses,
             ServerSecurity security,
             RequestHandler handler,
             ClientListenerSettings settings,
             AtomicInteger connectionCount,
-            AtomicLong bufferedBytes) {}
+            AtomicLong bufferedBytes) {
+        List<String> listMembers() {
+            return addresses.get().stream().map(ReplicaAddress::toString).toList();
+        }
+    }
 
     private final Context context;
     private final EventLoopGroup eventLoops;
@@ -47,22 +51,23 @@ public final class ClientListener implements AutoCloseable {
     /**
      * Listens on the client port of {@code replicaId}.
      *
+     * @param addresses the current address of every replica, which clients are told
      * @param stateMachines makes an instance for each I/O thread, which only validates
      */
     public static ClientListener start(
             ClusterConfiguration configuration,
             int replicaId,
+            Supplier<List<ReplicaAddress>> addresses,
             ServerSecurity security,
             RequestHandler handler,
             Supplier<? extends StateMachine> stateMachines,
             ClientListenerSettings settings)
             throws IOException {
-        List<String> members =
-                configuration.addresses().stream().map(ReplicaAddress::toString).toList();
+
         ClientListener listener = new ClientListener(new Context(
                 configuration.clusterId(),
                 replicaId,
-                members,
+                addresses,
                 security,
                 handler,
                 settings,

@@ -134,7 +134,11 @@ final class Lane {
             if (!error.equals(lastDialError) && !transport.isClosed()) {
                 lastDialError = error;
                 LoggerFactory.getLogger(Lane.class)
-                        .warn("cannot connect to replicaId={} at address={}: {}", peer.id, peer.dialAddress, error);
+                        .warn(
+                                "cannot connect to replicaId={} at address={}: {}",
+                                peer.id,
+                                peer.getDialAddress(),
+                                error);
             }
         }
         scheduleDial();
@@ -186,7 +190,7 @@ final class Lane {
         if (sender == null && !isDialPending && !transport.isClosed()) {
             isDialPending = true;
             eventLoop.schedule(
-                    () -> Transport.resolve(peer.dialAddress, eventLoop, this::dial),
+                    () -> Transport.resolve(peer.getDialAddress(), eventLoop, this::dial),
                     DIAL_BACKOFF.drawDelayNanos(dialFailureCount, ThreadLocalRandom.current()),
                     TimeUnit.NANOSECONDS);
         }

@@ -5,6 +5,7 @@ import io.cinnabar.protocol.wire.ConnectionError.Code;
 import io.cinnabar.protocol.wire.ConnectionException;
 import io.cinnabar.protocol.wire.PeerHello;
 import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.server.config.ReplicaAddress;
 import io.cinnabar.server.replica.PeerListener;
 import io.cinnabar.server.replica.PeerTransport;
 import io.cinnabar.server.security.ServerSecurity;
@@ -14,9 +15,11 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,9 +59,7 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
         this.bulkLoops = Transport.createEventLoops("peer-bulk", settings.bulkThreadCount());
         for (int peerId = 1; peerId <= configuration.getReplicaCount(); peerId++) {
             if (peerId != replicaId) {
-                InetSocketAddress address = settings.dialAddresses()
-                        .getOrDefault(peerId, configuration.getAddress(peerId).getPeerAddress());
-                peers.put(peerId, new Peer(this, peerId, address, controlLoops, bulkLoops));
+                peers.put(peerId, new Peer(this, peerId, configuration.getAddress(peerId), controlLoops, bulkLoops));
             }
         }
     }
@@ -94,6 +95,15 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
         Transport.shutDown(controlLoops);
     }
 
+    /** Returns the address that each replica last announced, or else its configured one. Element 0 is replica 1. */
+    public List<ReplicaAddress> getAddresses() {
+        return IntStream.rangeClosed(1, configuration.getReplicaCount())
+                .mapToObj(id -> id == replicaId
+                        ? configuration.getAddress(id)
+                        : getPeer(id).getAddress())
+                .toList();
+    }
+
     boolean isClosed() {
         return isClosed;
     }
@@ -111,7 +121,13 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     }
 
     PeerHello createHello(Lane lane) {
-        return new PeerHello(configuration.clusterId(), replicaId, lane.peer.id, lane.index, processId);
+        return new PeerHello(
+                configuration.clusterId(),
+                replicaId,
+                lane.peer.id,
+                lane.index,
+                processId,
+                configuration.getAddress(replicaId).toString());
     }
 
     /** Returns the lane that {@code hello} opens, after checking that it comes from that peer and is meant for us. */
@@ -132,6 +148,7 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
         if (!security.isReplica(channel, peer.id)) {
             throw new ConnectionException(Code.UNAUTHENTICATED, "the certificate is not that of replicaId=" + peer.id);
         }
+        peer.recordAddress(ReplicaAddress.parse(hello.senderAddress()));
         return peer.getLane(hello.laneIndex());
     }
 

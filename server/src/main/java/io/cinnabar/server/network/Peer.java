@@ -1,26 +1,30 @@
 package io.cinnabar.server.network;
 
+import io.cinnabar.server.config.ReplicaAddress;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** The lanes to one other replica, and what they have in common. Thread-safe. */
 final class Peer {
     final int id;
-    final InetSocketAddress dialAddress;
+    private final @Nullable InetSocketAddress proxyAddress;
     private final List<Lane> lanes = new ArrayList<>();
     private final AtomicLong processId = new AtomicLong();
+    private volatile ReplicaAddress address;
 
     Peer(
             NettyPeerTransport transport,
             int id,
-            InetSocketAddress dialAddress,
+            ReplicaAddress address,
             EventLoopGroup controlLoops,
             EventLoopGroup bulkLoops) {
         this.id = id;
-        this.dialAddress = dialAddress;
+        this.address = address;
+        proxyAddress = transport.getSettings().dialAddresses().get(id);
         for (int index = 0; index <= NettyPeerTransport.BULK_LANE_COUNT; index++) {
             lanes.add(
                     new Lane(transport, this, index, (index == Lane.CONTROL_INDEX ? controlLoops : bulkLoops).next()));
@@ -29,6 +33,19 @@ final class Peer {
 
     void start() {
         lanes.forEach(Lane::start);
+    }
+
+    ReplicaAddress getAddress() {
+        return address;
+    }
+
+    InetSocketAddress getDialAddress() {
+        return proxyAddress != null ? proxyAddress : address.getPeerAddress();
+    }
+
+    /** Follows an authenticated peer to a new address. It announces that again after either side restarts. */
+    void recordAddress(ReplicaAddress announcedAddress) {
+        address = announcedAddress;
     }
 
     Lane getLane(int index) {

@@ -28,6 +28,16 @@ public record ReplicaStorage(DataDirectory directory, CheckpointStore checkpoint
         }
     }
 
+    /** Lets a stopped replica vote whatever its disk has lost; see {@link RaftMetadata#forceVoting}. */
+    public static void forceVoting(FileSystem fileSystem, DirectoryIdentity identity) {
+        try (DataDirectory directory = DataDirectory.open(fileSystem, identity)) {
+            if (directory.getCondition() == DataDirectory.Condition.EMPTY) {
+                Log.format(fileSystem);
+            }
+            directory.writeMetadata(RaftMetadata.forceVoting(directory.getMetadata(), identity.replicaCount()));
+        }
+    }
+
     /** Opens the data directory, with blocking I/O. */
     public static ReplicaStorage open(
             FileSystem fileSystem, DirectoryIdentity identity, ReplicaSettings settings, Executor background) {

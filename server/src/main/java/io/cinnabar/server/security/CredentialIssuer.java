@@ -16,7 +16,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -77,6 +76,10 @@ public final class CredentialIssuer {
                 new ClusterConfiguration(
                         settings.clusterId(),
                         settings.addresses().stream().map(ReplicaAddress::parse).toList()));
+    }
+
+    public ClusterConfiguration getConfiguration() {
+        return configuration;
     }
 
     public boolean hasAuthority() {
@@ -168,9 +171,8 @@ public final class CredentialIssuer {
     }
 
     private String formatClientProperties() {
-        String addresses =
-                configuration.addresses().stream().map(ReplicaAddress::toString).collect(Collectors.joining(","));
-        return "addresses=%s\ncluster-id=%s\n".formatted(addresses, configuration.clusterId());
+
+        return "addresses=%s\ncluster-id=%s\n".formatted(configuration.formatAddresses(), configuration.clusterId());
     }
 
     /** Writes the authority's copy last, so that an interrupted change can be repeated. */

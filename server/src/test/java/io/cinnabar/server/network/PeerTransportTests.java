@@ -136,11 +136,11 @@ final class PeerTransportTests {
         Replica first = startReplica(1, PeerSettings.DEFAULT);
         UUID clusterId = cluster.configuration.clusterId();
         Map<PeerHello, Code> expectedCodes = Map.of(
-                new PeerHello(UUID.randomUUID(), 2, 1, 0, 7), Code.WRONG_CLUSTER,
-                new PeerHello(clusterId, 2, 3, 0, 7), Code.MALFORMED,
-                new PeerHello(clusterId, 1, 1, 0, 7), Code.MALFORMED,
-                new PeerHello(clusterId, 4, 1, 0, 7), Code.MALFORMED,
-                new PeerHello(clusterId, 2, 1, 200, 7), Code.MALFORMED);
+                new PeerHello(UUID.randomUUID(), 2, 1, 0, 7, "127.0.0.1:1"), Code.WRONG_CLUSTER,
+                new PeerHello(clusterId, 2, 3, 0, 7, "127.0.0.1:1"), Code.MALFORMED,
+                new PeerHello(clusterId, 1, 1, 0, 7, "127.0.0.1:1"), Code.MALFORMED,
+                new PeerHello(clusterId, 4, 1, 0, 7, "127.0.0.1:1"), Code.MALFORMED,
+                new PeerHello(clusterId, 2, 1, 200, 7, "127.0.0.1:1"), Code.MALFORMED);
         for (Map.Entry<PeerHello, Code> expected : expectedCodes.entrySet()) {
             assertThat(sendHello(expected.getKey()).readError().code()).isEqualTo(expected.getValue());
         }
@@ -186,8 +186,13 @@ final class PeerTransportTests {
 
     /** Connects to replica 1 as replica 2. */
     private RawConnection openLane(int laneIndex, long processId) throws IOException {
-        RawConnection connection =
-                sendHello(new PeerHello(cluster.configuration.clusterId(), 2, 1, laneIndex, processId));
+        RawConnection connection = sendHello(new PeerHello(
+                cluster.configuration.clusterId(),
+                2,
+                1,
+                laneIndex,
+                processId,
+                cluster.configuration.getAddress(2).toString()));
         assertThat(connection.readFrame().type()).isEqualTo(FrameType.PEER_HELLO);
         return connection;
     }

@@ -69,7 +69,13 @@ final class TestCluster implements AutoCloseable {
         listeners.put(
                 replicaId,
                 closeLater(ClientListener.start(
-                        configuration, replicaId, security, handler, Echo.Validator::new, settings)));
+                        configuration,
+                        replicaId,
+                        configuration::addresses,
+                        security,
+                        handler,
+                        Echo.Validator::new,
+                        settings)));
         return handler;
     }
 

@@ -182,7 +182,16 @@ final class TlsTests {
                                 writeFrame(
                                         FrameType.PEER_HELLO,
                                         0,
-                                        new PeerHello(cluster.configuration.clusterId(), 2, 1, 0, 7).encode());
+                                        new PeerHello(
+                                                        cluster.configuration.clusterId(),
+                                                        2,
+                                                        1,
+                                                        0,
+                                                        7,
+                                                        cluster.configuration
+                                                                .getAddress(2)
+                                                                .toString())
+                                                .encode());
                             }
 
                             @Override

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * a crash at any step leaves one of the two complete. Thread-safe; only methods that say so do I/O.
  */
 public final class CheckpointStore implements AutoCloseable {
-    static final String MANIFEST_NAME = "checkpoint.manifest";
+    public static final String MANIFEST_NAME = "checkpoint.manifest";
     static final String PROGRESS_NAME = "checkpoint.progress";
 
     /** An empty file, whose presence makes {@link #open} verify every extent. */
@@ -67,6 +67,11 @@ public final class CheckpointStore implements AutoCloseable {
         CheckpointStore store = new CheckpointStore(fileSystem, settings, dataFiles);
         store.load(names, fileIds);
         return store;
+    }
+
+    /** Returns whether a file of this name holds heads or details. Once a manifest lists it, it never changes. */
+    public static boolean isDataFile(String name) {
+        return DataFile.parseId(name) >= 0;
     }
 
     /** Returns why the stored checkpoint was unusable when opened, until it is discarded or replaced. */

@@ -1,0 +1,26 @@
+package io.cinnabar.cli.server;
+
+import io.cinnabar.server.backup.BackupHeader;
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.UUID;
+
+/** What the commands print about a backup. */
+record BackupSummary(UUID clusterId, String logTime, long position, String digest, long stateBytes) {
+    BackupSummary(BackupHeader header) {
+        this(
+                header.clusterId(),
+                Instant.ofEpochMilli(header.point().logTime()).toString(),
+                header.point().position(),
+                HexFormat.of().toHexDigits(header.digest()),
+                header.stateBytes());
+    }
+
+    void print(PrintWriter out) {
+        out.printf(
+                "Verified backup of cluster %s at %s: position %,d, digest %s, %,d bytes of state%n",
+                clusterId, logTime, position, digest, stateBytes);
+        out.flush();
+    }
+}

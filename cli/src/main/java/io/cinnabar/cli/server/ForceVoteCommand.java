@@ -1,0 +1,43 @@
+package io.cinnabar.cli.server;
+
+import io.cinnabar.server.replica.ReplicaStorage;
+import io.cinnabar.storage.file.DiskFileSystem;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code cinnabar force-vote}. */
+@Command(
+        name = "force-vote",
+        description = "The last resort after a majority of the disks is lost: lets a stopped replica vote although its"
+                + " disk is empty or old. Read docs/operations.md first.",
+        defaultValueProvider = ConfigurationDefaults.class)
+public final class ForceVoteCommand implements Callable<Integer> {
+    private static final String CONSEQUENCE = "acknowledged commands that only the lost disks held are lost";
+
+    @Spec
+    CommandSpec spec;
+
+    @Mixin
+    ReplicaOptions replica;
+
+    @Option(names = "--accept-data-loss", description = "Confirms that " + CONSEQUENCE + ".")
+    boolean acceptsDataLoss;
+
+    @Override
+    public Integer call() {
+        if (!acceptsDataLoss) {
+            throw new ParameterException(spec.commandLine(), CONSEQUENCE + "; confirm with --accept-data-loss");
+        }
+        ReplicaStorage.forceVoting(
+                new DiskFileSystem(replica.resolveDataDirectory()),
+                replica.getCluster().getIdentity(replica.replicaId));
+        spec.commandLine().getOut().printf("Replica %d will vote when it starts.%n", replica.replicaId);
+        return ExitCode.OK;
+    }
+}

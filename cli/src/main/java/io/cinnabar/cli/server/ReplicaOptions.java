@@ -1,0 +1,42 @@
+package io.cinnabar.cli.server;
+
+import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.server.config.ClusterFormatter;
+import io.cinnabar.server.config.ReplicaAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Identifies one replica and its files. {@link ConfigurationDefaults} supplies what no flag sets. */
+final class ReplicaOptions {
+    @Parameters(index = "0", paramLabel = "DIRECTORY", description = "The replica's directory, which format created.")
+    Path directory;
+
+    @Option(names = "--cluster-id", description = "The cluster's id.")
+    @Nullable
+    UUID clusterId;
+
+    @Option(names = "--replica-id", description = "This replica's position in --replicas, from 1.")
+    int replicaId;
+
+    @Option(names = "--replicas", paramLabel = "HOST:PORT", split = ",", description = "All replicas' addresses.")
+    List<String> addresses = List.of();
+
+    @Option(names = "--data-directory", description = "The log and checkpoint, relative to DIRECTORY.")
+    Path dataDirectory = Path.of(ClusterFormatter.DATA_DIRECTORY);
+
+    ClusterConfiguration getCluster() {
+        if (clusterId == null) {
+            throw new IllegalArgumentException("cluster-id is set neither by a flag nor in " + directory);
+        }
+        return new ClusterConfiguration(
+                clusterId, addresses.stream().map(ReplicaAddress::parse).toList());
+    }
+
+    Path resolveDataDirectory() {
+        return directory.resolve(dataDirectory);
+    }
+}

@@ -1,0 +1,161 @@
+package io.cinnabar.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.cinnabar.client.CinnabarClient;
+import io.cinnabar.client.ClientSettings;
+import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.localcluster.Directories;
+import io.cinnabar.localcluster.EmbeddedCluster;
+import io.cinnabar.protocol.admin.AdminRequest;
+import io.cinnabar.server.backup.BackupReader;
+import io.cinnabar.server.config.ClusterFormatter;
+import io.cinnabar.server.config.ReplicaAddress;
+import io.cinnabar.storage.file.DamagedFileException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The operator's procedures, on three replicas with TLS. */
+class DisasterRecoveryTests {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    @TempDir
+    Path root;
+
+    private Path directory;
+    private EmbeddedCluster cluster;
+    private CinnabarClient client;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        directory = root.resolve("cluster");
+        ClusterFormatter.format(directory, EmbeddedCluster.findFreeAddresses(3), true);
+        cluster = new EmbeddedCluster(directory, InventoryStateMachine::create).startAll();
+        client = CinnabarClient.connect(ClientSettings.load(cluster.getClientPropertiesFile()).toBuilder()
+                .requestTimeout(TIMEOUT)
+                .build());
+        SoldSeats.sell(client, 0, 20);
+    }
+
+    @AfterEach
+    void stopCluster() {
+        client.close();
+        cluster.close();
+    }
+
+    @Test
+    void restoreCreatesAnotherClusterWithTheBookingsOfTheBackup() throws IOException {
+        Path backup = takeBackup();
+        SoldSeats.sell(client, 20, 25);
+        Path restored = root.resolve("restored");
+        String addresses = EmbeddedCluster.findFreeAddresses(3).stream()
+                .map(ReplicaAddress::toString)
+                .collect(Collectors.joining(","));
+
+        assertThat(execute("restore", restored, "--from", backup, "--replicas", addresses))
+                .isZero();
+
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(backup)))
+                .isEqualTo("rw-------");
+        try (EmbeddedCluster newCluster = new EmbeddedCluster(restored, InventoryStateMachine::create).startAll();
+                CinnabarClient newClient = newCluster.connect()) {
+            assertThat(ClientSettings.load(newCluster.getClientPropertiesFile()).clusterId())
+                    .isNotEqualTo(ClientSettings.load(cluster.getClientPropertiesFile())
+                            .clusterId());
+            SoldSeats.assertSoldExactly(newClient, 20);
+            SoldSeats.sell(newClient, 20, 22);
+            SoldSeats.assertSoldExactly(newClient, 22);
+        }
+    }
+
+    @Test
+    void everyChangedOrMissingByteOfABackupIsDetected() throws IOException {
+        Path backup = takeBackup();
+        assertThat(execute("verify", "backup", backup)).isZero();
+        byte[] bytes = Files.readAllBytes(backup);
+        for (int offset = 0; offset < bytes.length; offset++) {
+            byte[] changed = bytes.clone();
+            changed[offset] ^= (byte) (1 << (offset % 8));
+            for (byte[] damaged : List.of(changed, Arrays.copyOf(bytes, offset))) {
+                Files.write(backup, damaged);
+                assertThatThrownBy(() -> BackupReader.verify(backup, (done, total) -> {}))
+                        .as("offset=%d", offset)
+                        .isInstanceOf(DamagedFileException.class);
+            }
+        }
+        assertThat(execute("restore", root.resolve("restored"), "--from", backup))
+                .isOne();
+        assertThat(root.resolve("restored")).doesNotExist();
+    }
+
+    @Test
+    void replacementAtANewAddressRecoversAndCompletesAMajority() throws IOException {
+        cluster.stop(3);
+        SoldSeats.sell(client, 20, 25);
+        ReplicaAddress address = EmbeddedCluster.findFreeAddresses(1).getFirst();
+        Path output = root.resolve("successor");
+
+        assertThat(execute("replace", directory, "--replica", 3, "--address", address, "--output", output))
+                .isZero();
+        cluster.start(3, output);
+
+        try (CinnabarClient newClient = cluster.connect()) {
+            await().atMost(TIMEOUT)
+                    .ignoreExceptions()
+                    .until(() -> newClient
+                            .administer(3, AdminRequest.GET_STATUS)
+                            .join()
+                            .isVoting());
+            assertThat(newClient.getMembers().join()).endsWith(address.toString());
+        }
+        cluster.stop(1);
+        SoldSeats.sell(client, 25, 30);
+        SoldSeats.assertSoldExactly(client, 30);
+    }
+
+    @Test
+    void forcedVoteResumesSalesFromTheOnlyRemainingDisk() throws IOException {
+        assertThat(execute("checkpoint", "--client", cluster.getClientPropertiesFile()))
+                .isZero();
+        cluster.close();
+        Directories.delete(directory.resolve("replica-2/data"));
+        Directories.delete(directory.resolve("replica-3/data"));
+
+        assertThat(execute("force-vote", directory.resolve("replica-2"))).isEqualTo(2);
+        assertThat(execute("force-vote", directory.resolve("replica-2"), "--accept-data-loss"))
+                .isZero();
+        cluster.startAll();
+
+        SoldSeats.assertSoldExactly(client, 20);
+        SoldSeats.sell(client, 20, 22);
+    }
+
+    private Path takeBackup() {
+        Path backup = root.resolve("backup");
+        assertThat(execute(
+                        "backup",
+                        directory.resolve("replica-2"),
+                        backup,
+                        "--client",
+                        cluster.getClientPropertiesFile()))
+                .isZero();
+        return backup;
+    }
+
+    private static int execute(Object... arguments) {
+        String[] words = Arrays.stream(arguments).map(String::valueOf).toArray(String[]::new);
+        return Main.createCommandLine(words).execute(words);
+    }
+}

@@ -1,0 +1,60 @@
+package io.cinnabar.server.backup;
+
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.storage.LogPoint;
+import java.util.UUID;
+import java.util.zip.CRC32C;
+
+/**
+ * The start of a backup file. Each segment follows, by ascending key, as {@code i64 key, i32 head length, head} and
+ * then the details that the head names. The digest covers the heads, and each head covers its details.
+ *
+ * @param clusterId the cluster that the backup was taken from
+ * @param stateBytes the bytes of all heads and details
+ */
+public record BackupHeader(UUID clusterId, LogPoint point, long digest, int segmentCount, long stateBytes) {
+    static final int LENGTH = 84;
+
+    /** "CNBACKUP" in ASCII. */
+    private static final long MAGIC = 0x50554B4341424E43L;
+
+    private static final int VERSION = 1;
+
+    static BackupHeader decode(byte[] bytes) {
+        ByteReader reader = new ByteReader(bytes);
+        if (reader.readLong() != MAGIC) {
+            throw new MalformedMessageException("it is not a Cinnabar backup");
+        }
+        int version = reader.readInt();
+        if (version != VERSION) {
+            throw new MalformedMessageException(
+                    "it has format version=%d, but this release reads version=%d".formatted(version, VERSION));
+        }
+        BackupHeader header = new BackupHeader(
+                new UUID(reader.readLong(), reader.readLong()),
+                LogPoint.decode(reader),
+                reader.readLong(),
+                reader.readInt(),
+                reader.readLong());
+        if (reader.readInt() != computeChecksum(bytes)) {
+            throw new MalformedMessageException("its header does not match its checksum");
+        }
+        return header;
+    }
+
+    byte[] encode() {
+        ByteWriter writer = new ByteWriter(LENGTH).writeLong(MAGIC).writeInt(VERSION);
+        writer.writeLong(clusterId.getMostSignificantBits()).writeLong(clusterId.getLeastSignificantBits());
+        point.encode(writer);
+        writer.writeLong(digest).writeInt(segmentCount).writeLong(stateBytes);
+        return writer.writeInt(computeChecksum(writer.getArray())).finish();
+    }
+
+    private static int computeChecksum(byte[] bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, 0, LENGTH - Integer.BYTES);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,46 @@
+package io.cinnabar.server.backup;
+
+import io.cinnabar.client.admin.ClusterAdministrator;
+import io.cinnabar.client.admin.MemberStatus;
+import io.cinnabar.protocol.admin.StateDigest;
+import io.cinnabar.storage.checkpoint.Checkpoint;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+
+/** Takes a backup from the data directory of a replica, which may be running. */
+public record OnlineBackup(UUID clusterId, int replicaId, Path dataDirectory) {
+
+    /** Backs up every command that was acknowledged before this call, in a state that a majority agrees on. */
+    public BackupHeader copyNewCheckpoint(ClusterAdministrator administrator, Path file, BackupProgress progress)
+            throws IOException, InterruptedException {
+        if (administrator.storeCheckpoint().contains(replicaId)) {
+            throw new IOException("replicaId=%d did not store a new checkpoint".formatted(replicaId));
+        }
+        try (LinkedCheckpoint linked = LinkedCheckpoint.open(dataDirectory)) {
+            requireAgreement(linked.getCheckpoint(), administrator.getStatuses());
+            return BackupWriter.write(linked.getCheckpoint(), clusterId, file, progress);
+        }
+    }
+
+    /** Backs up the last checkpoint, without the commands in the log after it. */
+    public BackupHeader copyStoredCheckpoint(Path file, BackupProgress progress) throws IOException {
+        try (LinkedCheckpoint linked = LinkedCheckpoint.open(dataDirectory)) {
+            return BackupWriter.write(linked.getCheckpoint(), clusterId, file, progress);
+        }
+    }
+
+    private void requireAgreement(Checkpoint checkpoint, List<MemberStatus> members) throws IOException {
+        StateDigest digest = new StateDigest(
+                checkpoint.getPoint().index(), checkpoint.getPoint().position(), checkpoint.getDigest());
+        long agreeingCount = members.stream()
+                .map(MemberStatus::status)
+                .filter(status -> status != null && status.digests().contains(digest))
+                .count();
+        if (agreeingCount <= members.size() / 2) {
+            throw new IOException("only %d of %d replicas report the digest of the checkpoint at index=%d in %s"
+                    .formatted(agreeingCount, members.size(), digest.index(), dataDirectory));
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package io.cinnabar.server.config;
+
+import io.cinnabar.server.security.CredentialIssuer;
+import io.cinnabar.server.security.ServerSecurity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.stream.Stream;
+
+/**
+ * Prepares the successor of a lost replica. Its directory has no data, so it recovers from its peers before it votes,
+ * and they learn its address from its handshake.
+ */
+public final class ReplicaReplacer {
+    private ReplicaReplacer() {}
+
+    /** Creates {@code outputDirectory}, and records {@code address} in the settings in {@code clusterDirectory}. */
+    public static void replace(Path clusterDirectory, int replicaId, ReplicaAddress address, Path outputDirectory)
+            throws IOException {
+        ClusterConfiguration cluster =
+                CredentialIssuer.open(clusterDirectory).getConfiguration().withAddress(replicaId, address);
+        CredentialIssuer issuer = new CredentialIssuer(clusterDirectory, cluster);
+        if (!issuer.hasAuthority() && !ServerSecurity.isLoopback(address.host())) {
+            throw new IllegalArgumentException("address=%s needs a certificate, but directory=%s has no authority/"
+                    .formatted(address, clusterDirectory));
+        }
+        ClusterFormatter.requireAbsent(outputDirectory);
+        Files.createDirectories(outputDirectory);
+        if (issuer.hasAuthority()) {
+            Path securityDirectory =
+                    Files.createDirectory(outputDirectory.resolve(ClusterFormatter.SECURITY_DIRECTORY));
+            for (Path file : findFiles(issuer.issueCertificate(replicaId), ".*")) {
+                Files.copy(file, securityDirectory.resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
+            }
+        }
+        ClusterFormatter.writeConfiguration(outputDirectory, cluster, replicaId);
+        for (Path file : findFiles(clusterDirectory, "(cinnabar|client(-.+)?)\\.properties")) {
+            String content = Files.readString(file);
+            if (content.contains(cluster.clusterId().toString())) {
+                String addresses = Matcher.quoteReplacement(cluster.formatAddresses());
+                Files.writeString(file, content.replaceAll("(?m)^(addresses|replicas)=.*$", "$1=" + addresses));
+            }
+        }
+    }
+
+    private static List<Path> findFiles(Path directory, String namePattern) throws IOException {
+        try (Stream<Path> files = Files.find(
+                directory,
+                2,
+                (path, attributes) -> attributes.isRegularFile()
+                        && path.getFileName().toString().matches(namePattern))) {
+            return files.toList();
+        }
+    }
+}
