@@ -29,6 +29,8 @@
     <module>verification</module>
     <module>cli</module>
     <module>peers</module>
+    <module>examples</module>
+    <module>distribution</module>
   </modules>
 
   <properties>

@@ -1,0 +1,10 @@
+# In the unpacked archive:  docker build -f deploy/Dockerfile -t cinnabar .
+# On a replica's machine:   docker run --network host -v /var/lib/cinnabar:/var/lib/cinnabar cinnabar
+FROM eclipse-temurin:25-jdk
+COPY bin /opt/cinnabar/bin
+COPY lib /opt/cinnabar/lib
+RUN useradd --system --uid 7100 --create-home cinnabar
+USER cinnabar
+VOLUME /var/lib/cinnabar
+ENTRYPOINT ["/opt/cinnabar/bin/cinnabar"]
+CMD ["start", "/var/lib/cinnabar"]
