@@ -46,6 +46,7 @@ public final class MemoryFileSystem implements FileSystem {
     private long operationCount;
     private long crashOperation = NEVER;
     private long failureOperation = NEVER;
+    private long readsBeforeFailure = NEVER;
     private @Nullable String failingSyncPrefix;
     private long capacityBytes = Long.MAX_VALUE;
     private int processNumber;
@@ -74,6 +75,11 @@ public final class MemoryFileSystem implements FileSystem {
     /** Lets {@code successCount} operations succeed and fails the next with EIO. A failed sync loses changes. */
     public synchronized void failAfter(long successCount) {
         failureOperation = operationCount + successCount;
+    }
+
+    /** Lets {@code successCount} reads succeed and fails the next with EIO. */
+    public synchronized void failReadAfter(long successCount) {
+        readsBeforeFailure = successCount;
     }
 
     /** Fails with EIO the next sync of a file whose name starts with {@code namePrefix}. */
@@ -167,6 +173,7 @@ public final class MemoryFileSystem implements FileSystem {
     public synchronized void cancelFaults() {
         crashOperation = NEVER;
         failureOperation = NEVER;
+        readsBeforeFailure = NEVER;
         failingSyncPrefix = null;
     }
 
@@ -175,7 +182,7 @@ public final class MemoryFileSystem implements FileSystem {
         return isCrashed;
     }
 
-    /** Returns whether a bit was ever flipped, or the directory restored or erased. */
+    /** Returns whether a bit was ever flipped, a read has failed, or the directory was restored or erased. */
     public synchronized boolean hasLostSyncedData() {
         return hasLostSyncedData;
     }
@@ -358,6 +365,10 @@ public final class MemoryFileSystem implements FileSystem {
         public int read(long position, ByteBuffer target) {
             synchronized (MemoryFileSystem.this) {
                 checkOpen("read");
+                if (readsBeforeFailure != NEVER && readsBeforeFailure-- == 0) {
+                    hasLostSyncedData = true;
+                    throw createFailure("read", name, "Input/output error");
+                }
                 return file.read(position, target);
             }
         }

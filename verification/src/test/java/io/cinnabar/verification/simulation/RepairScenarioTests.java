@@ -124,6 +124,25 @@ class RepairScenarioTests {
         }
     }
 
+    @Test
+    void replayFromTheOnlySourceFallsBackToATransferIfItsLogIsDamaged() {
+        TestProfile profile = new TestProfile().setRoute(RouteChoice.REPLAY).setCheckpointMillis(60_000);
+        try (Scenario scenario = new Scenario(3, profile)) {
+            SimulatedMachine source = scenario.getLeader();
+            SimulatedMachine recovering = scenario.listFollowers().getFirst();
+            recovering.kill();
+            Command.Buy purchase = scenario.buySeat(source, 0);
+            scenario.startLoad();
+            scenario.runMillis(2000);
+            scenario.listFollowers().getLast().kill();
+            scenario.runMillis(2000);
+            Corruption.flipBitIn(source, "log", purchase.details());
+            recovering.start();
+
+            scenario.checkPurchased(purchase);
+        }
+    }
+
     /** The others must elect a leader, instead of waiting for an entry or a snapshot that cannot come. */
     @ForEachClusterSize
     void damagedReplicaThatKnowsTheHighestCommitIndexBlocksNoElection(int replicaCount) {

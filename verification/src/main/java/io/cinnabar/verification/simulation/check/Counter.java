@@ -32,6 +32,7 @@ public enum Counter {
     IO_ERRORS,
     FULL_DISKS,
     BIT_FLIPS,
+    READ_ERRORS,
     ERASURES,
     DIRECTORY_RESTORES,
     IN_PLACE_RESTORES,

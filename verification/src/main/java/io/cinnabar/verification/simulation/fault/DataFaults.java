@@ -145,6 +145,17 @@ final class DataFaults {
         }
     }
 
+    /** A replica takes an unreadable sector for damage. */
+    void failRead(SimulatedMachine machine) {
+        if (context.random().nextBoolean()) {
+            machine.kill();
+        }
+        context.trace("replica %d: fail a read", machine.getId());
+        context.counters().increment(Counter.READ_ERRORS);
+        machine.getDisk().failReadAfter(context.drawLogUniform(1, 64) - 1);
+        getVictim(machine).hasLatentDamage = true;
+    }
+
     void corruptState(SimulatedMachine machine) {
         getVictim(machine).mayStoreWrongState = true;
         Divergence.inject(cluster, machine);

@@ -39,6 +39,7 @@ public final class FaultInjector {
         LEADERSHIP_TRANSFER,
         CHECKPOINT_REQUEST,
         IO_ERROR,
+        READ_ERROR,
         FULL_DISK,
         CLOCK_JUMP,
         BIT_FLIP,
@@ -132,6 +133,10 @@ public final class FaultInjector {
         machine.administer(random.nextBoolean() ? AdminRequest.CHECKPOINT : AdminRequest.COMPUTE_DIGEST);
     }
 
+    private boolean canInjectFault() {
+        return !isStopped && !isDivergenceUndetected() && !dataFaults.hasHiddenRollback();
+    }
+
     private boolean isDivergenceUndetected() {
         return cluster.getMachines().stream().anyMatch(SimulatedMachine::mayDiverge);
     }
@@ -139,7 +144,7 @@ public final class FaultInjector {
     /** A repair is too short for faults at random times to hit it often. */
     private void interruptRepair(SimulatedMachine machine) {
         context.events().schedule(context.drawLogUniform(1000, 300 * MILLISECOND), () -> {
-            if (!isStopped && !isDivergenceUndetected() && !dataFaults.hasHiddenRollback() && random.nextBoolean()) {
+            if (canInjectFault() && random.nextBoolean()) {
                 injectFault(context.drawElement(List.of(Fault.CRASH, Fault.POWER_LOSS, Fault.CRASH_IN_WRITE)), machine);
             }
         });
@@ -175,13 +180,14 @@ public final class FaultInjector {
             case CHECKPOINT_REQUEST -> requestDigest(machine);
             case CRASH_IN_WRITE -> machine.getDisk().crashAfter(context.drawLogUniform(1, 64) - 1);
             case IO_ERROR -> machine.getDisk().failAfter(context.drawLogUniform(1, 64) - 1);
+
             case FULL_DISK -> fillDisk(machine);
             case CLOCK_JUMP -> {
                 count(Counter.CLOCK_JUMPS);
                 machine.setWallOffsetMillis(
                         (random.nextBoolean() ? 1 : -1) * context.drawLogUniform(1, MAX_CLOCK_JUMP_MILLIS));
             }
-            case BIT_FLIP, ERASURE, RESTORE, DIVERGENCE -> injectDataFault(fault, machine);
+            case BIT_FLIP, READ_ERROR, ERASURE, RESTORE, DIVERGENCE -> injectDataFault(fault, machine);
             case PAUSE, EXECUTOR_STALL, CRASH, DRAIN, LEADERSHIP_TRANSFER -> {
                 if (machine.isRunning()) {
                     injectProcessFault(fault, machine);
@@ -224,6 +230,7 @@ public final class FaultInjector {
                     machine.kill(); // A restart reads the files before the scrubber does.
                 }
             }
+            case READ_ERROR -> dataFaults.failRead(machine);
             case ERASURE -> dataFaults.eraseDisk(machine);
             case RESTORE -> restoreDisk(machine);
             default -> {
@@ -319,6 +326,12 @@ public final class FaultInjector {
         context.events().schedule(drawDuration(), () -> {
             if (!machine.isRunning() && context.drawChance(0.2)) {
                 machine.setProfile(MachineProfile.draw(context));
+            }
+            if (!machine.isRunning() && canInjectFault() && context.drawChance(0.3)) {
+                Fault fault = context.drawElement(faults);
+                if (fault == Fault.CRASH_IN_WRITE || fault == Fault.IO_ERROR) {
+                    injectFault(fault, machine); // It is likely to hit the start itself.
+                }
             }
             machine.start();
         });
