@@ -2,6 +2,9 @@ package io.cinnabar.server;
 
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.server.config.ServerConfiguration;
+import io.cinnabar.server.http.HttpSettings;
+import io.cinnabar.server.http.api.HttpApi;
+import io.cinnabar.server.metrics.ReplicaMonitor;
 import io.cinnabar.server.network.ClientListener;
 import io.cinnabar.server.network.ClientListenerSettings;
 import io.cinnabar.server.network.NettyPeerTransport;
@@ -24,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,16 +36,21 @@ import org.slf4j.LoggerFactory;
 public final class Server implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration MAX_HTTP_DELAY = Duration.ofSeconds(1);
 
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
     /** Closed from first to last. */
     private final ArrayDeque<Runnable> closeActions = new ArrayDeque<>();
 
+    private final ServerConfiguration configuration;
+    private final ServerSecurity security;
     private final Replica replica;
+    private final ReplicaMonitor monitor;
 
     /** Opens the data directory, and starts to join the cluster and to listen for clients. */
     public Server(ServerConfiguration configuration, Supplier<StateMachine> stateMachines) throws IOException {
+        this.configuration = configuration;
         try {
             int replicaId = configuration.replicaId();
             ReplicaThreads threads =
@@ -56,8 +65,7 @@ public final class Server implements AutoCloseable {
                     background);
             Runnable closeStorage = () -> openingStorage.thenAccept(ReplicaStorage::close);
             closeActions.add(closeStorage);
-            ServerSecurity security =
-                    ServerSecurity.load(configuration.securityDirectory(), configuration.cluster(), replicaId);
+            security = ServerSecurity.load(configuration.securityDirectory(), configuration.cluster(), replicaId);
             closeActions.add(security::close);
             NettyPeerTransport transport = new NettyPeerTransport(
                     configuration.cluster(),
@@ -82,13 +90,15 @@ public final class Server implements AutoCloseable {
             closeActions.remove(closeStorage);
             closeActions.addLast(replica::close);
             threads.startTimer(replica::tick);
-            transport.start(replica.getPeerListener());
+            monitor = new ReplicaMonitor(
+                    replica, transport, replicaId, configuration.cluster().getReplicaCount());
+            transport.start(replica.getPeerListener(monitor::receiveMessage));
             ClientListener listener = ClientListener.start(
                     configuration.cluster(),
                     replicaId,
                     transport::getAddresses,
                     security,
-                    replica,
+                    monitor.getHandler(),
                     stateMachines,
                     ClientListenerSettings.DEFAULT);
             closeActions.addFirst(listener::close);
@@ -100,6 +110,27 @@ public final class Server implements AutoCloseable {
             close();
             throw e;
         }
+    }
+
+    /**
+     * Opens the HTTP port, for a replica of the inventory. That loads many classes, so it happens in the background, and
+     * only after the rejoin has ended or has had a second. Being unable to listen is a {@link #getFailure failure}.
+     */
+    public CompletableFuture<HttpApi> startHttp(HttpSettings settings) {
+        CompletableFuture<HttpApi> started = new CompletableFuture<>();
+        Thread.ofPlatform().name("http-start").daemon().start(() -> {
+            long startNanos = System.nanoTime();
+            while (!replica.isServing() && System.nanoTime() - startNanos < MAX_HTTP_DELAY.toNanos()) {
+                LockSupport.parkNanos(MAX_HTTP_DELAY.toNanos() / 50);
+            }
+            try {
+                openHttpPort(settings, started);
+            } catch (IOException | RuntimeException e) {
+                started.completeExceptionally(e);
+                onTaskFailure(Thread.currentThread(), e);
+            }
+        });
+        return started;
     }
 
     public Replica getReplica() {
@@ -135,6 +166,17 @@ public final class Server implements AutoCloseable {
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
+    }
+
+    private synchronized void openHttpPort(HttpSettings settings, CompletableFuture<HttpApi> started)
+            throws IOException {
+        if (closeActions.isEmpty()) {
+            started.cancel(false);
+            return;
+        }
+        HttpApi api = new HttpApi(configuration.cluster(), configuration.replicaId(), security, monitor, settings);
+        closeActions.addFirst(api::close);
+        started.complete(api);
     }
 
     private void onTaskFailure(Thread thread, Throwable cause) {

@@ -1,5 +1,7 @@
 package io.cinnabar.cli.server;
 
+import io.cinnabar.cli.logging.LogFormat;
+import io.cinnabar.cli.logging.LogLayout;
 import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.engine.SchedulerKind;
 import io.cinnabar.inventory.InventoryStateMachine;
@@ -8,6 +10,7 @@ import io.cinnabar.server.Server;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.ReplicaAddress;
 import io.cinnabar.server.config.ServerConfiguration;
+import io.cinnabar.server.http.HttpSettings;
 import io.cinnabar.server.replica.MaintenanceSettings;
 import io.cinnabar.server.replica.ReplicaSettings;
 import io.cinnabar.storage.log.LogSettings;
@@ -53,12 +56,17 @@ public final class StartCommand implements Callable<Integer> {
             description = "Where to dial a peer, instead of at its own peer port.")
     Map<Integer, String> peerProxies = Map.of();
 
+    @Option(names = "--log-format", description = "One of ${COMPLETION-CANDIDATES}.")
+    LogFormat logFormat = LogFormat.TEXT;
+
     @Option(names = "--exit-with-parent", description = "Exit when standard input closes.")
     boolean exitsWithParent;
 
     @Override
     public Integer call() throws IOException {
+        LogLayout.selectFormat(logFormat, replica.replicaId);
         Server server = startServer();
+        server.startHttp(HttpSettings.DEFAULT);
         // The disk is consistent at every instant, so the process ends without freeing anything.
         server.getFailure().thenRun(() -> Runtime.getRuntime().halt(ExitCode.SOFTWARE));
         Runtime.getRuntime().addShutdownHook(new Thread(server::drain, "shutdown"));

@@ -9,6 +9,7 @@ import io.cinnabar.protocol.admin.StateDigest;
 import io.cinnabar.recovery.Recovery;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +21,8 @@ record PeerMessageRouter(
         Recovery recovery,
         ProposalRouter proposals,
         DigestMonitor digests,
-        IntConsumer connectionListener)
+        IntConsumer connectionListener,
+        BiConsumer<Integer, ByteReader> monitor)
         implements PeerListener {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerMessageRouter.class);
     private static final PeerMessageType[] TYPES = PeerMessageType.values();
@@ -53,6 +55,7 @@ record PeerMessageRouter(
                 }
                 case RECOVERY -> recovery.receive(peerId, reader.readBytes(reader.getRemaining()));
                 case PROPOSAL -> core.execute(proposals.decode(reader));
+                case MONITORING -> monitor.accept(peerId, reader);
                 case DIGESTS -> {
                     List<StateDigest> peerDigests = reader.readList(StateDigest::decode);
                     core.execute(() -> digests.setPeerDigests(peerId, peerDigests));

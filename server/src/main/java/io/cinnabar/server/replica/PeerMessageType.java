@@ -1,11 +1,13 @@
 package io.cinnabar.server.replica;
 
 /** The first byte of a control message. Ordinals are sent, so constants may only be appended. */
-enum PeerMessageType {
+public enum PeerMessageType {
     RAFT,
     RECOVERY,
     /** An entry for the leader to append. */
     PROPOSAL,
     /** The sender's latest state digests. */
-    DIGESTS
+    DIGESTS,
+    /** Pings and reports, which the replica passes to its monitor. */
+    MONITORING
 }

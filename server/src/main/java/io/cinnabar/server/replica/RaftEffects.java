@@ -16,7 +16,11 @@ final class RaftEffects implements RaftOutput {
     private final ReadPipeline reads;
     private final Executor core;
     private final Raft raft;
+    private final LatencyHistogram syncDurations = new LatencyHistogram();
     private boolean isLogStarted;
+
+    /** Confined to the log executor. */
+    private long writeStartNanos;
 
     RaftEffects(
             ReplicaEnvironment environment,
@@ -42,19 +46,32 @@ final class RaftEffects implements RaftOutput {
         return raft;
     }
 
+    LatencyHistogram getSyncDurations() {
+        return syncDurations;
+    }
+
     void flush() {
         raft.flush();
         // Starting the log removes a damaged tail, which is the evidence for the stale flag until that is durable.
         if (!isLogStarted && raft.isMetadataDurable()) {
             isLogStarted = true;
-            ReplicaExecutors executors = environment.executors();
-            storage.log()
-                    .start(
-                            executors.log(),
-                            executors.background(),
-                            sequence -> core.execute(() -> raft.onLogSynced(sequence)));
+            storage.log().start(this::executeLogTask, environment.executors().background(), this::onLogSynced);
         }
         storage.log().advanceCommitIndex(Math.min(raft.getCommitIndex(), raft.getSyncedIndex()));
+    }
+
+    private void executeLogTask(Runnable task) {
+        environment.executors().log().execute(() -> {
+            writeStartNanos = environment.getNanos();
+            task.run();
+        });
+    }
+
+    private void onLogSynced(long sequence) {
+        core.execute(() -> raft.onLogSynced(sequence));
+        long nowNanos = environment.getNanos();
+        syncDurations.recordDuration(nowNanos - writeStartNanos, 1);
+        writeStartNanos = nowNanos;
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.cinnabar.server.replica;
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.consensus.Role;
 import io.cinnabar.engine.Engine;
+import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
@@ -14,6 +15,7 @@ import io.cinnabar.storage.LogPoint;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -118,11 +120,23 @@ public final class Replica implements RequestHandler, AutoCloseable {
     }
 
     public PeerListener getPeerListener() {
-        return new PeerMessageRouter(core, raft, recovery, proposals, state.getDigestMonitor(), peerId -> {
-            if (peerId == raft.getLeaderId()) {
-                commands.resendAll(environment.getNanos());
-            }
-        });
+        return getPeerListener((peerId, message) -> {});
+    }
+
+    /** Passes each {@link PeerMessageType#MONITORING} message to {@code monitor}, on the network's thread. */
+    public PeerListener getPeerListener(BiConsumer<Integer, ByteReader> monitor) {
+        return new PeerMessageRouter(
+                core,
+                raft,
+                recovery,
+                proposals,
+                state.getDigestMonitor(),
+                peerId -> {
+                    if (peerId == raft.getLeaderId()) {
+                        commands.resendAll(environment.getNanos());
+                    }
+                },
+                monitor);
     }
 
     /** Advances timeouts and pacing; call it every few milliseconds. */
@@ -147,6 +161,27 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 case TRANSFER_LEADERSHIP -> leadership.transferLeadership(request.argument());
             }
             callback.accept(getStatus());
+        });
+    }
+
+    /** Passes the replica's measurements to {@code callback}, on the core executor. */
+    public void readDiagnostics(Consumer<ReplicaDiagnostics> callback) {
+        core.execute(() -> {
+            Engine engine = state.getEngine();
+            ReplicaStatus status = getStatus();
+            callback.accept(new ReplicaDiagnostics(
+                    status,
+                    requests.getRefusal(),
+                    leadership.getLeaderChangeCount(),
+                    engine.isStarted() ? engine.getDispatchedPoint().position() - status.position() : 0,
+                    storage.checkpoints().getPoint().logTime(),
+                    disk.getFreeBytes(),
+                    engine.getMemoryUsage(),
+                    raftEffects.getSyncDurations(),
+                    engine.getHotSegments(ReplicaDiagnostics.MAX_HOT_SEGMENT_COUNT),
+                    engine.isStarted()
+                            ? engine.getInstaller().getResidencyMap(ReplicaDiagnostics.SEGMENT_MAP_CELL_COUNT)
+                            : new byte[0]));
         });
     }
 

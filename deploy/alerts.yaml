@@ -1,0 +1,57 @@
+# Example Prometheus rules, for one cluster scraped as the job "cinnabar". docs/monitoring.md says what to do about each.
+groups:
+  - name: cinnabar
+    rules:
+      - alert: CinnabarNoLeader
+        expr: (max(cinnabar_has_leader) or vector(0)) == 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: 'No replica knows a leader, so every request is refused.'}
+
+      - alert: CinnabarNoFailureTolerance
+        expr: sum(cinnabar_is_voting) <= floor(max(cinnabar_replicas) / 2) + 1 and max(cinnabar_replicas) > 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: 'Only {{ $value }} replicas vote. One more failure stops all sales.'}
+
+      - alert: CinnabarReplicaNotServing
+        expr: up{job="cinnabar"} == 0 or cinnabar_is_serving == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: '{{ $labels.instance }} is down or has not caught up.'}
+
+      - alert: CinnabarStateRepaired
+        expr: increase(cinnabar_repairs_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: '{{ $labels.instance }} found damaged or diverged state.'}
+
+      - alert: CinnabarCommandsFailing
+        expr: |
+          sum(rate(cinnabar_proposals_failed_total[5m]))
+            > 0.01 * sum(rate(cinnabar_request_duration_seconds_count{kind="command"}[5m]))
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: 'Over 1% of commands get no result.'}
+
+      - alert: CinnabarHighLatency
+        expr: histogram_quantile(0.99, sum by (kind, le) (rate(cinnabar_request_duration_seconds_bucket[5m]))) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: 'The {{ $labels.kind }} p99 is {{ $value | humanizeDuration }}.'}
+
+      - alert: CinnabarSlowDisk
+        expr: histogram_quantile(0.99, rate(cinnabar_wal_fsync_duration_seconds_bucket[5m])) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: 'The p99 of a log sync on {{ $labels.instance }} is {{ $value | humanizeDuration }}.'}
+
+      - alert: CinnabarFrequentElections
+        expr: max(increase(cinnabar_leader_changes_seen_total[15m])) > 6
+        labels: {severity: ticket}
+        annotations: {summary: 'The leader changed {{ $value | humanize }} times in 15 minutes.'}
+
+      - alert: CinnabarDiskAlmostFull
+        expr: cinnabar_disk_free_bytes < 2 * cinnabar_state_bytes + 4e9
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: '{{ $labels.instance }} has {{ $value | humanize }}B free.'}

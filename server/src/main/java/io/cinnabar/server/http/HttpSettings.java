@@ -1,0 +1,24 @@
+package io.cinnabar.server.http;
+
+import java.time.Duration;
+
+/**
+ * The resources that HTTP clients may use.
+ *
+ * @param maxBufferedBytes for the large request bodies and unsent responses of all connections
+ * @param idleTimeout how long a connection may take to send the header of its next request
+ * @param transferTimeout how long a client may take to send a body, or to accept a response
+ */
+public record HttpSettings(
+        int threadCount,
+        int maxConnectionCount,
+        long maxBufferedBytes,
+        Duration idleTimeout,
+        Duration transferTimeout) {
+    public static final HttpSettings DEFAULT = new HttpSettings(
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
+            16 * 1024,
+            32L * 1024 * 1024,
+            Duration.ofSeconds(60),
+            Duration.ofSeconds(10));
+}

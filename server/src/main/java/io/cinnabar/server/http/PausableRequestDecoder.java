@@ -1,0 +1,72 @@
+package io.cinnabar.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import java.util.List;
+
+/**
+ * Leaves pipelined requests undecoded while paused, and stops reading once one has arrived, so that TCP slows down the
+ * client. A client that waits for each response never causes a change of the socket's registration.
+ */
+final class PausableRequestDecoder extends HttpRequestDecoder {
+    private static final int MAX_LINE_BYTES = 4096;
+    private static final int MAX_HEADER_BYTES = 8192;
+
+    private boolean isPaused;
+
+    PausableRequestDecoder() {
+        super(new HttpDecoderConfig().setMaxInitialLineLength(MAX_LINE_BYTES).setMaxHeaderSize(MAX_HEADER_BYTES));
+    }
+
+    void pause() {
+        isPaused = true;
+    }
+
+    void resume(ChannelHandlerContext context) {
+        isPaused = false;
+        if (actualReadableBytes() == 0) {
+            context.channel().config().setAutoRead(true);
+            return;
+        }
+        // A task of its own, because the caller may be running inside decode().
+        context.executor().execute(() -> {
+            ChannelHandlerContext decoderContext = context.pipeline().context(this);
+            if (decoderContext != null && !isPaused) {
+                decodeBufferedBytes(decoderContext);
+            }
+        });
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) throws Exception {
+        if (isPaused) {
+            context.channel().config().setAutoRead(false);
+        } else {
+            super.decode(context, input, output);
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+        if (isPaused) {
+            // The superclass would request more input, because this read produced no message.
+            context.fireChannelReadComplete();
+        } else {
+            super.channelReadComplete(context);
+        }
+    }
+
+    private void decodeBufferedBytes(ChannelHandlerContext context) {
+        try {
+            channelRead(context, Unpooled.EMPTY_BUFFER);
+        } catch (Exception failure) {
+            context.fireExceptionCaught(failure);
+        }
+        if (!isPaused) {
+            context.channel().config().setAutoRead(true);
+        }
+    }
+}

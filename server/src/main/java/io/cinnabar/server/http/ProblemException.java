@@ -1,0 +1,34 @@
+package io.cinnabar.server.http;
+
+import java.util.Map;
+
+/** Ends a request with a problem. It is an expected outcome, so it has no stack trace. */
+public final class ProblemException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final transient Problem problem;
+    private final transient Map<String, String> headers;
+
+    public ProblemException(Problem problem) {
+        this(problem, Map.of());
+    }
+
+    public ProblemException(ProblemType type) {
+        this(type, type.getTitle());
+    }
+
+    public ProblemException(ProblemType type, String detail) {
+        this(Problem.create(type, detail), type.isRetryable() ? Map.of("retry-after", "1") : Map.of());
+    }
+
+    ProblemException(Problem problem, Map<String, String> headers) {
+        super(problem.type(), null, false, false);
+        this.problem = problem;
+        this.headers = headers;
+    }
+
+    Response toResponse(String path) {
+        return new Response(
+                problem.status(), "application/problem+json", Json.write(problem.withInstance(path)), headers);
+    }
+}

@@ -1,0 +1,35 @@
+package io.cinnabar.server.http;
+
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An authorized request. Its string form is omitted, because it holds a token and may hold passenger details.
+ *
+ * @param pathParameters decoded, in the order of the route's template
+ * @param token empty on a cluster without tokens
+ */
+public record Request(
+        List<String> pathParameters,
+        Map<String, List<String>> queryParameters,
+        HttpHeaders headers,
+        String token,
+        byte[] body,
+        Executor eventLoop) {
+    public @Nullable String findQueryParameter(String name) {
+        List<String> values = queryParameters.get(name);
+        return values == null ? null : values.getFirst();
+    }
+
+    public <T> T parseBody(Class<T> type) {
+        return Json.read(body, type);
+    }
+
+    @Override
+    public String toString() {
+        return "Request[body=%d bytes]".formatted(body.length);
+    }
+}

@@ -1,0 +1,180 @@
+package io.cinnabar.server.http.api;
+
+import io.cinnabar.client.transport.Transport;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.Operation;
+import io.cinnabar.protocol.Refusal;
+import io.cinnabar.protocol.ResultCode;
+import io.cinnabar.protocol.wire.Frame;
+import io.cinnabar.protocol.wire.InvalidRequest;
+import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.server.http.ProblemException;
+import io.cinnabar.server.http.ProblemType;
+import io.cinnabar.server.network.RequestValidator;
+import io.cinnabar.server.replica.RequestBatch;
+import io.cinnabar.server.replica.RequestHandler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges the operations that one event loop receives in one iteration into a batch of commands and a batch of reads, as
+ * a binary client would. Futures complete on that event loop, to which this object is confined.
+ */
+final class BatchingSubmitter {
+    /** Ten minutes, and a margin for the age of the log time from which the deadline is computed. */
+    private static final long KEYED_RETENTION_MILLIS = Duration.ofSeconds(630).toMillis();
+
+    /** Without a key, only the replica itself repeats a command, within its request timeout. */
+    private static final long UNKEYED_RETENTION_MILLIS = Duration.ofSeconds(30).toMillis();
+
+    private static final UUID NO_REQUEST_ID = new UUID(0, 0);
+
+    private record Call<R>(Operation<R> operation, CompletableFuture<R> future) {
+        void complete(ByteReader result) {
+            R value;
+            try {
+                checkExecuted(ResultCode.read(result));
+                value = operation.decodeResult(result);
+            } catch (ProblemException problem) {
+                future.completeExceptionally(problem);
+                return;
+            } catch (RuntimeException defect) {
+                // An IllegalArgumentException would blame the request, and report an executed command as not applied.
+                future.completeExceptionally(new IllegalStateException("cannot decode a result", defect));
+                return;
+            }
+            future.complete(value);
+        }
+    }
+
+    private final RequestHandler handler;
+    private final RequestValidator validator;
+    private final Executor eventLoop;
+    private final ByteWriter encoder = new ByteWriter();
+    private Batch commands = new Batch(true);
+    private Batch reads = new Batch(false);
+    private boolean isFlushScheduled;
+
+    BatchingSubmitter(RequestHandler handler, RequestValidator validator, Executor eventLoop) {
+        this.handler = handler;
+        this.validator = validator;
+        this.eventLoop = eventLoop;
+    }
+
+    /** The future fails with {@link ProblemException}. The caller has checked the role against the route. */
+    <R> CompletableFuture<R> submit(Operation<R> operation, @Nullable UUID requestId) {
+        Call<R> call = new Call<>(operation, new CompletableFuture<>());
+        if (!operation.isCommand()) {
+            enqueue(call, NO_REQUEST_ID, 0);
+        } else if (requestId == null) {
+            enqueue(call, UUID.randomUUID(), handler.getLogTime() + UNKEYED_RETENTION_MILLIS);
+        } else {
+            enqueue(call, requestId, handler.getLogTime() + KEYED_RETENTION_MILLIS);
+        }
+        return call.future();
+    }
+
+    private void enqueue(Call<?> call, UUID requestId, long deadline) {
+        boolean isCommand = call.operation().isCommand();
+        encoder.truncate(0);
+        call.operation()
+                .encode(encoder, requestId.getMostSignificantBits(), requestId.getLeastSignificantBits(), deadline);
+        byte[] envelope = encoder.toByteArray();
+        List<InvalidRequest> invalidRequests = validator.findInvalidRequests(envelope, isCommand, Role.ADMIN);
+        if (!invalidRequests.isEmpty()) {
+            call.future()
+                    .completeExceptionally(new IllegalArgumentException(
+                            invalidRequests.getFirst().message()));
+            return;
+        }
+        if ((isCommand ? commands : reads).isFull()) {
+            flush();
+        }
+        (isCommand ? commands : reads).add(call, envelope);
+        if (!isFlushScheduled) {
+            // Tasks run after the loop has read every ready socket.
+            isFlushScheduled = true;
+            eventLoop.execute(() -> {
+                isFlushScheduled = false;
+                flush();
+            });
+        }
+    }
+
+    private void flush() {
+        commands = commands.submit();
+        reads = reads.submit();
+    }
+
+    private static void checkExecuted(ResultCode code) {
+        switch (code) {
+            case EXECUTED -> {}
+            case DEADLINE_EXCEEDED, DEADLINE_TOO_FAR -> throw new ProblemException(ProblemType.DEADLINE_EXCEEDED);
+            case REQUEST_ID_REUSED -> throw new ProblemException(ProblemType.IDEMPOTENCY_KEY_REUSED);
+            case RESULT_STORE_FULL -> throw new ProblemException(ProblemType.RESULT_STORE_FULL);
+        }
+    }
+
+    private final class Batch implements RequestBatch.Callback {
+        private final boolean isCommand;
+        private final ByteWriter envelopes = new ByteWriter();
+        private final List<Call<?>> calls = new ArrayList<>();
+
+        Batch(boolean isCommand) {
+            this.isCommand = isCommand;
+        }
+
+        boolean isFull() {
+            return calls.size() == Frame.MAX_READ_COUNT
+                    || envelopes.getLength() > RequestBatch.MAX_BYTES - Envelope.MAX_LENGTH;
+        }
+
+        void add(Call<?> call, byte[] envelope) {
+            calls.add(call);
+            envelopes.writeBytes(envelope);
+        }
+
+        /** Returns the batch to fill next. */
+        Batch submit() {
+            if (calls.isEmpty()) {
+                return this;
+            }
+            handler.submit(new RequestBatch(isCommand, envelopes.finish(), calls.size(), this));
+            return new Batch(isCommand);
+        }
+
+        @Override
+        public void onResults(RequestBatch.Results results) {
+            ByteWriter copy = new ByteWriter();
+            results.copyTo(copy);
+            Transport.tryExecute(eventLoop, () -> completeCalls(new ByteReader(copy.getArray(), 0, copy.getLength())));
+        }
+
+        @Override
+        public void onRefused(Refusal refusal) {
+            Transport.tryExecute(eventLoop, () -> {
+                ProblemException problem = new ProblemException(ProblemType.from(refusal));
+                calls.forEach(call -> call.future().completeExceptionally(problem));
+            });
+        }
+
+        private void completeCalls(ByteReader results) {
+            for (Call<?> call : calls) {
+                int length = results.readInt();
+                if (length == 0) {
+                    // The engine skipped this read, because the batch's results had reached their size limit.
+                    enqueue(call, NO_REQUEST_ID, 0);
+                } else {
+                    call.complete(new ByteReader(results.getArray(), results.skip(length), length));
+                }
+            }
+        }
+    }
+}

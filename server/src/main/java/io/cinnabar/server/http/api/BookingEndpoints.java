@@ -1,0 +1,206 @@
+package io.cinnabar.server.http.api;
+
+import static io.cinnabar.server.http.Json.requireField;
+import static io.cinnabar.server.http.api.Results.toResponse;
+import static java.util.Objects.requireNonNullElse;
+
+import io.cinnabar.client.named.NamedInventory;
+import io.cinnabar.client.named.NamedLineRequest;
+import io.cinnabar.client.named.NamedReceipt;
+import io.cinnabar.client.named.NamedResult;
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.server.http.Request;
+import io.cinnabar.server.http.Response;
+import io.cinnabar.server.http.Route;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Creates, changes and reads bookings. No default depends on the time or on chance, so a retry is the same command. */
+final class BookingEndpoints {
+    private static final String BOOKINGS_PATH = "/v1/bookings";
+    private static final String BOOKING_PATH = BOOKINGS_PATH + "/{reference}";
+    private static final byte[] NO_DETAILS = new byte[0];
+
+    record HoldBody(
+            @Nullable String id,
+            List<NamedLineRequest> lines,
+            @Nullable Integer holdMillis) {
+        HoldBody {
+            requireField("lines", lines);
+        }
+    }
+
+    record BuyBody(@Nullable String id, List<NamedLineRequest> lines, byte @Nullable [] details) {
+        BuyBody {
+            requireField("lines", lines);
+        }
+    }
+
+    record VersionBody(@Nullable Integer expectedVersion) {}
+
+    record PurchaseBody(@Nullable Integer expectedVersion, byte @Nullable [] details) {}
+
+    record ExtendBody(
+            @Nullable Integer expectedVersion, @Nullable Integer holdMillis) {}
+
+    record CancelBody(
+            @Nullable Integer expectedVersion, @Nullable Set<Integer> lineNumbers) {}
+
+    record ExchangeBody(
+            @Nullable Integer expectedVersion,
+            @Nullable Set<Integer> lineNumbers,
+            List<NamedLineRequest> lines,
+            byte @Nullable [] details) {
+        ExchangeBody {
+            requireField("lines", lines);
+        }
+    }
+
+    private final NamedInventory inventory;
+    private final IdempotencyKeys keys;
+
+    BookingEndpoints(NamedInventory inventory, IdempotencyKeys keys) {
+        this.inventory = inventory;
+        this.keys = keys;
+    }
+
+    List<Route> listRoutes() {
+        return List.of(
+                createCommandRoute("/v1/holds", Role.SELL, this::holdSeats),
+                createCommandRoute(BOOKINGS_PATH, Role.SELL, this::buySeats),
+                createCommandRoute(BOOKING_PATH + "/exchange", Role.SELL, this::exchangeLines),
+                createUpdateRoute(
+                        "purchase",
+                        Role.SELL,
+                        PurchaseBody.class,
+                        (reference, body) -> new Command.Purchase(
+                                reference,
+                                requireVersion(body.expectedVersion()),
+                                requireNonNullElse(body.details(), NO_DETAILS))),
+                createUpdateRoute(
+                        "extend",
+                        Role.SELL,
+                        ExtendBody.class,
+                        (reference, body) -> new Command.Extend(
+                                reference, requireVersion(body.expectedVersion()), getHoldMillis(body.holdMillis()))),
+                createUpdateRoute(
+                        "release",
+                        Role.SELL,
+                        VersionBody.class,
+                        (reference, body) -> new Command.Release(reference, requireVersion(body.expectedVersion()))),
+                createUpdateRoute(
+                        "cancel",
+                        Role.SELL,
+                        CancelBody.class,
+                        (reference, body) -> new Command.Cancel(
+                                reference, requireVersion(body.expectedVersion()), getLineNumbers(body.lineNumbers()))),
+                createUpdateRoute(
+                        "erase-details",
+                        Role.ADMIN,
+                        VersionBody.class,
+                        (reference, body) ->
+                                new Command.EraseDetails(reference, requireVersion(body.expectedVersion()))),
+                new Route(
+                        "GET",
+                        BOOKING_PATH,
+                        Role.READ,
+                        request -> toResponse(inventory.getBooking(parseReference(request)))),
+                new Route(
+                        "GET", DepartureEndpoints.DEPARTURE_PATH + "/bookings/{id}", Role.READ, this::getBookingById));
+    }
+
+    private Route createCommandRoute(
+            String path, Role role, BiFunction<Request, UUID, CompletableFuture<Response>> command) {
+        return new Route("POST", path, role, request -> {
+            UUID requestId = IdempotencyKeys.requireRequestId(request);
+            return keys.runExclusively(requestId, () -> command.apply(request, requestId));
+        });
+    }
+
+    private <B> Route createUpdateRoute(
+            String action,
+            Role role,
+            Class<B> bodyType,
+            BiFunction<BookingReference, B, Command.BookingUpdate> factory) {
+        return createCommandRoute(BOOKING_PATH + "/" + action, role, (request, requestId) -> {
+            Command.BookingUpdate update = factory.apply(parseReference(request), request.parseBody(bodyType));
+            return toResponse(inventory.update(update, requestId));
+        });
+    }
+
+    private CompletableFuture<Response> holdSeats(Request request, UUID requestId) {
+        HoldBody body = request.parseBody(HoldBody.class);
+        return inventory
+                .hold(getBookingId(body.id(), requestId), body.lines(), getHoldMillis(body.holdMillis()), requestId)
+                .thenApply(BookingEndpoints::toCreatedResponse);
+    }
+
+    private CompletableFuture<Response> buySeats(Request request, UUID requestId) {
+        BuyBody body = request.parseBody(BuyBody.class);
+        byte[] details = requireNonNullElse(body.details(), NO_DETAILS);
+        return inventory
+                .buy(getBookingId(body.id(), requestId), body.lines(), details, requestId)
+                .thenApply(BookingEndpoints::toCreatedResponse);
+    }
+
+    private CompletableFuture<Response> exchangeLines(Request request, UUID requestId) {
+        ExchangeBody body = request.parseBody(ExchangeBody.class);
+        return toResponse(inventory.exchange(
+                parseReference(request),
+                requireVersion(body.expectedVersion()),
+                getLineNumbers(body.lineNumbers()),
+                body.lines(),
+                body.details(),
+                requestId));
+    }
+
+    private CompletableFuture<Response> getBookingById(Request request) {
+        BookingId id = BookingId.parse(request.pathParameters().getLast());
+        return toResponse(inventory.getBooking(new BookingReference(id, DepartureEndpoints.parseDeparture(request))));
+    }
+
+    private static Response toCreatedResponse(NamedResult<NamedReceipt> result) {
+        NamedReceipt receipt = Results.requireAccepted(result);
+        return Response.createJson(201, receipt)
+                .withHeaders(Map.of("location", BOOKINGS_PATH + "/" + receipt.reference()));
+    }
+
+    private static BookingReference parseReference(Request request) {
+        return BookingReference.parse(request.pathParameters().getFirst());
+    }
+
+    /** The default id follows from the key, so even a retry after the key has expired cannot book twice. */
+    private static BookingId getBookingId(@Nullable String id, UUID requestId) {
+        return id == null
+                ? new BookingId(requestId.getMostSignificantBits(), requestId.getLeastSignificantBits())
+                : BookingId.parse(id);
+    }
+
+    private static int getHoldMillis(@Nullable Integer holdMillis) {
+        return requireNonNullElse(holdMillis, Limits.DEFAULT_HOLD_MILLIS);
+    }
+
+    /** An empty set would mean all lines to the inventory, which is not what a client that sends {@code []} expects. */
+    private static Set<Integer> getLineNumbers(@Nullable Set<Integer> lineNumbers) {
+        if (lineNumbers != null && lineNumbers.isEmpty()) {
+            throw new IllegalArgumentException("line_numbers is empty; omit the field to select all lines");
+        }
+        return requireNonNullElse(lineNumbers, Set.of());
+    }
+
+    private static int requireVersion(@Nullable Integer expectedVersion) {
+        if (expectedVersion == null || expectedVersion < 1) {
+            throw new IllegalArgumentException("field=expected_version is required, and must be at least 1");
+        }
+        return expectedVersion;
+    }
+}

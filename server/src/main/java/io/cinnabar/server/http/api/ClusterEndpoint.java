@@ -1,0 +1,128 @@
+package io.cinnabar.server.http.api;
+
+import io.cinnabar.client.named.OperationSubmitter;
+import io.cinnabar.engine.HotSegment;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.DepartureLookup;
+import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.server.http.Request;
+import io.cinnabar.server.http.Response;
+import io.cinnabar.server.http.Route;
+import io.cinnabar.server.metrics.ReplicaMonitor;
+import io.cinnabar.server.metrics.ReplicaReport;
+import io.cinnabar.server.replica.LatencyHistogram;
+import io.cinnabar.server.replica.ReplicaDiagnostics;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The whole cluster as one replica sees it: the dashboard's data. Counts are totals, from which it derives rates. */
+final class ClusterEndpoint {
+    private static final int MAX_CACHED_NAME_COUNT = 4096;
+    private static final List<Double> LATENCY_BOUNDS = IntStream.range(0, LatencyHistogram.BOUND_COUNT)
+            .mapToObj(LatencyHistogram::getUpperBoundSeconds)
+            .toList();
+
+    /** {@code failureTolerance} is the number of voting replicas beyond a majority; negative without one. */
+    record ClusterBody(
+            UUID clusterId,
+            int replicaId,
+            int failureTolerance,
+            List<Member> replicas,
+            List<HotTrain> hotTrains,
+            List<Double> latencyBoundsSeconds) {}
+
+    /** The nullable components are absent if the replica did not answer. */
+    record Member(
+            int replicaId,
+            String address,
+            @Nullable StatusBody status,
+            @Nullable List<Long> commandCounts,
+            @Nullable List<Long> readCounts,
+            byte @Nullable [] segmentMap) {}
+
+    record HotTrain(String train, LocalDate date, double share) {}
+
+    private final ClusterConfiguration cluster;
+    private final int replicaId;
+    private final ReplicaMonitor monitor;
+    private final OperationSubmitter submitter;
+    private final Map<Long, DepartureId> departuresBySegmentKey = new ConcurrentHashMap<>();
+
+    ClusterEndpoint(ClusterConfiguration cluster, int replicaId, ReplicaMonitor monitor, OperationSubmitter submitter) {
+        this.cluster = cluster;
+        this.replicaId = replicaId;
+        this.monitor = monitor;
+        this.submitter = submitter;
+    }
+
+    Route createRoute() {
+        return new Route("GET", "/v1/cluster", Role.READ, this::getCluster);
+    }
+
+    private CompletableFuture<Response> getCluster(Request request) {
+        CompletableFuture<ReplicaDiagnostics> diagnostics = monitor.readDiagnostics();
+        return monitor.collectReports()
+                .thenApplyAsync(
+                        reports -> {
+                            List<HotSegment> hotSegments =
+                                    diagnostics.isDone() ? diagnostics.join().hotSegments() : List.of();
+                            return Response.createJson(describeCluster(Map.copyOf(reports), hotSegments));
+                        },
+                        request.eventLoop());
+    }
+
+    private ClusterBody describeCluster(Map<Integer, ReplicaReport> reports, List<HotSegment> hotSegments) {
+        long votingCount = reports.values().stream()
+                .filter(report -> report.status().isVoting())
+                .count();
+        return new ClusterBody(
+                cluster.clusterId(),
+                replicaId,
+                (int) votingCount - (cluster.getReplicaCount() / 2 + 1),
+                IntStream.rangeClosed(1, cluster.getReplicaCount())
+                        .mapToObj(memberId -> describeMember(memberId, reports.get(memberId)))
+                        .toList(),
+                listHotTrains(hotSegments),
+                LATENCY_BOUNDS);
+    }
+
+    private Member describeMember(int memberId, @Nullable ReplicaReport report) {
+        String address = cluster.getAddress(memberId).toString();
+        return report == null
+                ? new Member(memberId, address, null, null, null, null)
+                : new Member(
+                        memberId,
+                        address,
+                        StatusBody.from(report.status()),
+                        report.commandCounts(),
+                        report.readCounts(),
+                        report.segmentMap());
+    }
+
+    /** A segment is omitted until its name has been read, so that the response never waits for a quorum. */
+    private List<HotTrain> listHotTrains(List<HotSegment> hotSegments) {
+        if (departuresBySegmentKey.size() > MAX_CACHED_NAME_COUNT) {
+            departuresBySegmentKey.clear();
+        }
+        List<HotTrain> hotTrains = new ArrayList<>();
+        for (HotSegment segment : hotSegments) {
+            DepartureId departure = departuresBySegmentKey.get(segment.key());
+            if (departure != null) {
+                hotTrains.add(new HotTrain(departure.getTrain(), departure.getServiceDate(), segment.share()));
+            } else if (monitor.getHandler().isServing()) {
+                submitter
+                        .submit(new DepartureLookup(segment.key()), null)
+                        .thenAccept(found -> found.ifPresent(id -> departuresBySegmentKey.put(segment.key(), id)));
+            }
+        }
+        return hotTrains;
+    }
+}

@@ -1,0 +1,230 @@
+package io.cinnabar.server.http.api;
+
+import static io.cinnabar.server.http.Json.requireField;
+import static io.cinnabar.server.http.api.Results.toResponse;
+
+import io.cinnabar.client.named.NamedInventory;
+import io.cinnabar.client.named.NamedRange;
+import io.cinnabar.client.named.NamedResult;
+import io.cinnabar.client.named.NamedSeat;
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.Change;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.server.http.ProblemException;
+import io.cinnabar.server.http.ProblemType;
+import io.cinnabar.server.http.Request;
+import io.cinnabar.server.http.Response;
+import io.cinnabar.server.http.Route;
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Loads, operates and reads departures. */
+final class DepartureEndpoints {
+    static final String DEPARTURE_PATH = "/v1/departures/{train}/{date}";
+
+    /** Enough for the largest definition, and for all its seats by name. */
+    private static final int MAX_ADMIN_BODY_BYTES = 1024 * 1024;
+
+    private static final int MAX_LOADED_DEPARTURE_COUNT = 100;
+    private static final int DEFAULT_MANIFEST_LIMIT = 100;
+
+    record LoadBody(List<DepartureBody> departures) {
+        LoadBody {
+            requireField("departures", departures);
+            if (departures.isEmpty() || departures.size() > MAX_LOADED_DEPARTURE_COUNT) {
+                throw new IllegalArgumentException(
+                        "departure count=%d is outside 1..%d".formatted(departures.size(), MAX_LOADED_DEPARTURE_COUNT));
+            }
+        }
+    }
+
+    record SalesBody(Boolean open) {
+        SalesBody {
+            requireField("open", open);
+        }
+    }
+
+    record SeatsBody(List<NamedSeat> seats) {
+        SeatsBody {
+            requireField("seats", seats);
+        }
+    }
+
+    record AvailabilityBody(List<NamedRange> ranges) {
+        AvailabilityBody {
+            requireField("ranges", ranges);
+        }
+    }
+
+    record ChangeBody(Change change) {}
+
+    private interface DepartureOperation {
+        CompletableFuture<NamedResult<Change>> run(Request request, DepartureId departure, @Nullable UUID requestId);
+    }
+
+    private final NamedInventory inventory;
+    private final IdempotencyKeys keys;
+
+    DepartureEndpoints(NamedInventory inventory, IdempotencyKeys keys) {
+        this.inventory = inventory;
+        this.keys = keys;
+    }
+
+    List<Route> listRoutes() {
+        return List.of(
+                new Route("GET", DEPARTURE_PATH + "/availability", Role.READ, this::getAvailability)
+                        .withQueryParameters("from", "to"),
+                new Route("POST", "/v1/availability", Role.READ, this::searchAvailability),
+                new Route("GET", DEPARTURE_PATH + "/seats", Role.READ, this::getSeatMap)
+                        .withQueryParameters("from", "to"),
+                new Route("GET", DEPARTURE_PATH + "/manifest", Role.READ, this::getManifest)
+                        .withQueryParameters("cursor", "limit", "details"),
+                new Route("GET", DEPARTURE_PATH, Role.READ, this::getDeparture),
+                new Route("POST", "/v1/departures", Role.ADMIN, this::loadDepartures)
+                        .withMaxBodyBytes(MAX_ADMIN_BODY_BYTES),
+                createCommandRoute("PUT", "", this::loadDeparture).withMaxBodyBytes(MAX_ADMIN_BODY_BYTES),
+                createCommandRoute("DELETE", "", this::retireDeparture),
+                createCommandRoute("PUT", "/sales", this::setSalesOpen),
+                createBlockRoute("/block-seats", true),
+                createBlockRoute("/unblock-seats", false));
+    }
+
+    static DepartureId parseDeparture(Request request) {
+        return new DepartureId(request.pathParameters().getFirst(), parseDate(request));
+    }
+
+    /** These commands set a value, so they are safe to repeat and their key is optional. */
+    private Route createCommandRoute(String method, String suffix, DepartureOperation operation) {
+        return new Route(method, DEPARTURE_PATH + suffix, Role.ADMIN, request -> {
+            UUID requestId = IdempotencyKeys.findRequestId(request);
+            return keys.runExclusively(
+                    requestId,
+                    () -> operation
+                            .run(request, parseDeparture(request), requestId)
+                            .thenApply(DepartureEndpoints::toChangeResponse));
+        });
+    }
+
+    private Route createBlockRoute(String suffix, boolean blocked) {
+        DepartureOperation operation = (request, departure, requestId) -> inventory.setSeatsBlocked(
+                departure, request.parseBody(SeatsBody.class).seats(), blocked, requestId);
+        return createCommandRoute("POST", suffix, operation).withMaxBodyBytes(MAX_ADMIN_BODY_BYTES);
+    }
+
+    private CompletableFuture<NamedResult<Change>> loadDeparture(
+            Request request, DepartureId departure, @Nullable UUID requestId) {
+        DepartureBody body = request.parseBody(DepartureBody.class);
+        return inventory.operate(new Command.LoadDeparture(body.toDefinition(departure)), requestId);
+    }
+
+    private CompletableFuture<NamedResult<Change>> retireDeparture(
+            Request unused, DepartureId departure, @Nullable UUID requestId) {
+        return inventory.operate(new Command.RetireDeparture(departure), requestId);
+    }
+
+    private CompletableFuture<NamedResult<Change>> setSalesOpen(
+            Request request, DepartureId departure, @Nullable UUID requestId) {
+        boolean open = request.parseBody(SalesBody.class).open();
+        return inventory.operate(new Command.SetSalesOpen(departure, open), requestId);
+    }
+
+    /** Checks every definition before it submits any. Each is then a command of its own. */
+    private CompletableFuture<Response> loadDepartures(Request request) {
+        UUID requestId = IdempotencyKeys.findRequestId(request);
+        List<Command.LoadDeparture> commands = request.parseBody(LoadBody.class).departures().stream()
+                .map(body -> new Command.LoadDeparture(body.toDefinition()))
+                .toList();
+        if (commands.stream().map(Command.LoadDeparture::departure).distinct().count() < commands.size()) {
+            throw new IllegalArgumentException("departures contains a train and date twice");
+        }
+        return keys.runExclusively(requestId, () -> {
+            // Each departure stores its own result, so the commands can share the request id.
+            List<CompletableFuture<Results.Item<ChangeBody>>> items = commands.stream()
+                    .map(command -> inventory.operate(command, requestId).thenApply(DepartureEndpoints::toChangeItem))
+                    .toList();
+            return CompletableFuture.allOf(items.toArray(CompletableFuture[]::new))
+                    .handle((unused, failure) -> {
+                        if (failure != null) {
+                            throw new ProblemException(
+                                    ProblemType.OUTCOME_UNKNOWN, "not every departure is known to be loaded");
+                        }
+                        return Response.createJson(new Results.ResultList<>(
+                                items.stream().map(CompletableFuture::join).toList()));
+                    });
+        });
+    }
+
+    private CompletableFuture<Response> getAvailability(Request request) {
+        return toResponse(inventory
+                .getAvailability(List.of(parseRange(request)))
+                .thenApply(results -> Results.requireAccepted(results).getFirst()));
+    }
+
+    private CompletableFuture<Response> searchAvailability(Request request) {
+        return inventory
+                .getAvailability(request.parseBody(AvailabilityBody.class).ranges())
+                .thenApply(results ->
+                        Response.createJson(new Results.ResultList<>(Results.requireAccepted(results).stream()
+                                .map(Results::toItem)
+                                .toList())));
+    }
+
+    private CompletableFuture<Response> getSeatMap(Request request) {
+        return toResponse(inventory.getSeatMap(parseRange(request)));
+    }
+
+    private CompletableFuture<Response> getDeparture(Request request) {
+        return toResponse(inventory.getDeparture(parseDeparture(request)));
+    }
+
+    private CompletableFuture<Response> getManifest(Request request) {
+        String cursor = request.findQueryParameter("cursor");
+        String limit = request.findQueryParameter("limit");
+        String details = request.findQueryParameter("details");
+        if (limit != null && !limit.matches("[0-9]{1,9}")) {
+            throw new IllegalArgumentException("limit=%s is not a positive integer".formatted(limit));
+        }
+        if (details != null && !details.equals("true") && !details.equals("false")) {
+            throw new IllegalArgumentException("details=%s is neither true nor false".formatted(details));
+        }
+        return toResponse(inventory.getManifest(new Query.GetManifest(
+                parseDeparture(request),
+                cursor == null ? null : BookingId.parse(cursor),
+                limit == null ? DEFAULT_MANIFEST_LIMIT : Integer.parseInt(limit),
+                "true".equals(details))));
+    }
+
+    private static Response toChangeResponse(NamedResult<Change> result) {
+        Change change = Results.requireAccepted(result);
+        return Response.createJson(change == Change.CREATED ? 201 : 200, new ChangeBody(change));
+    }
+
+    private static Results.Item<ChangeBody> toChangeItem(NamedResult<Change> result) {
+        return Results.toItem(
+                new NamedResult<>(result.value() == null ? null : new ChangeBody(result.value()), result.rejection()));
+    }
+
+    private static NamedRange parseRange(Request request) {
+        return new NamedRange(
+                request.pathParameters().getFirst(),
+                parseDate(request),
+                request.findQueryParameter("from"),
+                request.findQueryParameter("to"));
+    }
+
+    private static LocalDate parseDate(Request request) {
+        String date = request.pathParameters().get(1);
+        try {
+            return LocalDate.parse(date);
+        } catch (DateTimeParseException e) {
+            throw new IllegalArgumentException("date=%s is not a date of the form YYYY-MM-DD".formatted(date), e);
+        }
+    }
+}

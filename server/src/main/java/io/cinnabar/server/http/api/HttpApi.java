@@ -1,0 +1,89 @@
+package io.cinnabar.server.http.api;
+
+import io.cinnabar.client.named.NamedInventory;
+import io.cinnabar.client.named.OperationSubmitter;
+import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.protocol.Operation;
+import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.server.http.HttpServer;
+import io.cinnabar.server.http.HttpSettings;
+import io.cinnabar.server.http.Route;
+import io.cinnabar.server.metrics.ReplicaMetrics;
+import io.cinnabar.server.metrics.ReplicaMonitor;
+import io.cinnabar.server.network.RequestValidator;
+import io.cinnabar.server.replica.RequestHandler;
+import io.cinnabar.server.security.ServerSecurity;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Everything on a replica's HTTP port: the inventory's API, health, metrics and the dashboard. */
+public final class HttpApi implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HttpApi.class);
+    private static final Duration PING_INTERVAL = Duration.ofSeconds(1);
+
+    private final HttpServer server;
+    private final List<Route> routes = new ArrayList<>();
+
+    public HttpApi(
+            ClusterConfiguration cluster,
+            int replicaId,
+            ServerSecurity security,
+            ReplicaMonitor monitor,
+            HttpSettings settings)
+            throws IOException {
+        server = new HttpServer(cluster.getAddress(replicaId), security, settings);
+        try {
+            OperationSubmitter submitter = createSubmitter(monitor.getHandler(), server);
+            NamedInventory inventory = new NamedInventory(submitter, NamedInventory.DEFAULT_CACHE_CAPACITY);
+            IdempotencyKeys keys = new IdempotencyKeys();
+            ReplicaMetrics metrics = new ReplicaMetrics(monitor, cluster.getReplicaCount());
+            metrics.registerGauge("http_connections", "Open HTTP connections.", server::getConnectionCount);
+            metrics.registerGauge(
+                    "http_buffered_bytes", "Memory of large HTTP bodies.", () -> (double) server.getBufferedBytes());
+            routes.addAll(new DepartureEndpoints(inventory, keys).listRoutes());
+            routes.addAll(new BookingEndpoints(inventory, keys).listRoutes());
+            routes.addAll(new OperatorEndpoints(monitor, metrics, cluster.getReplicaCount()).listRoutes());
+            routes.add(new ClusterEndpoint(cluster, replicaId, monitor, submitter).createRoute());
+            routes.addAll(StaticFiles.loadRoutes());
+            server.listen(
+                    routes,
+                    (route, status) -> metrics.countHttpResponse(
+                            route == null ? "none" : route.method(), route == null ? "none" : route.path(), status));
+            LOGGER.info(
+                    "serving HTTP on address={}", cluster.getAddress(replicaId).resolveHttpAddress());
+            server.runPeriodically(monitor::pingPeers, PING_INTERVAL);
+        } catch (IOException | RuntimeException e) {
+            server.close();
+            throw e;
+        }
+    }
+
+    public List<Route> getRoutes() {
+        return List.copyOf(routes);
+    }
+
+    @Override
+    public void close() {
+        server.close();
+    }
+
+    /** Returns a submitter for use on the event loops, each of which has its own batches and validator. */
+    private static OperationSubmitter createSubmitter(RequestHandler handler, HttpServer server) {
+        @SuppressWarnings("ThreadLocalUsage") // The threads end with this object.
+        ThreadLocal<BatchingSubmitter> submitters = ThreadLocal.withInitial(() -> new BatchingSubmitter(
+                handler, new RequestValidator(InventoryStateMachine.create()), server.getCurrentEventLoop()));
+        return new OperationSubmitter() {
+            @Override
+            public <R> CompletableFuture<R> submit(Operation<R> operation, @Nullable UUID requestId) {
+                return submitters.get().submit(operation, requestId);
+            }
+        };
+    }
+}

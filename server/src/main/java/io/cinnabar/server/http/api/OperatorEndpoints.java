@@ -1,0 +1,123 @@
+package io.cinnabar.server.http.api;
+
+import io.cinnabar.protocol.admin.AdminRequest;
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.server.http.ProblemException;
+import io.cinnabar.server.http.ProblemType;
+import io.cinnabar.server.http.Request;
+import io.cinnabar.server.http.Response;
+import io.cinnabar.server.http.Route;
+import io.cinnabar.server.metrics.ReplicaMetrics;
+import io.cinnabar.server.metrics.ReplicaMonitor;
+import io.cinnabar.server.replica.ReplicaDiagnostics;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Health, metrics, status and the actions on a replica. None needs a quorum. */
+final class OperatorEndpoints {
+    private static final long CORE_TIMEOUT_SECONDS = 5;
+
+    record HealthBody(String status) {}
+
+    record EmptyBody() {}
+
+    record TransferBody(@Nullable Integer replicaId) {}
+
+    private final ReplicaMonitor monitor;
+    private final ReplicaMetrics metrics;
+    private final int replicaCount;
+
+    OperatorEndpoints(ReplicaMonitor monitor, ReplicaMetrics metrics, int replicaCount) {
+        this.monitor = monitor;
+        this.metrics = metrics;
+        this.replicaCount = replicaCount;
+    }
+
+    List<Route> listRoutes() {
+        return List.of(
+                new Route("GET", "/livez", null, this::checkLiveness),
+                new Route(
+                        "GET",
+                        "/readyz",
+                        null,
+                        request -> awaitCore(request, monitor.readDiagnostics(), OperatorEndpoints::checkReadiness)),
+                new Route(
+                        "GET",
+                        "/metrics",
+                        Role.READ,
+                        request -> awaitCore(request, monitor.readDiagnostics(), this::formatMetrics)),
+                new Route("GET", "/v1/status", Role.READ, request -> administer(request, AdminRequest.GET_STATUS, 200)),
+                new Route(
+                        "POST",
+                        "/v1/admin/checkpoint",
+                        Role.ADMIN,
+                        request -> startAction(request, AdminRequest.CHECKPOINT)),
+                new Route(
+                        "POST",
+                        "/v1/admin/digest",
+                        Role.ADMIN,
+                        request -> startAction(request, AdminRequest.COMPUTE_DIGEST)),
+                new Route("POST", "/v1/admin/transfer-leadership", Role.ADMIN, this::transferLeadership));
+    }
+
+    private CompletableFuture<Response> checkLiveness(Request request) {
+        return awaitCore(
+                request, submitAction(AdminRequest.GET_STATUS), status -> Response.createJson(new HealthBody("ok")));
+    }
+
+    private static Response checkReadiness(ReplicaDiagnostics diagnostics) {
+        if (diagnostics.refusal() != null) {
+            throw new ProblemException(ProblemType.from(diagnostics.refusal()));
+        }
+        return Response.createJson(new HealthBody("ok"));
+    }
+
+    private Response formatMetrics(ReplicaDiagnostics diagnostics) {
+        return new Response(200, ReplicaMetrics.CONTENT_TYPE, metrics.formatMetrics(diagnostics), Map.of());
+    }
+
+    private CompletableFuture<Response> startAction(Request request, AdminRequest action) {
+        request.parseBody(EmptyBody.class);
+        return administer(request, action, 202);
+    }
+
+    private CompletableFuture<Response> transferLeadership(Request request) {
+        int targetId =
+                Objects.requireNonNullElse(request.parseBody(TransferBody.class).replicaId(), 0);
+        if (targetId < 0 || targetId > replicaCount) {
+            throw new IllegalArgumentException("replica_id=%d is outside 0..%d".formatted(targetId, replicaCount));
+        }
+        return administer(request, new AdminRequest(AdminRequest.Action.TRANSFER_LEADERSHIP, targetId), 202);
+    }
+
+    private CompletableFuture<Response> administer(Request request, AdminRequest action, int httpStatus) {
+        return awaitCore(
+                request, submitAction(action), status -> Response.createJson(httpStatus, StatusBody.from(status)));
+    }
+
+    private CompletableFuture<ReplicaStatus> submitAction(AdminRequest action) {
+        CompletableFuture<ReplicaStatus> status = new CompletableFuture<>();
+        monitor.getHandler().administer(action, status::complete);
+        return status;
+    }
+
+    /** Formats the core thread's answer on the request's event loop, which keeps that work off the core thread. */
+    private static <T> CompletableFuture<Response> awaitCore(
+            Request request, CompletableFuture<T> answer, Function<T, Response> formatter) {
+        return answer.orTimeout(CORE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .handleAsync(
+                        (value, timeout) -> {
+                            if (timeout != null) {
+                                throw new ProblemException(ProblemType.UNRESPONSIVE);
+                            }
+                            return formatter.apply(value);
+                        },
+                        request.eventLoop());
+    }
+}

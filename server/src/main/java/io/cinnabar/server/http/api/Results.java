@@ -1,0 +1,35 @@
+package io.cinnabar.server.http.api;
+
+import io.cinnabar.client.named.NamedResult;
+import io.cinnabar.server.http.Problem;
+import io.cinnabar.server.http.ProblemException;
+import io.cinnabar.server.http.Response;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the inventory's results to responses. */
+final class Results {
+    /** The body of an operation whose items succeed or fail one by one. */
+    record ResultList<T>(List<Item<T>> results) {}
+
+    /** Exactly one component is not null. */
+    record Item<T>(@Nullable T value, @Nullable Problem problem) {}
+
+    private Results() {}
+
+    static <T> T requireAccepted(NamedResult<T> result) {
+        if (result.rejection() != null) {
+            throw new ProblemException(Problem.from(result.rejection()));
+        }
+        return result.requireValue();
+    }
+
+    static <T> CompletableFuture<Response> toResponse(CompletableFuture<NamedResult<T>> future) {
+        return future.thenApply(result -> Response.createJson(requireAccepted(result)));
+    }
+
+    static <T> Item<T> toItem(NamedResult<T> result) {
+        return new Item<>(result.value(), result.rejection() == null ? null : Problem.from(result.rejection()));
+    }
+}

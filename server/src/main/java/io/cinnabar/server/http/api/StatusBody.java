@@ -1,0 +1,58 @@
+package io.cinnabar.server.http.api;
+
+import io.cinnabar.protocol.admin.RecoveryStatus;
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link ReplicaStatus} as JSON. A digest is text, because many JSON parsers round a 64-bit number. */
+record StatusBody(
+        int replicaId,
+        ReplicaStatus.Role role,
+        long term,
+        @Nullable Integer leaderId,
+        boolean serving,
+        boolean voting,
+        long commitIndex,
+        long appliedIndex,
+        long position,
+        long lagEntries,
+        long checkpointIndex,
+        boolean checkpointing,
+        long stateBytes,
+        int segmentCount,
+        int repairCount,
+        Instant startTime,
+        List<Digest> digests,
+        RecoveryStatus recovery) {
+    record Digest(long index, long position, String digest) {}
+
+    static StatusBody from(ReplicaStatus status) {
+        return new StatusBody(
+                status.replicaId(),
+                status.role(),
+                status.term(),
+                status.leaderId() == 0 ? null : status.leaderId(),
+                status.isServing(),
+                status.isVoting(),
+                status.commitIndex(),
+                status.appliedIndex(),
+                status.position(),
+                status.lagEntries(),
+                status.checkpointIndex(),
+                status.isCheckpointing(),
+                status.stateBytes(),
+                status.segmentCount(),
+                status.repairCount(),
+                Instant.ofEpochMilli(status.startMillis()),
+                status.digests().stream()
+                        .map(digest -> new Digest(
+                                digest.index(),
+                                digest.position(),
+                                HexFormat.of().toHexDigits(digest.digest())))
+                        .toList(),
+                status.recovery());
+    }
+}

@@ -1,0 +1,80 @@
+package io.cinnabar.server.metrics;
+
+import io.cinnabar.protocol.Refusal;
+import io.cinnabar.protocol.admin.AdminRequest;
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.server.replica.LatencyHistogram;
+import io.cinnabar.server.replica.RequestBatch;
+import io.cinnabar.server.replica.RequestHandler;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/** Counts and times the requests of both front ends. The cost is per batch, not per request. */
+public final class MeteredRequestHandler implements RequestHandler {
+    /** The measurements of commands, or of reads. */
+    record Meters(LatencyHistogram durations, LongAdder pendingCount, AtomicLongArray countsByRefusal) {
+        Meters() {
+            this(new LatencyHistogram(), new LongAdder(), new AtomicLongArray(Refusal.values().length));
+        }
+    }
+
+    private record MeteredCallback(Meters meters, RequestBatch.Callback delegate, int count, long startNanos)
+            implements RequestBatch.Callback {
+        @Override
+        public void onResults(RequestBatch.Results results) {
+            meters.pendingCount().add(-count);
+            meters.durations().recordDuration(System.nanoTime() - startNanos, count);
+            delegate.onResults(results);
+        }
+
+        @Override
+        public void onRefused(Refusal refusal) {
+            meters.pendingCount().add(-count);
+            meters.countsByRefusal().addAndGet(refusal.ordinal(), count);
+            delegate.onRefused(refusal);
+        }
+    }
+
+    private final RequestHandler delegate;
+    private final Meters commands = new Meters();
+    private final Meters reads = new Meters();
+
+    MeteredRequestHandler(RequestHandler delegate) {
+        this.delegate = delegate;
+    }
+
+    @Override
+    public void submit(RequestBatch batch) {
+        Meters meters = batch.isCommand() ? commands : reads;
+        meters.pendingCount().add(batch.count());
+        delegate.submit(new RequestBatch(
+                batch.isCommand(),
+                batch.envelopes(),
+                batch.count(),
+                new MeteredCallback(meters, batch.callback(), batch.count(), System.nanoTime())));
+    }
+
+    @Override
+    public void administer(AdminRequest request, Consumer<ReplicaStatus> callback) {
+        delegate.administer(request, callback);
+    }
+
+    @Override
+    public boolean isServing() {
+        return delegate.isServing();
+    }
+
+    @Override
+    public long getLogTime() {
+        return delegate.getLogTime();
+    }
+
+    Meters getCommandMeters() {
+        return commands;
+    }
+
+    Meters getReadMeters() {
+        return reads;
+    }
+}

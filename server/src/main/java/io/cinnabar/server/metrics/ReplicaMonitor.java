@@ -1,0 +1,150 @@
+package io.cinnabar.server.metrics;
+
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.server.replica.LatencyHistogram;
+import io.cinnabar.server.replica.PeerMessageType;
+import io.cinnabar.server.replica.PeerTransport;
+import io.cinnabar.server.replica.Replica;
+import io.cinnabar.server.replica.ReplicaDiagnostics;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures one replica, and exchanges pings and reports with its peers over the control connections. It loads no
+ * library, so it exists from the start, and a peer's dashboard shows a recovery before this HTTP port opens. Thread-safe.
+ */
+public final class ReplicaMonitor {
+    private static final long REPORT_TIMEOUT_MILLIS = 200;
+
+    /** Follows {@link PeerMessageType#MONITORING}, before the requester's time. Constants may only be appended. */
+    private enum MessageType {
+        PING,
+        PONG,
+        REPORT_REQUEST,
+        REPORT
+    }
+
+    /** One request for every replica's report. */
+    private record Poll(
+            long startNanos,
+            Map<Integer, ReplicaReport> reports,
+            CompletableFuture<Map<Integer, ReplicaReport>> result) {}
+
+    private final Replica replica;
+    private final PeerTransport transport;
+    private final int replicaId;
+    private final int replicaCount;
+    private final MeteredRequestHandler handler;
+    private final Map<Integer, LatencyHistogram> roundTripsByPeerId = new ConcurrentHashMap<>();
+    private volatile @Nullable Poll poll;
+
+    public ReplicaMonitor(Replica replica, PeerTransport transport, int replicaId, int replicaCount) {
+        this.replica = replica;
+        this.transport = transport;
+        this.replicaId = replicaId;
+        this.replicaCount = replicaCount;
+        this.handler = new MeteredRequestHandler(replica);
+    }
+
+    /** Returns the handler that front ends must use for their requests to be measured. */
+    public MeteredRequestHandler getHandler() {
+        return handler;
+    }
+
+    /** The future completes on the core thread, so dependent work belongs on another executor. */
+    public CompletableFuture<ReplicaDiagnostics> readDiagnostics() {
+        CompletableFuture<ReplicaDiagnostics> diagnostics = new CompletableFuture<>();
+        replica.readDiagnostics(diagnostics::complete);
+        return diagnostics;
+    }
+
+    /** Returns, by replica id, the reports that arrive in time. Concurrent callers share one round of messages. */
+    public synchronized CompletableFuture<Map<Integer, ReplicaReport>> collectReports() {
+        Poll running = poll;
+        if (running != null && !running.result().isDone()) {
+            return running.result();
+        }
+        Poll started = new Poll(System.nanoTime(), new ConcurrentHashMap<>(), new CompletableFuture<>());
+        poll = started;
+        started.result().completeOnTimeout(started.reports(), REPORT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        replica.readDiagnostics(diagnostics -> addReport(replicaId, started.startNanos(), createReport(diagnostics)));
+        broadcast(MessageType.REPORT_REQUEST, started.startNanos());
+        return started.result();
+    }
+
+    /** Takes one sample of the round-trip time to each peer. */
+    public void pingPeers() {
+        broadcast(MessageType.PING, System.nanoTime());
+    }
+
+    public void receiveMessage(int peerId, ByteReader message) {
+        MessageType type = message.readEnum(MessageType.values());
+        long startNanos = message.readLong();
+        switch (type) {
+            case PING ->
+                transport.sendControl(
+                        peerId, beginMessage(MessageType.PONG, startNanos).finish());
+            case PONG ->
+                roundTripsByPeerId
+                        .computeIfAbsent(peerId, unused -> new LatencyHistogram())
+                        .recordDuration(System.nanoTime() - startNanos, 1);
+            case REPORT_REQUEST ->
+                replica.readDiagnostics(diagnostics -> transport.sendControl(
+                        peerId,
+                        createReport(diagnostics)
+                                .encode(beginMessage(MessageType.REPORT, startNanos))
+                                .finish()));
+            case REPORT -> addReport(peerId, startNanos, ReplicaReport.decode(message));
+        }
+    }
+
+    Map<Integer, LatencyHistogram> getRoundTripsByPeerId() {
+        return roundTripsByPeerId;
+    }
+
+    private void addReport(int senderId, long startNanos, ReplicaReport report) {
+        Poll current = poll;
+        if (current != null && current.startNanos() == startNanos) {
+            current.reports().put(senderId, report);
+            if (current.reports().size() == replicaCount) {
+                current.result().complete(current.reports());
+            }
+        }
+    }
+
+    private ReplicaReport createReport(ReplicaDiagnostics diagnostics) {
+        return new ReplicaReport(
+                diagnostics.status(),
+                listCounts(handler.getCommandMeters().durations()),
+                listCounts(handler.getReadMeters().durations()),
+                diagnostics.segmentMap());
+    }
+
+    private void broadcast(MessageType type, long startNanos) {
+        byte[] message = beginMessage(type, startNanos).finish();
+        for (int peerId = 1; peerId <= replicaCount; peerId++) {
+            if (peerId != replicaId) {
+                transport.sendControl(peerId, message);
+            }
+        }
+    }
+
+    private static ByteWriter beginMessage(MessageType type, long startNanos) {
+        return new ByteWriter()
+                .writeEnum(PeerMessageType.MONITORING)
+                .writeEnum(type)
+                .writeLong(startNanos);
+    }
+
+    private static List<Long> listCounts(LatencyHistogram histogram) {
+        return IntStream.rangeClosed(0, LatencyHistogram.BOUND_COUNT)
+                .mapToObj(histogram::getCount)
+                .toList();
+    }
+}

@@ -1,0 +1,29 @@
+package io.cinnabar.server.metrics;
+
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import java.util.List;
+
+/**
+ * What a replica tells the dashboards of its peers.
+ *
+ * @param commandCounts the commands that it has answered since it started, by latency bucket
+ * @param segmentMap see {@link io.cinnabar.server.replica.ReplicaDiagnostics}
+ */
+public record ReplicaReport(ReplicaStatus status, List<Long> commandCounts, List<Long> readCounts, byte[] segmentMap) {
+    static ReplicaReport decode(ByteReader reader) {
+        return new ReplicaReport(
+                ReplicaStatus.decode(reader),
+                reader.readList(ByteReader::readLong),
+                reader.readList(ByteReader::readLong),
+                reader.readSizedBytes());
+    }
+
+    ByteWriter encode(ByteWriter writer) {
+        status.encode(writer);
+        writer.writeList(commandCounts, (count, target) -> target.writeLong(count));
+        writer.writeList(readCounts, (count, target) -> target.writeLong(count));
+        return writer.writeSizedBytes(segmentMap);
+    }
+}

@@ -1,0 +1,33 @@
+package io.cinnabar.server.replica;
+
+import io.cinnabar.engine.HotSegment;
+import io.cinnabar.engine.segment.MemoryUsage;
+import io.cinnabar.protocol.Refusal;
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What monitoring reads from a replica, beyond its status.
+ *
+ * @param refusal why requests are refused, or null if the replica serves
+ * @param scheduledCommandCount commands that are dispatched and not yet applied
+ * @param checkpointLogTime 0 if there is no checkpoint
+ * @param diskFreeBytes {@link Long#MAX_VALUE} until it is first measured
+ * @param segmentMap the percentage of installed segments in each of {@link #SEGMENT_MAP_CELL_COUNT} key ranges; empty
+ *     while the replica does not know its segments
+ */
+public record ReplicaDiagnostics(
+        ReplicaStatus status,
+        @Nullable Refusal refusal,
+        int leaderChangeCount,
+        long scheduledCommandCount,
+        long checkpointLogTime,
+        long diskFreeBytes,
+        MemoryUsage memory,
+        LatencyHistogram logSyncDurations,
+        List<HotSegment> hotSegments,
+        byte[] segmentMap) {
+    public static final int SEGMENT_MAP_CELL_COUNT = 512;
+    static final int MAX_HOT_SEGMENT_COUNT = 8;
+}

@@ -1,0 +1,221 @@
+// Polls /v1/cluster and shows it. Data reaches the page only as text nodes, never as markup.
+
+const POLL_INTERVAL_MILLIS = 1000;
+const RECOVERY_POLL_INTERVAL_MILLIS = 200;
+const REQUEST_TIMEOUT_MILLIS = 3000;
+const RATE_WINDOW_MILLIS = 2000;
+const HISTORY_MILLIS = 60_000;
+
+const integerFormat = new Intl.NumberFormat('en', { maximumFractionDigits: 0 });
+const decimalFormat = new Intl.NumberFormat('en', { maximumSignificantDigits: 3 });
+
+/** Recent responses as {time, cluster}, oldest first. */
+let samples = [];
+
+/** Each tile's recent {time, value} points, by element id. */
+const histories = new Map();
+
+const getElement = (id) => document.getElementById(id);
+const sumValues = (values) => values.reduce((total, value) => total + value, 0);
+const formatRate = (rate) => integerFormat.format(rate);
+const formatLatency = (seconds) => `${decimalFormat.format(seconds * 1000)} ms`;
+
+function formatBytes(byteCount) {
+  const exponent = Math.min(3, Math.floor(Math.log10(Math.max(1, byteCount)) / 3));
+  return `${decimalFormat.format(byteCount / 1000 ** exponent)} ${['B', 'kB', 'MB', 'GB'][exponent]}`;
+}
+
+function createElement(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+/** Returns the requests that a replica answered between two samples, by latency bucket; none across a restart. */
+function subtractCounts(member, earlierMember, field) {
+  const isSameProcess = member.status && member.status.start_time === earlierMember.status?.start_time;
+  return isSameProcess ? member[field].map((count, index) => count - earlierMember[field][index]) : [];
+}
+
+/** Returns the upper bound of the bucket that holds the 99th percentile of all replicas, or null without requests. */
+function computeP99(countsByReplica, bounds) {
+  let remainingCount = 0.99 * sumValues(countsByReplica.flat());
+  if (remainingCount === 0) {
+    return null;
+  }
+  return bounds.find((bound, index) => {
+    remainingCount -= sumValues(countsByReplica.map((counts) => counts[index] ?? 0));
+    return remainingCount <= 0;
+  }) ?? bounds.at(-1);
+}
+
+function renderTile(id, time, value, formatValue) {
+  getElement(id).textContent = value === null ? '–' : formatValue(value);
+  const history = (histories.get(id) ?? []).filter((point) => time - point.time <= HISTORY_MILLIS);
+  if (value !== null) {
+    history.push({ time, value });
+  }
+  histories.set(id, history);
+  const maxValue = Math.max(...history.map((point) => point.value)) || 1;
+  const points = history.map(
+    (point) => `${120 * (1 - (time - point.time) / HISTORY_MILLIS)},${30 * (1 - point.value / maxValue)}`);
+  getElement(`${id}-history`).setAttribute('points', points.join(' '));
+}
+
+function renderTolerance(cluster) {
+  const tolerance = cluster.failure_tolerance;
+  const votingCount = cluster.replicas.filter((member) => member.status?.voting).length;
+  const isComplete = votingCount === cluster.replicas.length;
+  getElement('tolerance').textContent = tolerance < 0 ? 'No quorum' : tolerance;
+  getElement('tolerance').className = `figure ${isComplete ? 'good' : tolerance > 0 ? 'warning' : 'bad'}`;
+  getElement('tolerance-note').textContent = `${votingCount} of ${cluster.replicas.length} replicas vote`;
+}
+
+/** Returns the text and the style class of a replica's state. */
+function describeState(status) {
+  if (!status) {
+    return ['unreachable', 'bad'];
+  }
+  if (status.serving) {
+    return [status.checkpointing ? 'serving, checkpointing' : 'serving', 'good'];
+  }
+  if (status.voting) {
+    return ['not serving', 'warning'];
+  }
+  return [status.leader_id || status.recovery.pending_segment_count > 0 ? 'recovering' : 'no leader', 'warning'];
+}
+
+function renderReplicas(cluster, requestRates) {
+  // A replica that is far behind may not know the commit index, so lag is measured against the highest one.
+  const commitIndex = Math.max(...cluster.replicas.map((member) => member.status?.commit_index ?? 0));
+  getElement('replicas').replaceChildren(...cluster.replicas.map(({ replica_id, address, status }, index) => {
+    const [stateText, stateClass] = describeState(status);
+    const numbers = status
+      ? [status.term, status.applied_index, Math.max(0, commitIndex - status.applied_index), requestRates[index]]
+        .map((value) => integerFormat.format(value)).concat(formatBytes(status.state_bytes))
+      : Array(5).fill('–');
+    return createElement('tr', '',
+      createElement('td', '', replica_id),
+      createElement('td', '', address),
+      createElement('td', status?.role === 'LEADER' ? 'leader' : '', status?.role.toLowerCase() ?? '–'),
+      createElement('td', stateClass, `● ${stateText}`),
+      ...numbers.map((text) => createElement('td', 'number', text)));
+  }));
+}
+
+function describeRecovery({ replica_id, status, segment_map }) {
+  const { route, pending_segment_count, bytes_by_replica, timeline } = status.recovery;
+  const cells = [...atob(segment_map)].map((percentage) => {
+    const cell = document.createElement('div');
+    cell.style.setProperty('--loaded', `${percentage.charCodeAt(0)}%`);
+    return cell;
+  });
+  const loadedCount = integerFormat.format(status.segment_count - pending_segment_count);
+  const sources = bytes_by_replica.flatMap(
+    (byteCount, index) => (byteCount > 0 ? [`${formatBytes(byteCount)} from replica ${index + 1}`] : []));
+  const steps = timeline.map(({ name, millis }) => `${name.replaceAll('_', ' ')} ${decimalFormat.format(millis / 1000)} s`);
+  return createElement('div', '',
+    createElement('p', '', `Replica ${replica_id}: `, cells.length === 0
+      ? 'choosing how to recover'
+      : `${route}, ${loadedCount} of ${integerFormat.format(status.segment_count)} segments loaded`),
+    createElement('div', 'segment-map', ...cells),
+    createElement('p', 'note', sources.join(' · ')),
+    createElement('p', 'note', steps.join(' · ')));
+}
+
+function renderRecoveries(cluster) {
+  const recovering = cluster.replicas.filter((member) => describeState(member.status)[0] === 'recovering');
+  getElement('recoveries').replaceChildren(...(recovering.length > 0
+    ? recovering.map(describeRecovery)
+    : [createElement('p', 'note', 'No replica is recovering.')]));
+}
+
+function renderHotTrains(hotTrains) {
+  const rows = hotTrains.map(({ train, date, share }) => {
+    const bar = createElement('div', 'bar');
+    bar.style.width = `${(100 * share) / hotTrains[0].share}%`;
+    return createElement('tr', '',
+      createElement('td', '', createElement('bdi', '', train)),
+      createElement('td', '', date),
+      createElement('td', 'bar-cell', bar),
+      createElement('td', 'number', `${(100 * share).toFixed(1)}%`));
+  });
+  getElement('hot-trains').replaceChildren(
+    ...(rows.length > 0 ? rows : [createElement('tr', '', createElement('td', 'note', 'None to show.'))]));
+}
+
+function renderCluster(cluster) {
+  const time = performance.now();
+  const previous = samples.at(-1);
+  samples = samples.filter((sample) => sample === previous || time - sample.time <= RATE_WINDOW_MILLIS);
+  samples.push({ time, cluster });
+  const [earlier] = samples;
+  const seconds = (time - earlier.time) / 1000;
+  const requestRates = cluster.replicas.map(() => 0);
+  for (const kind of ['command', 'read']) {
+    const counts = cluster.replicas.map(
+      (member, index) => subtractCounts(member, earlier.cluster.replicas[index], `${kind}_counts`));
+    const rates = counts.map((bucketCounts) => (seconds > 0 ? sumValues(bucketCounts) / seconds : 0));
+    rates.forEach((rate, index) => { requestRates[index] += rate; });
+    renderTile(`${kind}-rate`, time, seconds > 0 ? sumValues(rates) : null, formatRate);
+    renderTile(`${kind}-p99`, time, computeP99(counts, cluster.latency_bounds_seconds), formatLatency);
+  }
+  getElement('identity').textContent = `Cluster ${cluster.cluster_id}, seen from replica ${cluster.replica_id}`;
+  renderTolerance(cluster);
+  renderReplicas(cluster, requestRates);
+  renderRecoveries(cluster);
+  renderHotTrains(cluster.hot_trains);
+}
+
+function showError(message) {
+  getElement('error').textContent = message;
+  getElement('error').hidden = message === '';
+  getElement('cluster').classList.toggle('stale', message !== '');
+}
+
+function showSignIn(hadToken) {
+  sessionStorage.removeItem('token');
+  showError(hadToken ? 'The token is unknown or revoked.' : '');
+  getElement('cluster').hidden = true;
+  getElement('sign-in').hidden = false;
+  getElement('token').focus();
+}
+
+async function pollCluster() {
+  const token = sessionStorage.getItem('token');
+  let intervalMillis = POLL_INTERVAL_MILLIS;
+  try {
+    const response = await fetch('v1/cluster', {
+      headers: token ? { Authorization: `Bearer ${encodeURI(token)}` } : {},
+      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
+    });
+    if (response.status === 401) {
+      showSignIn(token !== null);
+      return;
+    }
+    const body = await response.json();
+    if (!response.ok) {
+      throw new Error(body.detail);
+    }
+    renderCluster(body);
+    showError('');
+    getElement('cluster').hidden = false;
+    if (body.replicas.some((member) => !member.status?.serving)) {
+      intervalMillis = RECOVERY_POLL_INTERVAL_MILLIS;
+    }
+  } catch (error) {
+    showError(`This replica does not answer (${error.message}). Any other replica serves the same page.`);
+  }
+  setTimeout(pollCluster, intervalMillis);
+}
+
+getElement('sign-in').addEventListener('submit', (event) => {
+  event.preventDefault();
+  sessionStorage.setItem('token', getElement('token').value.trim());
+  getElement('token').value = '';
+  getElement('sign-in').hidden = true;
+  pollCluster();
+});
+
+pollCluster();

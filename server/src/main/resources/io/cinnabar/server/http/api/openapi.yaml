@@ -1,0 +1,996 @@
+openapi: 3.1.0
+info:
+  title: Cinnabar
+  version: '1'
+  description: |
+    A replicated seat inventory. Every replica serves every operation, and every read is linearizable.
+
+    A command's result is kept under its `Idempotency-Key` for 10 minutes, so a retry on any replica returns it.
+    Every error is an RFC 9457 problem whose `outcome` says whether the request may have been applied.
+    The names under `security` are the lowest role that an operation needs. A cluster without TLS has no tokens.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - url: /
+
+paths:
+  /v1/holds:
+    post:
+      operationId: holdSeats
+      summary: Hold the seats of all lines, or of none
+      security: [{token: [sell]}]
+      parameters:
+        - {$ref: '#/components/parameters/Key'}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/HoldRequest'}}}
+      responses:
+        '201': {$ref: '#/components/responses/NewBooking'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/bookings:
+    post:
+      operationId: buySeats
+      summary: Buy seats in one step
+      security: [{token: [sell]}]
+      parameters:
+        - {$ref: '#/components/parameters/Key'}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/BuyRequest'}}}
+      responses:
+        '201': {$ref: '#/components/responses/NewBooking'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/bookings/{reference}:
+    parameters:
+      - {$ref: '#/components/parameters/Reference'}
+    get:
+      operationId: getBooking
+      summary: Read a booking with its details
+      security: [{token: [read]}]
+      responses:
+        '200': {$ref: '#/components/responses/Booking'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/bookings/{reference}/purchase:
+    parameters:
+      - {$ref: '#/components/parameters/Reference'}
+    post:
+      operationId: purchaseHold
+      summary: Purchase a hold
+      security: [{token: [sell]}]
+      parameters:
+        - {$ref: '#/components/parameters/Key'}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/PurchaseRequest'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Receipt'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/bookings/{reference}/extend:
+    parameters:
+      - {$ref: '#/components/parameters/Reference'}
+    post:
+      operationId: extendHold
+      summary: Extend a hold
+      description: The hold expires `hold_millis` from now, unless it already expires later.
+      security: [{token: [sell]}]
+      parameters:
+        - {$ref: '#/components/parameters/Key'}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/ExtendRequest'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Receipt'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/bookings/{reference}/release:
+    parameters:
+      - {$ref: '#/components/parameters/Reference'}
+    post:
+      operationId: releaseHold
+      summary: Release a hold
+      security: [{token: [sell]}]
+      parameters:
+        - {$ref: '#/components/parameters/Key'}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/VersionRequest'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Receipt'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/bookings/{reference}/cancel:
+    parameters:
+      - {$ref: '#/components/parameters/Reference'}
+    post:
+      operationId: cancelBooking
+      summary: Cancel a purchased booking, or some of its lines
+      security: [{token: [sell]}]
+      parameters:
+        - {$ref: '#/components/parameters/Key'}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/CancelRequest'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Receipt'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/bookings/{reference}/exchange:
+    parameters:
+      - {$ref: '#/components/parameters/Reference'}
+    post:
+      operationId: exchangeLines
+      summary: Replace lines of a purchased booking atomically
+      security: [{token: [sell]}]
+      parameters:
+        - {$ref: '#/components/parameters/Key'}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/ExchangeRequest'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Receipt'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/bookings/{reference}/erase-details:
+    parameters:
+      - {$ref: '#/components/parameters/Reference'}
+    post:
+      operationId: eraseDetails
+      summary: Erase a purchased booking's details
+      description: For a cancelled booking the answer is `booking-not-found`, and its former details are erased too.
+      security: [{token: [admin]}]
+      parameters:
+        - {$ref: '#/components/parameters/Key'}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/VersionRequest'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Receipt'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/availability:
+    post:
+      operationId: searchAvailability
+      summary: Count the free seats of several ranges at one log position
+      security: [{token: [read]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/AvailabilityRequest'}}}
+      responses:
+        '200':
+          description: One result per range, in order.
+          content: {application/json: {schema: {$ref: '#/components/schemas/AvailabilityResults'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/departures:
+    post:
+      operationId: loadDepartures
+      summary: Load several departures
+      description: Each departure is a command of its own. After `outcome-unknown`, repeat the request.
+      security: [{token: [admin]}]
+      parameters:
+        - {$ref: '#/components/parameters/OptionalKey'}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/LoadRequest'}}}
+      responses:
+        '200':
+          description: One result per departure, in order.
+          content: {application/json: {schema: {$ref: '#/components/schemas/LoadResults'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/departures/{train}/{date}:
+    parameters:
+      - {$ref: '#/components/parameters/Train'}
+      - {$ref: '#/components/parameters/Date'}
+    get:
+      operationId: getDeparture
+      summary: Read a departure's stops and coaches
+      security: [{token: [read]}]
+      responses:
+        '200':
+          description: The departure.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Departure'}}}
+        default: {$ref: '#/components/responses/Problem'}
+    put:
+      operationId: loadDeparture
+      summary: Create a departure, or replace its definition
+      description: A definition that would drop or move a sold or held seat is rejected.
+      security: [{token: [admin]}]
+      parameters:
+        - {$ref: '#/components/parameters/OptionalKey'}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Definition'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Change'}
+        '201': {$ref: '#/components/responses/Change'}
+        default: {$ref: '#/components/responses/Problem'}
+    delete:
+      operationId: retireDeparture
+      summary: Retire a departure whose sales are closed, with all lines on it
+      security: [{token: [admin]}]
+      parameters:
+        - {$ref: '#/components/parameters/OptionalKey'}
+      responses:
+        '200': {$ref: '#/components/responses/Change'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/departures/{train}/{date}/availability:
+    parameters:
+      - {$ref: '#/components/parameters/Train'}
+      - {$ref: '#/components/parameters/Date'}
+    get:
+      operationId: getAvailability
+      summary: Count the free seats of one range
+      security: [{token: [read]}]
+      parameters:
+        - {$ref: '#/components/parameters/From'}
+        - {$ref: '#/components/parameters/To'}
+      responses:
+        '200':
+          description: The free seats by class.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Availability'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/departures/{train}/{date}/seats:
+    parameters:
+      - {$ref: '#/components/parameters/Train'}
+      - {$ref: '#/components/parameters/Date'}
+    get:
+      operationId: getSeatMap
+      summary: Read the state of every seat over a range
+      security: [{token: [read]}]
+      parameters:
+        - {$ref: '#/components/parameters/From'}
+        - {$ref: '#/components/parameters/To'}
+      responses:
+        '200':
+          description: The seats by coach.
+          content: {application/json: {schema: {$ref: '#/components/schemas/SeatMap'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/departures/{train}/{date}/manifest:
+    parameters:
+      - {$ref: '#/components/parameters/Train'}
+      - {$ref: '#/components/parameters/Date'}
+    get:
+      operationId: getManifest
+      summary: List a departure's holds and purchased bookings in order of id
+      description: A page also ends at about 128 KiB, so continue until there is no `next_cursor`.
+      security: [{token: [read]}]
+      parameters:
+        - {name: cursor, in: query, schema: {type: string}, description: The `next_cursor` of the previous page.}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: details, in: query, schema: {type: boolean, default: false}}
+      responses:
+        '200':
+          description: Bookings with only their lines on this departure.
+          content: {application/json: {schema: {$ref: '#/components/schemas/ManifestPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/departures/{train}/{date}/bookings/{id}:
+    parameters:
+      - {$ref: '#/components/parameters/Train'}
+      - {$ref: '#/components/parameters/Date'}
+      - {$ref: '#/components/parameters/BookingId'}
+    get:
+      operationId: getBookingById
+      summary: Read a booking by its id and one of its departures
+      security: [{token: [read]}]
+      responses:
+        '200': {$ref: '#/components/responses/Booking'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/departures/{train}/{date}/sales:
+    parameters:
+      - {$ref: '#/components/parameters/Train'}
+      - {$ref: '#/components/parameters/Date'}
+    put:
+      operationId: setSalesOpen
+      summary: Open or close sales
+      security: [{token: [admin]}]
+      parameters:
+        - {$ref: '#/components/parameters/OptionalKey'}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/SalesRequest'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Change'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/departures/{train}/{date}/block-seats:
+    parameters:
+      - {$ref: '#/components/parameters/Train'}
+      - {$ref: '#/components/parameters/Date'}
+    post:
+      operationId: blockSeats
+      summary: Block seats from future sales on all legs
+      security: [{token: [admin]}]
+      parameters:
+        - {$ref: '#/components/parameters/OptionalKey'}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/SeatsRequest'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Change'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/departures/{train}/{date}/unblock-seats:
+    parameters:
+      - {$ref: '#/components/parameters/Train'}
+      - {$ref: '#/components/parameters/Date'}
+    post:
+      operationId: unblockSeats
+      summary: Unblock seats
+      security: [{token: [admin]}]
+      parameters:
+        - {$ref: '#/components/parameters/OptionalKey'}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/SeatsRequest'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Change'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Read this replica's status
+      security: [{token: [read]}]
+      responses:
+        '200': {$ref: '#/components/responses/Status'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      summary: Read every replica's status and counters, as the dashboard does
+      security: [{token: [read]}]
+      responses:
+        '200':
+          description: The cluster as this replica sees it.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Cluster'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/admin/checkpoint:
+    post:
+      operationId: startCheckpoint
+      summary: Make every replica store a checkpoint
+      description: Poll the status to see the effect.
+      security: [{token: [admin]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/EmptyRequest'}}}
+      responses:
+        '202': {$ref: '#/components/responses/Status'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/admin/digest:
+    post:
+      operationId: computeDigest
+      summary: Make every replica compute its digest at one position
+      description: Poll the status to see the effect.
+      security: [{token: [admin]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/EmptyRequest'}}}
+      responses:
+        '202': {$ref: '#/components/responses/Status'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/admin/transfer-leadership:
+    post:
+      operationId: transferLeadership
+      summary: Make this replica hand over leadership, if it leads
+      description: Poll the status to see the effect.
+      security: [{token: [admin]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/TransferRequest'}}}
+      responses:
+        '202': {$ref: '#/components/responses/Status'}
+        default: {$ref: '#/components/responses/Problem'}
+  /livez:
+    get:
+      operationId: checkLiveness
+      summary: Check that the replica's core thread responds
+      security: []
+      responses:
+        '200':
+          description: The replica is alive, with or without a quorum.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Health'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Check that the replica accepts requests
+      description: A 503 has the type `recovering`, `no-leader`, `draining` or `unresponsive`.
+      security: []
+      responses:
+        '200':
+          description: The replica is ready.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Health'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Read Prometheus metrics
+      security: [{token: [read]}]
+      responses:
+        '200':
+          description: The text exposition format.
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /openapi.yaml:
+    get:
+      operationId: getDescription
+      summary: Read this document
+      security: []
+      responses:
+        '200':
+          description: This document.
+          content: {application/yaml: {schema: {type: string}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: The `token` of a `client*.properties` file.}
+
+  parameters:
+    Key:
+      name: Idempotency-Key
+      in: header
+      required: true
+      description: 1 to 255 printable ASCII characters, preferably a UUID, optionally in double quotes. Scoped to the token.
+      schema: {type: string, minLength: 1, maxLength: 257}
+    OptionalKey:
+      name: Idempotency-Key
+      in: header
+      description: Makes a retry return the first result.
+      schema: {type: string, minLength: 1, maxLength: 257}
+    Reference: {name: reference, in: path, required: true, schema: {type: string}, description: From a receipt.}
+    BookingId: {name: id, in: path, required: true, schema: {$ref: '#/components/schemas/BookingId'}}
+    Train: {name: train, in: path, required: true, schema: {$ref: '#/components/schemas/Label'}}
+    Date: {name: date, in: path, required: true, schema: {$ref: '#/components/schemas/Date'}}
+    From: {name: from, in: query, schema: {$ref: '#/components/schemas/From'}}
+    To: {name: to, in: query, schema: {$ref: '#/components/schemas/To'}}
+
+  responses:
+    NewBooking:
+      description: The new booking.
+      headers:
+        Location: {schema: {type: string}, description: The booking's path.}
+      content: {application/json: {schema: {$ref: '#/components/schemas/Receipt'}}}
+    Receipt:
+      description: The booking after the command.
+      content: {application/json: {schema: {$ref: '#/components/schemas/Receipt'}}}
+    Booking:
+      description: The booking.
+      content: {application/json: {schema: {$ref: '#/components/schemas/Booking'}}}
+    Change:
+      description: What the command did to the departure.
+      content: {application/json: {schema: {$ref: '#/components/schemas/Change'}}}
+    Status:
+      description: The replica's status.
+      content: {application/json: {schema: {$ref: '#/components/schemas/Status'}}}
+    Problem:
+      description: A rejection or a failure. `ProblemType` gives the status of each type.
+      headers:
+        Retry-After: {schema: {type: integer}, description: 'Seconds, with status 503 and with `request-in-progress`.'}
+        WWW-Authenticate: {schema: {type: string}, description: With status 401.}
+      content: {application/problem+json: {schema: {$ref: '#/components/schemas/Problem'}}}
+
+  schemas:
+    Label: {type: string, minLength: 1, maxLength: 48, description: At most 48 bytes of UTF-8.}
+    Date: {type: string, format: date, description: The service date.}
+    Time: {type: string, format: date-time}
+    From: {type: string, description: 'A stop code or name; `CODE#2` is the second call. Default: the first stop.'}
+    To: {type: string, description: 'A stop code or name. Default: the last stop.'}
+    BookingId: {type: string, description: 'A UUID, or 32 hexadecimal digits. Unique on each departure.'}
+    Version: {type: integer, minimum: 1, description: '1 for a new booking, and one more with each accepted command.'}
+    Details: {type: string, contentEncoding: base64, maxLength: 174764, description: Up to 128 KiB of opaque bytes.}
+    HoldMillis: {type: integer, minimum: 1, maximum: 86400000, default: 900000}
+    Count: {type: integer, format: int64, minimum: 0}
+    CoachKind: {type: string, enum: [SEATS, BERTHS]}
+    LineNumbers:
+      description: 'Default: all lines.'
+      type: array
+      minItems: 1
+      items: {type: integer, minimum: 0, maximum: 31}
+    LineRequests:
+      description: On at most 8 departures, with at most 64 seats on each.
+      type: array
+      minItems: 1
+      maxItems: 32
+      items: {$ref: '#/components/schemas/LineRequest'}
+    HoldRequest:
+      description: Without an `id`, the replica derives one from the token and the `Idempotency-Key`.
+      type: object
+      additionalProperties: false
+      required: [lines]
+      properties:
+        id: {$ref: '#/components/schemas/BookingId'}
+        lines: {$ref: '#/components/schemas/LineRequests'}
+        hold_millis: {$ref: '#/components/schemas/HoldMillis'}
+    BuyRequest:
+      description: Without an `id`, the replica derives one from the token and the `Idempotency-Key`.
+      type: object
+      additionalProperties: false
+      required: [lines]
+      properties:
+        id: {$ref: '#/components/schemas/BookingId'}
+        lines: {$ref: '#/components/schemas/LineRequests'}
+        details: {$ref: '#/components/schemas/Details'}
+    VersionRequest:
+      type: object
+      additionalProperties: false
+      required: [expected_version]
+      properties:
+        expected_version: {$ref: '#/components/schemas/Version'}
+    PurchaseRequest:
+      type: object
+      additionalProperties: false
+      required: [expected_version]
+      properties:
+        expected_version: {$ref: '#/components/schemas/Version'}
+        details: {$ref: '#/components/schemas/Details'}
+    ExtendRequest:
+      type: object
+      additionalProperties: false
+      required: [expected_version]
+      properties:
+        expected_version: {$ref: '#/components/schemas/Version'}
+        hold_millis: {$ref: '#/components/schemas/HoldMillis'}
+    CancelRequest:
+      type: object
+      additionalProperties: false
+      required: [expected_version]
+      properties:
+        expected_version: {$ref: '#/components/schemas/Version'}
+        line_numbers: {$ref: '#/components/schemas/LineNumbers'}
+    ExchangeRequest:
+      description: Without `details`, the booking keeps its own.
+      type: object
+      additionalProperties: false
+      required: [expected_version, lines]
+      properties:
+        expected_version: {$ref: '#/components/schemas/Version'}
+        line_numbers: {$ref: '#/components/schemas/LineNumbers'}
+        lines: {$ref: '#/components/schemas/LineRequests'}
+        details: {$ref: '#/components/schemas/Details'}
+    LineRequest:
+      description: Either exactly `seats`, or the best available `seat_count` seats of `travel_class`.
+      type: object
+      additionalProperties: false
+      required: [train, date]
+      properties:
+        train: {$ref: '#/components/schemas/Label'}
+        date: {$ref: '#/components/schemas/Date'}
+        from: {$ref: '#/components/schemas/From'}
+        to: {$ref: '#/components/schemas/To'}
+        seats: {type: array, minItems: 1, maxItems: 64, items: {$ref: '#/components/schemas/Seat'}}
+        travel_class: {type: string, description: 'Default: the class with the most seats.'}
+        seat_count: {type: integer, minimum: 1, maximum: 64, default: 1}
+    Seat:
+      type: object
+      additionalProperties: false
+      required: [coach, seat]
+      properties:
+        coach: {$ref: '#/components/schemas/Label'}
+        seat: {$ref: '#/components/schemas/Label'}
+    Range:
+      type: object
+      additionalProperties: false
+      required: [train, date]
+      properties:
+        train: {$ref: '#/components/schemas/Label'}
+        date: {$ref: '#/components/schemas/Date'}
+        from: {$ref: '#/components/schemas/From'}
+        to: {$ref: '#/components/schemas/To'}
+    AvailabilityRequest:
+      type: object
+      additionalProperties: false
+      required: [ranges]
+      properties:
+        ranges: {type: array, minItems: 1, maxItems: 64, items: {$ref: '#/components/schemas/Range'}}
+    LoadRequest:
+      type: object
+      additionalProperties: false
+      required: [departures]
+      properties:
+        departures: {type: array, minItems: 1, maxItems: 100, items: {$ref: '#/components/schemas/Definition'}}
+    SalesRequest:
+      type: object
+      additionalProperties: false
+      required: [open]
+      properties:
+        open: {type: boolean}
+    SeatsRequest:
+      type: object
+      additionalProperties: false
+      required: [seats]
+      properties:
+        seats: {type: array, minItems: 1, maxItems: 8192, items: {$ref: '#/components/schemas/Seat'}}
+    EmptyRequest:
+      type: object
+      additionalProperties: false
+    TransferRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        replica_id: {type: integer, minimum: 0, maximum: 7, description: 'Default: the most up-to-date follower.'}
+    Definition:
+      description: The `train` and `date` are required unless the path has them.
+      type: object
+      additionalProperties: false
+      required: [stops, coaches]
+      properties:
+        train: {$ref: '#/components/schemas/Label'}
+        date: {$ref: '#/components/schemas/Date'}
+        stops: {type: array, minItems: 2, maxItems: 128, items: {$ref: '#/components/schemas/Stop'}}
+        coaches: {type: array, minItems: 1, maxItems: 32, items: {$ref: '#/components/schemas/Coach'}}
+        sales_close_time: {$ref: '#/components/schemas/Time'}
+        retire_time: {$ref: '#/components/schemas/Time'}
+    Stop:
+      type: object
+      additionalProperties: false
+      required: [code]
+      properties:
+        code: {$ref: '#/components/schemas/Label'}
+        name: {type: string, maxLength: 255, description: 'Default: the code.'}
+        arrival_time: {$ref: '#/components/schemas/Time'}
+        departure_time: {$ref: '#/components/schemas/Time'}
+        pickup_allowed: {type: boolean, default: true}
+        drop_off_allowed: {type: boolean, default: true}
+    Coach:
+      description: Adjacent labels count as seats together. The default `kind` is `SEATS`.
+      type: object
+      additionalProperties: false
+      required: [label, travel_class, seat_labels]
+      properties:
+        label: {$ref: '#/components/schemas/Label'}
+        travel_class: {$ref: '#/components/schemas/Label'}
+        kind: {$ref: '#/components/schemas/CoachKind'}
+        seat_labels: {type: array, minItems: 1, maxItems: 256, items: {$ref: '#/components/schemas/Label'}}
+    Departure:
+      type: object
+      additionalProperties: false
+      required: [train, date, sales_open, stops, coaches]
+      properties:
+        train: {$ref: '#/components/schemas/Label'}
+        date: {$ref: '#/components/schemas/Date'}
+        sales_open: {type: boolean}
+        sales_close_time: {$ref: '#/components/schemas/Time'}
+        retire_time: {$ref: '#/components/schemas/Time'}
+        stops: {type: array, items: {$ref: '#/components/schemas/Stop'}}
+        coaches: {type: array, items: {$ref: '#/components/schemas/Coach'}}
+    Change:
+      type: object
+      additionalProperties: false
+      required: [change]
+      properties:
+        change: {type: string, enum: [UNCHANGED, CREATED, UPDATED, REMOVED]}
+    Receipt:
+      description: An exchange or a cancellation may change the `reference`. Only a hold has an `expiry_time`.
+      type: object
+      additionalProperties: false
+      required: [id, reference, status, version, added_lines]
+      properties:
+        id: {$ref: '#/components/schemas/BookingId'}
+        reference: {type: string}
+        status: {type: string, enum: [HELD, PURCHASED, RELEASED, CANCELLED]}
+        version: {$ref: '#/components/schemas/Version'}
+        expiry_time: {$ref: '#/components/schemas/Time'}
+        added_lines: {type: array, items: {$ref: '#/components/schemas/Line'}}
+    Booking:
+      type: object
+      additionalProperties: false
+      required: [id, reference, status, version, lines, details]
+      properties:
+        id: {$ref: '#/components/schemas/BookingId'}
+        reference: {type: string}
+        status: {type: string, enum: [HELD, PURCHASED]}
+        version: {$ref: '#/components/schemas/Version'}
+        expiry_time: {$ref: '#/components/schemas/Time'}
+        lines: {type: array, items: {$ref: '#/components/schemas/Line'}}
+        details: {$ref: '#/components/schemas/Details'}
+    Line:
+      type: object
+      additionalProperties: false
+      required: [line_number, train, date, from, to, seats]
+      properties:
+        line_number: {type: integer}
+        train: {$ref: '#/components/schemas/Label'}
+        date: {$ref: '#/components/schemas/Date'}
+        from: {$ref: '#/components/schemas/Call'}
+        to: {$ref: '#/components/schemas/Call'}
+        seats: {type: array, items: {$ref: '#/components/schemas/BookedSeat'}}
+    Call:
+      description: One end of a range, with the departure time at its start or the arrival time at its end.
+      type: object
+      additionalProperties: false
+      required: [code, name]
+      properties:
+        code: {$ref: '#/components/schemas/Label'}
+        name: {type: string}
+        time: {$ref: '#/components/schemas/Time'}
+    BookedSeat:
+      type: object
+      additionalProperties: false
+      required: [coach, seat, travel_class]
+      properties:
+        coach: {$ref: '#/components/schemas/Label'}
+        seat: {$ref: '#/components/schemas/Label'}
+        travel_class: {$ref: '#/components/schemas/Label'}
+    Availability:
+      type: object
+      additionalProperties: false
+      required: [train, date, from, to, sales_open, classes]
+      properties:
+        train: {$ref: '#/components/schemas/Label'}
+        date: {$ref: '#/components/schemas/Date'}
+        from: {$ref: '#/components/schemas/Call'}
+        to: {$ref: '#/components/schemas/Call'}
+        sales_open: {type: boolean}
+        classes: {type: array, items: {$ref: '#/components/schemas/ClassCount'}}
+    ClassCount:
+      type: object
+      additionalProperties: false
+      required: [travel_class, free_seat_count, seat_count]
+      properties:
+        travel_class: {$ref: '#/components/schemas/Label'}
+        free_seat_count: {type: integer}
+        seat_count: {type: integer}
+    AvailabilityResults:
+      type: object
+      additionalProperties: false
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: '#/components/schemas/AvailabilityResult'}}
+    AvailabilityResult:
+      description: Exactly one of the two.
+      type: object
+      additionalProperties: false
+      properties:
+        value: {$ref: '#/components/schemas/Availability'}
+        problem: {$ref: '#/components/schemas/Problem'}
+    LoadResults:
+      type: object
+      additionalProperties: false
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: '#/components/schemas/LoadResult'}}
+    LoadResult:
+      description: Exactly one of the two.
+      type: object
+      additionalProperties: false
+      properties:
+        value: {$ref: '#/components/schemas/Change'}
+        problem: {$ref: '#/components/schemas/Problem'}
+    SeatMap:
+      type: object
+      additionalProperties: false
+      required: [train, date, from, to, coaches]
+      properties:
+        train: {$ref: '#/components/schemas/Label'}
+        date: {$ref: '#/components/schemas/Date'}
+        from: {$ref: '#/components/schemas/Call'}
+        to: {$ref: '#/components/schemas/Call'}
+        coaches: {type: array, items: {$ref: '#/components/schemas/CoachMap'}}
+    CoachMap:
+      type: object
+      additionalProperties: false
+      required: [coach, travel_class, kind, seats]
+      properties:
+        coach: {$ref: '#/components/schemas/Label'}
+        travel_class: {$ref: '#/components/schemas/Label'}
+        kind: {$ref: '#/components/schemas/CoachKind'}
+        seats: {type: array, items: {$ref: '#/components/schemas/SeatState'}}
+    SeatState:
+      type: object
+      additionalProperties: false
+      required: [seat, state]
+      properties:
+        seat: {$ref: '#/components/schemas/Label'}
+        state: {type: string, enum: [FREE, BLOCKED, HELD, SOLD]}
+    ManifestPage:
+      type: object
+      additionalProperties: false
+      required: [bookings]
+      properties:
+        bookings: {type: array, items: {$ref: '#/components/schemas/Booking'}}
+        next_cursor: {type: string}
+    Health:
+      type: object
+      additionalProperties: false
+      required: [status]
+      properties:
+        status: {type: string, const: ok}
+    Status:
+      type: object
+      additionalProperties: false
+      required:
+        - replica_id
+        - role
+        - term
+        - serving
+        - voting
+        - commit_index
+        - applied_index
+        - position
+        - lag_entries
+        - checkpoint_index
+        - checkpointing
+        - state_bytes
+        - segment_count
+        - repair_count
+        - start_time
+        - digests
+        - recovery
+      properties:
+        replica_id: {type: integer}
+        role: {type: string, enum: [FOLLOWER, CANDIDATE, LEADER]}
+        term: {$ref: '#/components/schemas/Count'}
+        leader_id: {type: integer}
+        serving: {type: boolean}
+        voting: {type: boolean}
+        commit_index: {$ref: '#/components/schemas/Count'}
+        applied_index: {$ref: '#/components/schemas/Count'}
+        position: {$ref: '#/components/schemas/Count'}
+        lag_entries: {$ref: '#/components/schemas/Count'}
+        checkpoint_index: {$ref: '#/components/schemas/Count'}
+        checkpointing: {type: boolean}
+        state_bytes: {$ref: '#/components/schemas/Count'}
+        segment_count: {$ref: '#/components/schemas/Count'}
+        repair_count: {$ref: '#/components/schemas/Count'}
+        start_time: {$ref: '#/components/schemas/Time'}
+        digests: {type: array, items: {$ref: '#/components/schemas/Digest'}}
+        recovery: {$ref: '#/components/schemas/Recovery'}
+    Digest:
+      type: object
+      additionalProperties: false
+      required: [index, position, digest]
+      properties:
+        index: {$ref: '#/components/schemas/Count'}
+        position: {$ref: '#/components/schemas/Count'}
+        digest: {type: string, pattern: '^[0-9a-f]{16}$'}
+    Recovery:
+      description: The current or latest recovery.
+      type: object
+      additionalProperties: false
+      required: [route, pending_segment_count, bytes_by_replica, changed_bytes, timeline]
+      properties:
+        route: {type: string, enum: [none, replay, transfer]}
+        pending_segment_count: {$ref: '#/components/schemas/Count'}
+        bytes_by_replica: {type: array, items: {$ref: '#/components/schemas/Count'}}
+        changed_bytes: {$ref: '#/components/schemas/Count'}
+        timeline: {type: array, items: {$ref: '#/components/schemas/RecoveryEvent'}}
+    RecoveryEvent:
+      type: object
+      additionalProperties: false
+      required: [name, millis]
+      properties:
+        name: {type: string}
+        millis: {type: integer, description: Since the process started.}
+    Cluster:
+      type: object
+      additionalProperties: false
+      required: [cluster_id, replica_id, failure_tolerance, replicas, hot_trains, latency_bounds_seconds]
+      properties:
+        cluster_id: {type: string, format: uuid}
+        replica_id: {type: integer}
+        failure_tolerance: {type: integer, description: Voting replicas beyond a majority. Negative without a majority.}
+        replicas: {type: array, items: {$ref: '#/components/schemas/Member'}}
+        hot_trains: {type: array, items: {$ref: '#/components/schemas/HotTrain'}}
+        latency_bounds_seconds: {type: array, items: {type: number}}
+    Member:
+      description: >-
+        A replica that did not answer has only an id and an address. The counts are of its answered requests, for each
+        of `latency_bounds_seconds` and then for longer latencies.
+      type: object
+      additionalProperties: false
+      required: [replica_id, address]
+      properties:
+        replica_id: {type: integer}
+        address: {type: string}
+        status: {$ref: '#/components/schemas/Status'}
+        command_counts: {type: array, items: {$ref: '#/components/schemas/Count'}}
+        read_counts: {type: array, items: {$ref: '#/components/schemas/Count'}}
+        segment_map: {type: string, contentEncoding: base64, description: The percentage loaded of each key range.}
+    HotTrain:
+      type: object
+      additionalProperties: false
+      required: [train, date, share]
+      properties:
+        train: {$ref: '#/components/schemas/Label'}
+        date: {$ref: '#/components/schemas/Date'}
+        share: {type: number, description: Of the recent commands and reads.}
+    Problem:
+      type: object
+      additionalProperties: false
+      required: [type, title, status, detail, outcome]
+      properties:
+        type: {$ref: '#/components/schemas/ProblemType'}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string, description: For people. Programs use `type`.}
+        instance: {type: string, description: The request's path.}
+        outcome: {type: string, enum: [NOT_APPLIED, UNKNOWN], description: What this attempt did to the inventory.}
+        line_index: {type: integer, description: The line of the request that was rejected.}
+        current_reference: {type: string, description: Of the booking that caused the rejection.}
+        current_version: {$ref: '#/components/schemas/Version'}
+    ProblemType:
+      type: string
+      oneOf:
+        - const: urn:cinnabar:problem:invalid-request
+          description: "400: the request is malformed or exceeds a limit"
+        - const: urn:cinnabar:problem:idempotency-key-missing
+          description: "400: the operation requires an Idempotency-Key header"
+        - const: urn:cinnabar:problem:unauthenticated
+          description: "401: a valid bearer token is required"
+        - const: urn:cinnabar:problem:forbidden
+          description: "403: the token's role does not permit the operation"
+        - const: urn:cinnabar:problem:cross-origin-request
+          description: "403: the Host or Origin header does not name this replica"
+        - const: urn:cinnabar:problem:path-not-found
+          description: "404: no operation has this path"
+        - const: urn:cinnabar:problem:departure-not-found
+          description: "404: the departure is not loaded, or is retired"
+        - const: urn:cinnabar:problem:booking-not-found
+          description: "404: the booking does not exist"
+        - const: urn:cinnabar:problem:method-not-allowed
+          description: "405: the path has no operation with this method"
+        - const: urn:cinnabar:problem:request-in-progress
+          description: "409: a request with this Idempotency-Key is in progress"
+        - const: urn:cinnabar:problem:definition-changed
+          description: "409: the departure's definition has been replaced"
+        - const: urn:cinnabar:problem:sales-closed
+          description: "409: sales of the departure are closed"
+        - const: urn:cinnabar:problem:seat-unavailable
+          description: "409: a named seat is sold, held or blocked"
+        - const: urn:cinnabar:problem:sold-out
+          description: "409: the class has too few free seats"
+        - const: urn:cinnabar:problem:duplicate-booking
+          description: "409: a departure already has a booking with this id"
+        - const: urn:cinnabar:problem:stale-reference
+          description: "409: the reference does not cover the booking"
+        - const: urn:cinnabar:problem:version-mismatch
+          description: "409: the booking's version is not the expected version"
+        - const: urn:cinnabar:problem:already-purchased
+          description: "409: the booking is purchased, not held"
+        - const: urn:cinnabar:problem:not-purchased
+          description: "409: the booking is held, not purchased"
+        - const: urn:cinnabar:problem:storage-full
+          description: "409: the departure cannot store more bookings or details"
+        - const: urn:cinnabar:problem:key-collision
+          description: "409: another departure has the same segment key"
+        - const: urn:cinnabar:problem:booked-seat-affected
+          description: "409: the new definition would drop or move a sold or held seat"
+        - const: urn:cinnabar:problem:sales-open
+          description: "409: sales must be closed before the departure is retired"
+        - const: urn:cinnabar:problem:hold-expired
+          description: "410: the hold has expired"
+        - const: urn:cinnabar:problem:body-too-large
+          description: "413: the body exceeds the operation's limit"
+        - const: urn:cinnabar:problem:unsupported-media-type
+          description: "415: the Content-Type must be application/json"
+        - const: urn:cinnabar:problem:idempotency-key-reused
+          description: "422: the Idempotency-Key belongs to a different request"
+        - const: urn:cinnabar:problem:stop-not-found
+          description: "422: the departure has no such stop"
+        - const: urn:cinnabar:problem:pickup-not-allowed
+          description: "422: passengers cannot board at the first stop of the range"
+        - const: urn:cinnabar:problem:drop-off-not-allowed
+          description: "422: passengers cannot alight at the last stop of the range"
+        - const: urn:cinnabar:problem:class-not-found
+          description: "422: the departure has no such class"
+        - const: urn:cinnabar:problem:seat-not-found
+          description: "422: the departure has no such seat"
+        - const: urn:cinnabar:problem:line-not-found
+          description: "422: the booking has no such line"
+        - const: urn:cinnabar:problem:booking-too-large
+          description: "422: the booking would have too many lines, departures or seats"
+        - const: urn:cinnabar:problem:retire-time-passed
+          description: "422: the definition's retire time has passed"
+        - const: urn:cinnabar:problem:header-too-large
+          description: "431: the request line or the header exceeds its limit"
+        - const: urn:cinnabar:problem:internal-error
+          description: "500: the replica failed to process the request"
+        - const: urn:cinnabar:problem:recovering
+          description: "503: the replica is catching up"
+        - const: urn:cinnabar:problem:no-leader
+          description: "503: the replica knows no leader"
+        - const: urn:cinnabar:problem:overloaded
+          description: "503: the replica has no capacity for the request"
+        - const: urn:cinnabar:problem:draining
+          description: "503: the replica is shutting down"
+        - const: urn:cinnabar:problem:disk-full
+          description: "503: the replica's disk is almost full"
+        - const: urn:cinnabar:problem:unresponsive
+          description: "503: the replica's core thread does not respond"
+        - const: urn:cinnabar:problem:deadline-exceeded
+          description: "503: the command reached the log outside its deadline"
+        - const: urn:cinnabar:problem:result-store-full
+          description: "503: the departure cannot store another result until earlier ones expire"
+        - const: urn:cinnabar:problem:outcome-unknown
+          description: "503: the command may have been applied; repeat it with the same Idempotency-Key"

@@ -1,0 +1,256 @@
+package io.cinnabar.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.server.config.ReplicaAddress;
+import io.cinnabar.server.security.ServerSecurity;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Connections and limits, with raw sockets and stub routes. */
+class HttpServerTests {
+    private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
+    private static final int BUDGET_BYTES = 300_000;
+    private static final String POST = "POST /echo HTTP/1.1\r\nContent-Type: application/json\r\n";
+
+    private final ReplicaAddress address = FreePorts.findAddress();
+    private final List<AutoCloseable> resources = new ArrayList<>();
+    private final AtomicInteger handledCount = new AtomicInteger();
+    private final CompletableFuture<Response> delayedResponse = new CompletableFuture<>();
+
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void closeResources() throws Exception {
+        for (AutoCloseable resource : resources) {
+            resource.close();
+        }
+    }
+
+    @Test
+    void answersPipelinedRequestsInOrderAndOneAtATime() throws IOException {
+        startServer(10, LONG_TIMEOUT);
+        StringBuilder requests = new StringBuilder("GET /delayed HTTP/1.1\r\n\r\n");
+        for (int index = 0; index < 1000; index++) {
+            requests.append("GET /names/").append(index).append(" HTTP/1.1\r\n\r\n");
+        }
+        Socket socket = send(requests.toString());
+        await().during(Duration.ofMillis(200)).until(() -> handledCount.get() == 1);
+
+        delayedResponse.complete(createText("first"));
+        assertThat(readResponse(socket)).endsWith("first");
+        for (int index = 0; index < 1000; index++) {
+            assertThat(readResponse(socket)).endsWith("\r\n" + index);
+        }
+    }
+
+    @Test
+    void stopsReadingFromAClientThatDoesNotWait() throws IOException {
+        startServer(10, LONG_TIMEOUT);
+        Socket socket = send("GET /delayed HTTP/1.1\r\n\r\n");
+        byte[] requests = "GET /names/a HTTP/1.1\r\n\r\n".repeat(4000).getBytes(UTF_8);
+        AtomicLong sentBytes = new AtomicLong();
+        Thread.ofPlatform().daemon().start(() -> {
+            try {
+                while (sentBytes.addAndGet(requests.length) < 200_000_000) {
+                    socket.getOutputStream().write(requests);
+                }
+            } catch (IOException closed) {
+                sentBytes.set(0);
+            }
+        });
+        await().during(Duration.ofSeconds(1)).until(() -> sentBytes.get() > 0 && sentBytes.get() < 50_000_000);
+        assertThat(readResponse(send("GET /names/other HTTP/1.1\r\n\r\n"))).endsWith("other");
+    }
+
+    @Test
+    void refusesALargeBodyBeforeItIsSent() throws IOException {
+        startServer(10, LONG_TIMEOUT);
+        assertThat(readResponse(send(POST + "Expect: 100-continue\r\nContent-Length: 99999999999\r\n\r\n")))
+                .contains("413", "connection: close", "body-too-large", "NOT_APPLIED");
+    }
+
+    @Test
+    void deliversTheRefusalToAClientThatSendsItsWholeBodyFirst() throws IOException {
+        HttpServer server = startServer(10, LONG_TIMEOUT);
+        String chunks = ("1000\r\n" + "x".repeat(4096) + "\r\n").repeat(2000);
+        Socket socket =
+                send(POST + "Transfer-Encoding: chunked\r\n\r\n" + chunks + "0\r\n\r\nGET /names/a HTTP/1.1\r\n\r\n");
+        assertThat(readResponse(socket)).startsWith("HTTP/1.1 503").contains("overloaded");
+        await().until(() -> server.getConnectionCount() == 0);
+        assertThat(server.getBufferedBytes()).isZero();
+        assertThat(handledCount).hasValue(0);
+    }
+
+    @Test
+    void acceptsChunksAfterContinue() throws IOException {
+        startServer(10, LONG_TIMEOUT);
+        Socket socket = send(POST + "Expect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n");
+        assertThat(readResponse(socket)).startsWith("HTTP/1.1 100");
+        socket.getOutputStream().write("2\r\nab\r\n1\r\nc\r\n0\r\n\r\n".getBytes(UTF_8));
+        assertThat(readResponse(socket)).endsWith("\r\nabc");
+    }
+
+    @Test
+    void refusesLargeBodiesAndResponsesWhileTheBudgetIsUsed() throws IOException {
+        HttpServer server = startServer(10, LONG_TIMEOUT);
+        Socket slowClient = send(POST + "Content-Length: 250000\r\n\r\n");
+        await().until(() -> server.getBufferedBytes() == 250_000);
+
+        assertThat(readResponse(send(POST + "Content-Length: 100000\r\n\r\n"))).contains("503", "retry-after: 1");
+        assertThat(readResponse(send("GET /large HTTP/1.1\r\n\r\n"))).startsWith("HTTP/1.1 503");
+        assertThat(readResponse(send("DELETE /large HTTP/1.1\r\n\r\n")))
+                .as("a command's result")
+                .startsWith("HTTP/1.1 200");
+        assertThat(readResponse(send(POST + "Content-Length: 2\r\n\r\n{}"))).startsWith("HTTP/1.1 200");
+
+        slowClient.close();
+        await().until(() -> server.getBufferedBytes() == 0);
+        assertThat(readResponse(send("GET /large HTTP/1.1\r\n\r\n"))).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void closesConnectionsThatStall() throws IOException {
+        HttpServer server = startServer(10, Duration.ofMillis(200));
+        assertThat(send("").getInputStream().read()).isEqualTo(-1);
+        assertThat(send(POST + "Content-Length: 9000\r\n\r\n{").getInputStream().read())
+                .isEqualTo(-1);
+        send("GET /large HTTP/1.1\r\n\r\n".repeat(600));
+        await().until(() ->
+                handledCount.get() > 0 && server.getConnectionCount() == 0 && server.getBufferedBytes() == 0);
+        assertThat(handledCount.get()).isLessThan(600);
+    }
+
+    @Test
+    void tellsAConnectionBeyondTheLimitToRetry() throws IOException {
+        startServer(1, LONG_TIMEOUT);
+        assertThat(readResponse(send("GET /names/a HTTP/1.1\r\n\r\n"))).startsWith("HTTP/1.1 200");
+        assertThat(readResponse(send("GET /names/a HTTP/1.1\r\n\r\n"))).contains("503", "maxConnectionCount=1");
+    }
+
+    @Test
+    void refusesALargeHeader() throws IOException {
+        startServer(10, LONG_TIMEOUT);
+        assertThat(readResponse(send("GET /names/a HTTP/1.1\r\nA: " + "a".repeat(9000) + "\r\n\r\n")))
+                .contains("431");
+        assertThat(readResponse(send("GET /names/" + "a".repeat(5000) + " HTTP/1.1\r\n\r\n")))
+                .contains("431");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            GET /names/a%2Fb+c%20d HTTP/1.1 | Host: localhost:1        | 200 | a/b+c d
+            GET /names/Zürich HTTP/1.0      | Host: [::1]              | 200 | Zürich
+            GET /names/%zz HTTP/1.1         | Host: localhost          | 400 | invalid-request
+            GET /names/a?x=1 HTTP/1.1       | Host: localhost          | 400 | parameter=x
+            NONSENSE                        | Host: localhost          | 400 | invalid-request
+            GET /absent HTTP/1.1            | Host: localhost          | 404 | path-not-found
+            GET /echo HTTP/1.1              | Host: localhost          | 405 | allow: POST
+            OPTIONS /echo HTTP/1.1          | Origin: http://a.example | 405 | method-not-allowed
+            GET /names/a HTTP/1.1           | Host: a.example:7102     | 403 | cross-origin-request
+            GET /names/a HTTP/1.1           | Origin: http://a.example | 403 | cross-origin-request
+            POST /echo HTTP/1.1             | Content-Type: text/plain | 415 | unsupported-media-type
+            POST /echo HTTP/1.1             | Host: localhost          | 415 | unsupported-media-type
+            POST /echo HTTP/1.1             | Content-Type: Application/JSON; charset=utf-8 | 200 | text/plain
+            GET /defect HTTP/1.1            | Host: localhost          | 500 | UNKNOWN
+            """)
+    void checksTheRequestHead(String requestLine, String header, int expectedStatus, String expectedText)
+            throws IOException {
+        startServer(10, LONG_TIMEOUT);
+        assertThat(readResponse(send(requestLine + "\r\n" + header + "\r\n\r\n")))
+                .startsWith("HTTP/1.1 " + expectedStatus)
+                .contains(expectedText)
+                .doesNotContainIgnoringCase("access-control");
+    }
+
+    private HttpServer startServer(int maxConnectionCount, Duration timeout) throws IOException {
+        ServerSecurity security =
+                ServerSecurity.load(directory, new ClusterConfiguration(UUID.randomUUID(), List.of(address)), 1);
+        HttpServer server = new HttpServer(
+                address, security, new HttpSettings(1, maxConnectionCount, BUDGET_BYTES, timeout, timeout));
+        resources.add(server);
+        Route.Handler large = request -> completedFuture(createText("x".repeat(200_000)));
+        server.listen(
+                List.of(
+                        createRoute(
+                                "GET",
+                                "/names/{name}",
+                                request -> completedFuture(
+                                        createText(request.pathParameters().getFirst()))),
+                        createRoute(
+                                "POST",
+                                "/echo",
+                                request -> completedFuture(createText(new String(request.body(), UTF_8)))),
+                        createRoute(
+                                "GET",
+                                "/delayed",
+                                request -> delayedResponse.thenApplyAsync(response -> response, request.eventLoop())),
+                        createRoute("GET", "/large", large),
+                        createRoute("DELETE", "/large", large),
+                        createRoute(
+                                "GET",
+                                "/defect",
+                                request -> CompletableFuture.failedFuture(new IllegalStateException()))),
+                (route, status) -> {});
+        return server;
+    }
+
+    private Route createRoute(String method, String path, Route.Handler handler) {
+        return new Route(method, path, method.equals("GET") ? Role.READ : Role.SELL, request -> {
+            handledCount.incrementAndGet();
+            return handler.handle(request);
+        });
+    }
+
+    private static Response createText(String text) {
+        return new Response(200, "text/plain", text.getBytes(UTF_8), Map.of());
+    }
+
+    private Socket send(String text) throws IOException {
+        Socket socket = new Socket();
+        resources.add(socket);
+        socket.connect(address.resolveHttpAddress());
+        socket.setSoTimeout(20_000);
+        socket.getOutputStream().write(text.getBytes(UTF_8));
+        return socket;
+    }
+
+    private static String readResponse(Socket socket) throws IOException {
+        InputStream input = socket.getInputStream();
+        StringBuilder head = new StringBuilder();
+        while (head.indexOf("\r\n\r\n", head.length() - 4) < 0) {
+            byte[] next = input.readNBytes(1);
+            if (next.length == 0) {
+                throw new EOFException("head=" + head);
+            }
+            head.append(new String(next, ISO_8859_1));
+        }
+        Matcher length = Pattern.compile("content-length: (\\d+)").matcher(head);
+        return head + new String(input.readNBytes(length.find() ? Integer.parseInt(length.group(1)) : 0), UTF_8);
+    }
+}

@@ -1,0 +1,118 @@
+package io.cinnabar.server.http.api;
+
+import static org.awaitility.Awaitility.await;
+
+import io.cinnabar.engine.EngineSettings;
+import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.recovery.RouteChoice;
+import io.cinnabar.server.Server;
+import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.server.config.ClusterFormatter;
+import io.cinnabar.server.config.ServerConfiguration;
+import io.cinnabar.server.http.FreePorts;
+import io.cinnabar.server.http.HttpSettings;
+import io.cinnabar.server.http.Route;
+import io.cinnabar.server.replica.ReplicaSettings;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/** Real replicas in this process, with their HTTP ports open. */
+final class ApiCluster implements AutoCloseable {
+    private static final long LOG_BYTES = 64L * 1024 * 1024;
+
+    private final Path directory;
+    private final boolean useTls;
+    private final ClusterConfiguration configuration;
+    private final List<Server> servers = new ArrayList<>();
+    private final HttpClient httpClient;
+    private List<Route> routes = List.of();
+
+    ApiCluster(Path directory, int replicaCount, boolean useTls) throws IOException, GeneralSecurityException {
+        this.directory = directory;
+        this.useTls = useTls;
+        configuration = ClusterFormatter.format(
+                directory,
+                Stream.generate(FreePorts::findAddress).limit(replicaCount).toList(),
+                useTls);
+        for (int replicaId = 1; replicaId <= replicaCount; replicaId++) {
+            servers.add(startServer(replicaId));
+        }
+        servers.forEach(
+                server -> routes = server.startHttp(HttpSettings.DEFAULT).join().getRoutes());
+        await().atMost(Duration.ofMinutes(1))
+                .until(() ->
+                        servers.stream().allMatch(server -> server.getReplica().isServing()));
+        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+        httpClient = (useTls ? builder.sslContext(loadTrust()) : builder).build();
+    }
+
+    ApiClient connect(int replicaId, String token) {
+        int port = configuration.getAddress(replicaId).resolveHttpAddress().getPort();
+        return new ApiClient(httpClient, URI.create((useTls ? "https" : "http") + "://127.0.0.1:" + port), token);
+    }
+
+    String readToken(String fileName) throws IOException {
+        Properties properties = new Properties();
+        try (InputStream input = Files.newInputStream(directory.resolve(fileName))) {
+            properties.load(input);
+        }
+        return properties.getProperty("token");
+    }
+
+    Server getServer(int replicaId) {
+        return servers.get(replicaId - 1);
+    }
+
+    List<Route> getRoutes() {
+        return routes;
+    }
+
+    @Override
+    public void close() {
+        httpClient.shutdownNow();
+        servers.forEach(Server::close);
+    }
+
+    private Server startServer(int replicaId) throws IOException {
+        Path replicaDirectory = ClusterFormatter.resolveReplicaDirectory(directory, replicaId);
+        return new Server(
+                new ServerConfiguration(
+                        configuration,
+                        replicaId,
+                        replicaDirectory.resolve(ClusterFormatter.DATA_DIRECTORY),
+                        replicaDirectory.resolve(ClusterFormatter.SECURITY_DIRECTORY),
+                        Map.of(),
+                        ReplicaSettings.create(
+                                EngineSettings.DEFAULT.scheduler(), 2, RouteChoice.AUTO, LOG_BYTES, LOG_BYTES)),
+                InventoryStateMachine::create);
+    }
+
+    private SSLContext loadTrust() throws IOException, GeneralSecurityException {
+        KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+        store.load(null, null);
+        try (InputStream input = Files.newInputStream(directory.resolve("ca.pem"))) {
+            store.setCertificateEntry(
+                    "ca", CertificateFactory.getInstance("X.509").generateCertificate(input));
+        }
+        TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trust.init(store);
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, trust.getTrustManagers(), null);
+        return context;
+    }
+}

@@ -1,0 +1,125 @@
+package io.cinnabar.server.http.api;
+
+import static io.cinnabar.server.http.api.ApiClient.formatLine;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.server.http.Route;
+import io.cinnabar.server.security.CredentialIssuer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Tokens, failures and monitoring. */
+class ClusterApiTests {
+    private static final String HOLD = "{'lines': [%s]}".formatted(formatLine("IC1", ""));
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void everyRouteRequiresItsRoleAndKeysBelongToAToken() throws Exception {
+        try (ApiCluster cluster = new ApiCluster(directory, 1, true)) {
+            ApiClient admin = cluster.connect(1, cluster.readToken("client.properties"));
+            ApiClient seller = cluster.connect(1, cluster.readToken("client-sell.properties"));
+            ApiClient reader = cluster.connect(1, cluster.readToken("client-read.properties"));
+            for (Route route : cluster.getRoutes()) {
+                if (route.role() == null) {
+                    continue;
+                }
+                String path = route.path().replaceAll("[{}]", "");
+                ApiClient.Reply anonymous = cluster.connect(1, null).send(route.method(), path, null, null);
+                anonymous.expectProblem(401, "unauthenticated");
+                assertThat(anonymous.getHeader("www-authenticate")).startsWith("Bearer");
+                if (route.role() != Role.READ) {
+                    (route.role() == Role.ADMIN ? seller : reader)
+                            .send(route.method(), path, null, null)
+                            .expectProblem(403, "forbidden");
+                }
+            }
+            cluster.connect(1, null).get("/readyz").expectStatus(200);
+
+            String departure = admin.loadDeparture("IC1");
+            seller.send("POST", "/v1/holds", HOLD, "key").expectStatus(201);
+            admin.send("POST", "/v1/holds", HOLD, "key").expectStatus(201);
+            assertThat(reader.get(departure + "/manifest").expectStatus(200).get("bookings"))
+                    .hasSize(2);
+
+            CredentialIssuer.open(directory).revokeToken("read");
+            await().untilAsserted(() -> reader.get(departure).expectProblem(401, "unauthenticated"));
+        }
+    }
+
+    @Test
+    void aKeySurvivesItsReplicaAndHealthFollowsTheQuorum() throws Exception {
+        try (ApiCluster cluster = new ApiCluster(directory, 3, false)) {
+            ApiClient first = cluster.connect(1, null);
+            ApiClient last = cluster.connect(3, null);
+            first.loadDeparture("IC1");
+            JsonNode receipt = first.send("POST", "/v1/holds", HOLD, "key").expectStatus(201);
+            awaitTolerance(last, 1);
+            checkMetrics(first);
+
+            cluster.getServer(1).drain();
+            first.get("/readyz").expectProblem(503, "draining");
+            cluster.getServer(1).close();
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(
+                                    last.send("POST", "/v1/holds", HOLD, "key").expectStatus(201))
+                            .isEqualTo(receipt));
+            awaitTolerance(last, 0);
+            assertThat(last.get("/v1/cluster")
+                            .expectStatus(200)
+                            .at("/replicas/0")
+                            .has("status"))
+                    .isFalse();
+
+            cluster.getServer(2).close();
+            await().atMost(TIMEOUT).untilAsserted(() -> last.get("/readyz").expectProblem(503, "no-leader"));
+            last.get("/livez").expectStatus(200);
+            ApiClient.Reply refused = last.post("/v1/holds", HOLD);
+            assertThat(refused.expectProblem(503, "no-leader").get("outcome").asString())
+                    .isEqualTo("NOT_APPLIED");
+            assertThat(refused.getHeader("retry-after")).isEqualTo("1");
+            assertThat(last.get("/v1/cluster")
+                            .expectStatus(200)
+                            .get("failure_tolerance")
+                            .asInt())
+                    .isNegative();
+            assertThat(last.get("/metrics").response().body()).contains("cinnabar_has_leader 0.0");
+        }
+    }
+
+    private static void awaitTolerance(ApiClient client, int expected) {
+        await().atMost(TIMEOUT)
+                .until(() -> client.get("/v1/cluster")
+                                .expectStatus(200)
+                                .get("failure_tolerance")
+                                .asInt()
+                        == expected);
+    }
+
+    private static void checkMetrics(ApiClient client) throws Exception {
+        await().untilAsserted(() -> assertThat(client.get("/metrics").response().body())
+                .contains(
+                        "cinnabar_request_duration_seconds_count{kind=\"command\"} 2\n",
+                        "cinnabar_proposals_pending 0.0")
+                .containsPattern("cinnabar_wal_fsync_duration_seconds_count [1-9]")
+                .containsPattern("cinnabar_peer_round_trip_time_seconds_count\\{peer=\"3\"} [1-9]"));
+        String documents =
+                Files.readString(Path.of("../deploy/alerts.yaml")) + Files.readString(Path.of("../docs/monitoring.md"));
+        assertThat(client.get("/metrics").response().body())
+                .as("the metrics that the alerts and the manual name")
+                .contains(Pattern.compile("cinnabar_[a-z_]+")
+                        .matcher(documents)
+                        .results()
+                        .map(match -> match.group())
+                        .toList());
+    }
+}
