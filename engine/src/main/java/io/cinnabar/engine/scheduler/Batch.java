@@ -30,6 +30,8 @@ final class Batch {
     static final int PRESERVING = 1 << 2;
     /** Waits for an installation or a handoff, until which another thread may be changing the segment. */
     static final int AWAITING = 1 << 3;
+    /** Its operation has accesses on several workers. */
+    static final int SPANNING = 1 << 4;
 
     static final int RECORD_BYTES = 32;
 

@@ -1,5 +1,6 @@
 package io.cinnabar.engine.scheduler;
 
+import io.cinnabar.protocol.Envelope;
 import io.cinnabar.engine.segment.SegmentTable;
 import java.util.ArrayDeque;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -21,6 +22,8 @@ final class EarlyWorker extends Worker {
     private final EarlyWorker[] workers;
     private final OperationRunner runner;
     private final AccessStream stream;
+    private final GroupPrefetcher waiterPrefetcher;
+    private final long[] waiterGroup = new long[GroupPrefetcher.GROUP_LENGTH];
 
     /** The top of a lock-free stack of messages, linked through the accesses that they name. */
     private final PaddedCounters inbox = new PaddedCounters(1);
@@ -35,7 +38,8 @@ final class EarlyWorker extends Worker {
         this.workerIndex = workerIndex;
         this.workers = workers;
         this.runner = new OperationRunner(environment, workerIndex);
-        this.stream = new AccessStream(queue, batches, runner, this::getHeldMask);
+        this.stream = new AccessStream(queue, new GroupPrefetcher(batches, runner, this::getMaskExcludedOnTaking));
+        this.waiterPrefetcher = new GroupPrefetcher(batches, runner, this::getMaskExcludedOnResuming);
     }
 
     /** Asks this worker to run an operation whose accesses have all arrived. Called on any thread. */
@@ -88,7 +92,7 @@ final class EarlyWorker extends Worker {
         int access = Batch.getAccess(takenMessage);
         takenMessage = batch.getLink(access);
         if (isExecution) {
-            runner.execute(batch, access);
+            execute(batch, access);
             releaseOthers(batch, access);
         }
         release(batch, access);
@@ -105,6 +109,10 @@ final class EarlyWorker extends Worker {
             Batch batch = batches.getBatch(reference);
             int access = Batch.getAccess(reference);
             if ((batch.getMask(access) & segment.heldMask) == 0) {
+                if (segment.prefetchedCount == 0) {
+                    prefetchWaiters();
+                }
+                segment.prefetchedCount--;
                 segment.waiters.pollLong();
                 arrive(batch, access);
                 return true;
@@ -136,7 +144,7 @@ final class EarlyWorker extends Worker {
     private void arrive(Batch batch, int access) {
         int operation = batch.getOperation(access);
         if (batch.resolveOrClaim(operation)) {
-            runner.execute(batch, operation);
+            execute(batch, operation);
             releaseOthers(batch, access);
             runner.completeAccesses(batch, 1);
         } else {
@@ -145,9 +153,42 @@ final class EarlyWorker extends Worker {
         }
     }
 
-    private long getHeldMask(int segmentId) {
-        ParkedSegment segment = parkedSegments.get(segmentId);
+    /** Leaves out what will wait, or may run elsewhere: it is prefetched right before it runs. */
+    private long getMaskExcludedOnTaking(Batch batch, int access) {
+        ParkedSegment segment = parkedSegments.get(batch.getSegmentId(access));
+        return segment != null && !segment.waiters.isEmpty()
+                ? Envelope.ALL_PARTS
+                : getMaskExcludedOnResuming(batch, access);
+    }
+
+    private long getMaskExcludedOnResuming(Batch batch, int access) {
+        if (batch.hasFlag(access, Batch.SPANNING)) {
+            return Envelope.ALL_PARTS;
+        }
+        ParkedSegment segment = parkedSegments.get(batch.getSegmentId(access));
         return segment == null ? 0 : segment.heldMask;
+    }
+
+    /** Prefetches the first waiters of the first released segments. */
+    private void prefetchWaiters() {
+        int count = 0;
+        for (ParkedSegment segment : releasedSegments) {
+            if (count == waiterGroup.length || segment.prefetchedCount > 0) {
+                break;
+            }
+            LongArrayQueue.LongIterator waiters = segment.waiters.iterator();
+            for (; count < waiterGroup.length && waiters.hasNext(); segment.prefetchedCount++) {
+                waiterGroup[count++] = waiters.nextValue();
+            }
+        }
+        waiterPrefetcher.prefetch(waiterGroup, count);
+    }
+
+    private void execute(Batch batch, int operation) {
+        if (batch.hasFlag(operation, Batch.SPANNING)) {
+            runner.prefetchOperation(batch, operation);
+        }
+        runner.execute(batch, operation);
     }
 
     private void hold(int segmentId, long mask) {
@@ -205,6 +246,9 @@ final class EarlyWorker extends Worker {
         final LongArrayQueue waiters = new LongArrayQueue(Batch.NO_REFERENCE);
         int segmentId;
         long heldMask;
+
+        /** How many of the first waiters have been prefetched. */
+        int prefetchedCount;
 
         /** Whether it is in {@link #releasedSegments}. */
         boolean isReleased;

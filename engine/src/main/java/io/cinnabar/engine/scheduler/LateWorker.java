@@ -66,10 +66,7 @@ final class LateWorker extends Worker {
         nextReference = Batch.NO_REFERENCE;
         Batch batch = batches.getBatch(reference);
         int operation = Batch.getAccess(reference);
-        for (int keyIndex = 0; keyIndex < batch.getKeyCount(operation); keyIndex++) {
-            runner.addPrefetch(batch, operation + keyIndex, 0);
-        }
-        runner.prefetch(batch);
+        runner.prefetchOperation(batch, operation);
         runner.execute(batch, operation);
         resolveSuccessors(batch.getAndSetLink(operation, LateScheduler.EXECUTED));
         runner.completeAccesses(batch, batch.getKeyCount(operation));

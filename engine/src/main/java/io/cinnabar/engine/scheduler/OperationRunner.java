@@ -38,6 +38,9 @@ final class OperationRunner {
 
     /** Adds an access to the next {@link #prefetch}. Until then, other threads may write only {@code busyMask}. */
     void addPrefetch(Batch batch, int access, long busyMask) {
+        if (busyMask == Envelope.ALL_PARTS) {
+            return;
+        }
         switch (batch.kind) {
             case COMMANDS, READS ->
                 prefetcher.addRequest(
@@ -56,6 +59,14 @@ final class OperationRunner {
     /** Loads the memory of the added accesses, none of which is newer than {@code newestBatch}. */
     void prefetch(Batch newestBatch) {
         prefetcher.load(newestBatch.segmentsById);
+    }
+
+    /** Loads the memory of an operation whose parts no other thread is writing. */
+    void prefetchOperation(Batch batch, int operation) {
+        for (int keyIndex = 0; keyIndex < batch.getKeyCount(operation); keyIndex++) {
+            addPrefetch(batch, operation + keyIndex, 0);
+        }
+        prefetch(batch);
     }
 
     void execute(Batch batch, int operation) {

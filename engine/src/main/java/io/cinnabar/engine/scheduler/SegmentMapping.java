@@ -85,6 +85,7 @@ final class SegmentMapping {
             int end = operation + batch.getKeyCount(operation);
             // Movable segments follow the operation's first fixed one, so most operations need one worker only.
             int preferredWorker = chooseWorker(batch, operation, end);
+            boolean isSpanning = false;
             for (int access = operation; access < end; access++) {
                 int id = batch.getSegmentId(access);
                 if (isMovable(batch, access)) {
@@ -92,6 +93,10 @@ final class SegmentMapping {
                 }
                 batch.setWorker(access, getWorker(id));
                 backlogs[getWorker(id)]++;
+                isSpanning |= getWorker(id) != preferredWorker;
+            }
+            for (int access = operation; isSpanning && access < end; access++) {
+                batch.addFlags(access, Batch.SPANNING);
             }
             operation = end;
         }

@@ -36,7 +36,7 @@ final class SequentialScheduler implements Scheduler {
         SequentialWorker(WorkerEnvironment environment, ReferenceQueue queue) {
             super(environment, 0);
             runner = new OperationRunner(environment, 0);
-            stream = new AccessStream(queue, batches, runner, segmentId -> 0);
+            stream = new AccessStream(queue, new GroupPrefetcher(batches, runner, (batch, access) -> 0));
         }
 
         /** Consumes one access, and executes its operation if it is the last. */

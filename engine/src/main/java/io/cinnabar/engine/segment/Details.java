@@ -1,5 +1,6 @@
 package io.cinnabar.engine.segment;
 
+import io.cinnabar.engine.memory.NativeHeap;
 import static io.cinnabar.engine.segment.DetailsRecords.RECORD_HEADER_BYTES;
 
 import io.cinnabar.protocol.ByteWriter;
@@ -83,8 +84,8 @@ public final class Details {
         long recordHash = DetailsRecords.hashRecord(detailsOffset, source, sourceOffset, contentLength);
         int recordBytes = RECORD_HEADER_BYTES + contentLength;
         if (recordBytes > spareBytes) {
-            // A multiple of the record's size wastes nothing if later records have that size too.
-            addExtent(Math.ceilDiv(Math.max(MIN_EXTENT_BYTES, length >> 3), recordBytes) * recordBytes);
+            // A multiple of the record's size wastes little if later records have that size too.
+            addExtent(Math.ceilDiv(Math.max(MIN_EXTENT_BYTES, (length - prefixLength) >> 3), recordBytes) * recordBytes);
         }
         long address = extendTail(recordBytes);
         UnsafeApi.putInt(address, contentLength);
@@ -255,7 +256,8 @@ public final class Details {
         return appendAddress - byteCount;
     }
 
-    private synchronized void addExtent(int capacity) {
+    private synchronized void addExtent(int minCapacity) {
+        int capacity = Math.toIntExact(NativeHeap.getBlockBytes(minCapacity));
         int base = extentCount * EXTENT_WORDS;
         if (base == extents.length) {
             extents = Arrays.copyOf(extents, 2 * base + 2 * EXTENT_WORDS);

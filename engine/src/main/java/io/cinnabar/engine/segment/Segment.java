@@ -1,5 +1,6 @@
 package io.cinnabar.engine.segment;
 
+import io.cinnabar.engine.memory.NativeHeap;
 import io.cinnabar.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * the segment's monitor while a snapshot keeps writers out.
  */
 public final class Segment implements SegmentState {
-    private static final int INITIAL_SPARE_BYTES = 40;
-    private static final int SPARE_BYTES = 128;
+    private static final int INITIAL_SPARE_BYTES = 32;
+    private static final int SPARE_BYTES = 96;
     private static final int MAX_IDLE_BYTES = 1024;
     private static final @Nullable Details[] NO_DETAILS = new Details[Long.SIZE];
 
@@ -122,10 +123,19 @@ public final class Segment implements SegmentState {
     void reallocatePart(int part, int length) {
         long entry = PartDirectory.getEntry(directory, part);
         int oldCapacity = PartDirectory.getCapacity(entry);
-        long spareBytes = oldCapacity == 0 ? INITIAL_SPARE_BYTES + (length >> 4) : SPARE_BYTES + (length >> 3);
-        int capacity = length == 0 ? 0 : (int) Math.min(Integer.MAX_VALUE, length + spareBytes);
-        PartDirectory.setBlock(
-                entry, memory.reallocate(PartDirectory.getAddress(entry), oldCapacity, capacity), capacity);
+        long oldAddress = PartDirectory.getAddress(entry);
+        int capacity = 0;
+        long address = 0;
+        if (length > 0) {
+            long spareBytes = oldCapacity == 0 ? INITIAL_SPARE_BYTES : SPARE_BYTES + (length >> 4);
+            capacity = (int) Math.min(Integer.MAX_VALUE, NativeHeap.getBlockBytes(length + spareBytes));
+            address = memory.allocate(capacity);
+        }
+        if (oldCapacity > 0) {
+            UnsafeApi.copyMemory(oldAddress, address, Math.min(length, PartDirectory.getLength(entry)));
+            memory.free(oldAddress, oldCapacity);
+        }
+        PartDirectory.setBlock(entry, address, capacity);
         PartDirectory.setLength(entry, length);
         usedPartMask |= 1L << part;
     }

@@ -1,5 +1,6 @@
 package io.cinnabar.engine.segment;
 
+import io.cinnabar.engine.memory.NativeHeap;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -79,19 +80,14 @@ public final class SegmentMemory {
         nonResidentBytes.add(delta);
     }
 
-    /** Resizes a block. Address 0 and capacity 0 stand for no block, so this also allocates and frees. */
-    long reallocate(long address, long oldCapacity, long newCapacity) {
-        long newAddress = UnsafeApi.reallocateMemory(address, newCapacity);
-        allocatedBytes.add(newCapacity - oldCapacity);
-        return newAddress;
-    }
-
     long allocate(long capacity) {
-        return reallocate(0, 0, capacity);
+        allocatedBytes.add(NativeHeap.getBlockBytes(capacity));
+        return NativeHeap.SHARED.allocate(capacity);
     }
 
     void free(long address, long capacity) {
-        reallocate(address, capacity, 0);
+        allocatedBytes.add(-NativeHeap.getBlockBytes(capacity));
+        NativeHeap.SHARED.free(address, capacity);
     }
 
     static void copyIn(byte[] source, int sourceOffset, long address, int length) {
