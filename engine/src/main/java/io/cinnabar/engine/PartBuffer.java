@@ -12,6 +12,14 @@ public final class PartBuffer {
     /** Up to this length a loop is faster than a call of the copy routine. */
     private static final int MAX_LOOP_BYTES = 64;
 
+    /** The processor detects a longer sequential access by itself. */
+    private static final int MAX_PREFETCH_BYTES = 16 << 10;
+
+    private static final int CACHE_LINE_BYTES = 64;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+    private int prefetchSum;
+
     private long address;
     private int length;
 
@@ -76,6 +84,15 @@ public final class PartBuffer {
         if (sourceOffset != targetOffset && byteCount > 0) {
             UnsafeApi.copyMemory(address + sourceOffset, address + targetOffset, byteCount);
         }
+    }
+
+    /** Loads the start of the part into the processor's cache, with overlapping misses, before a scan. */
+    public void prefetch() {
+        int loaded = 0;
+        for (int offset = 0, end = Math.min(length, MAX_PREFETCH_BYTES); offset < end; offset += CACHE_LINE_BYTES) {
+            loaded += UnsafeApi.getByte(address + offset);
+        }
+        prefetchSum += loaded;
     }
 
     /** Sets a range to zero. */

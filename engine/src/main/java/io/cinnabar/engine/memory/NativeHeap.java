@@ -1,49 +1,55 @@
 package io.cinnabar.engine.memory;
 
 import java.util.Arrays;
+import org.agrona.BitUtil;
 
 /**
  * Allocates the state's native memory, in blocks that are aligned to cache lines. Thread-safe.
  *
- * <p>It replaces {@code malloc} for two reasons. The first touch of a page can stall a virtual machine's thread for
- * milliseconds, and here another thread can {@link #prefault} the memory that workers get next. And no metadata is
- * stored beside the blocks, so most calls have no cache miss. Freed memory is reused, but not returned to the system.
+ * <p>The first touch of a page can stall a virtual machine's thread for milliseconds. Unlike {@code malloc}, this heap
+ * lets another thread {@link #prefault} the memory that workers get next. Freed memory is reused, but not returned to
+ * the system.
  */
 public final class NativeHeap {
     /** The heap of this process. An engine that replaces another one reuses its memory. */
     public static final NativeHeap SHARED = new NativeHeap();
 
-    private static final int CACHE_COUNT = 32;
+    private static final int ARENA_COUNT = 32;
 
     private final PageAllocator pages = new PageAllocator();
-    private final SizeClass[] sizeClasses = new SizeClass[SizeClass.COUNT];
-    private final BlockCache[] caches = new BlockCache[CACHE_COUNT];
+    private final Arena[] arenas = new Arena[ARENA_COUNT];
 
     NativeHeap() {
-        Arrays.setAll(sizeClasses, index -> new SizeClass(index, pages));
-        Arrays.setAll(caches, index -> new BlockCache(sizeClasses));
+        Arrays.setAll(arenas, index -> new Arena(pages));
     }
 
     /** Returns the bytes that a block of at least {@code byteCount} bytes occupies, all of which may be used. */
     public static long getBlockBytes(long byteCount) {
-        return byteCount > SizeClass.MAX_BLOCK_BYTES
-                ? PageAllocator.roundUp(byteCount)
-                : SizeClass.getBlockBytes(SizeClass.getIndex((int) byteCount));
+        if (byteCount <= 0) {
+            throw new IllegalArgumentException("byteCount=%d is not positive".formatted(byteCount));
+        }
+        long unitBytes = byteCount > Arena.MAX_BLOCK_BYTES ? PageAllocator.PAGE_BYTES : Arena.GRANULE_BYTES;
+        return BitUtil.align(byteCount, unitBytes);
     }
 
-    /** Returns the address of a block with unspecified contents. {@code byteCount} must be positive. */
-    public long allocate(long byteCount) {
-        return byteCount > SizeClass.MAX_BLOCK_BYTES
-                ? pages.allocate(PageAllocator.roundUp(byteCount))
-                : getCache().allocate(SizeClass.getIndex((int) byteCount));
+    /**
+     * Returns the address of a block with unspecified contents. {@code ownerKey}, a hash, selects a lock and a set of
+     * chunks; the thread does not, because installers allocate what workers free.
+     */
+    public long allocate(long ownerKey, long byteCount) {
+        long blockBytes = getBlockBytes(byteCount);
+        return blockBytes > Arena.MAX_BLOCK_BYTES
+                ? pages.allocate(blockBytes, PageAllocator.PAGE_BYTES)
+                : getArena(ownerKey).allocate((int) blockBytes);
     }
 
-    /** Frees a block that was allocated with {@code byteCount}. */
-    public void free(long address, long byteCount) {
-        if (byteCount > SizeClass.MAX_BLOCK_BYTES) {
-            pages.free(address, PageAllocator.roundUp(byteCount));
+    /** Frees a block that was allocated with {@code ownerKey} and {@code byteCount}. */
+    public void free(long ownerKey, long address, long byteCount) {
+        long blockBytes = getBlockBytes(byteCount);
+        if (blockBytes > Arena.MAX_BLOCK_BYTES) {
+            pages.free(address, blockBytes);
         } else {
-            getCache().free(SizeClass.getIndex((int) byteCount), address);
+            getArena(ownerKey).free(address, (int) blockBytes);
         }
     }
 
@@ -60,7 +66,8 @@ public final class NativeHeap {
         return pages.getFootprintBytes();
     }
 
-    private BlockCache getCache() {
-        return caches[(int) Thread.currentThread().threadId() & (CACHE_COUNT - 1)];
+    private Arena getArena(long ownerKey) {
+        // A sweep's segments share their lowest bits.
+        return arenas[Long.hashCode(ownerKey) & (ARENA_COUNT - 1)];
     }
 }

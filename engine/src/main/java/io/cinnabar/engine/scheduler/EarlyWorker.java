@@ -1,7 +1,7 @@
 package io.cinnabar.engine.scheduler;
 
-import io.cinnabar.protocol.Envelope;
 import io.cinnabar.engine.segment.SegmentTable;
+import io.cinnabar.protocol.Envelope;
 import java.util.ArrayDeque;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.LongArrayQueue;

@@ -1,8 +1,8 @@
 package io.cinnabar.engine.segment;
 
-import io.cinnabar.engine.memory.NativeHeap;
 import static io.cinnabar.engine.segment.DetailsRecords.RECORD_HEADER_BYTES;
 
+import io.cinnabar.engine.memory.NativeHeap;
 import io.cinnabar.protocol.ByteWriter;
 import java.util.Arrays;
 import java.util.Objects;
@@ -22,6 +22,7 @@ public final class Details {
     private static final int EXTENT_WORDS = 2;
 
     private static final int MIN_EXTENT_BYTES = 512;
+    private static final int MAX_PREFETCH_BYTES = 256 << 10;
     private static final long[] NO_EXTENTS = {};
 
     private final SegmentMemory memory;
@@ -85,7 +86,8 @@ public final class Details {
         int recordBytes = RECORD_HEADER_BYTES + contentLength;
         if (recordBytes > spareBytes) {
             // A multiple of the record's size wastes little if later records have that size too.
-            addExtent(Math.ceilDiv(Math.max(MIN_EXTENT_BYTES, (length - prefixLength) >> 3), recordBytes) * recordBytes);
+            addExtent(
+                    Math.ceilDiv(Math.max(MIN_EXTENT_BYTES, (length - prefixLength) >> 3), recordBytes) * recordBytes);
         }
         long address = extendTail(recordBytes);
         UnsafeApi.putInt(address, contentLength);
@@ -107,7 +109,8 @@ public final class Details {
     }
 
     /** Returns a new generation with the given records, and overwrites each offset with the new one. */
-    Details compact(long newGeneration, int[] detailsOffsets, int count) {
+    Details compact(long newGeneration, int[] detailsOffsets, int count, CacheLines lines) {
+        prefetchContents(lines);
         int newLength = 0;
         for (int index = 0; index < count; index++) {
             int contentLength = UnsafeApi.getInt(getRecordAddress(detailsOffsets[index]));
@@ -152,7 +155,7 @@ public final class Details {
         if (isResident() || !tryRetain()) {
             return;
         }
-        long address = memory.allocate(prefixLength);
+        long address = memory.allocate(key, prefixLength);
         boolean isPublished = false;
         try {
             DetailsDescriptor prefix = new DetailsDescriptor(part, generation, prefixLength, prefixHash);
@@ -168,7 +171,7 @@ public final class Details {
             isPublished = publishPrefix(address);
         } finally {
             if (!isPublished) {
-                memory.free(address, prefixLength);
+                memory.free(key, address, prefixLength);
             }
             release();
         }
@@ -213,13 +216,28 @@ public final class Details {
         }
         for (int extent = 0; extent < extentCount; extent++) {
             memory.free(
-                    extents[extent * EXTENT_WORDS + ADDRESS], extents[extent * EXTENT_WORDS + RANGE] >>> Integer.SIZE);
+                    key,
+                    extents[extent * EXTENT_WORDS + ADDRESS],
+                    extents[extent * EXTENT_WORDS + RANGE] >>> Integer.SIZE);
         }
         if (prefixAddress == 0) {
             memory.addNonResidentBytes(-prefixLength);
         } else {
-            memory.free(prefixAddress, prefixLength);
+            memory.free(key, prefixAddress, prefixLength);
         }
+    }
+
+    private void prefetchContents(CacheLines lines) {
+        if (length > MAX_PREFETCH_BYTES) {
+            return;
+        }
+        long address = prefixAddress;
+        lines.addRange(address, address == 0 ? 0 : prefixLength);
+        for (int extent = 0; extent < extentCount; extent++) {
+            lines.addRange(
+                    extents[extent * EXTENT_WORDS + ADDRESS], getEndOffset(extent, length) - getStartOffset(extent));
+        }
+        lines.load();
     }
 
     private synchronized boolean publishPrefix(long address) {
@@ -262,7 +280,7 @@ public final class Details {
         if (base == extents.length) {
             extents = Arrays.copyOf(extents, 2 * base + 2 * EXTENT_WORDS);
         }
-        appendAddress = memory.allocate(capacity);
+        appendAddress = memory.allocate(key, capacity);
         spareBytes = capacity;
         extents[base + ADDRESS] = appendAddress;
         extents[base + RANGE] = (long) capacity << Integer.SIZE | length;

@@ -20,12 +20,12 @@ final class PartDirectory {
 
     private PartDirectory() {}
 
-    static long allocate(SegmentMemory memory) {
-        return clear(memory.allocate(getByteCount(memory.getPartCount())), memory.getPartCount());
+    static long allocate(SegmentMemory memory, long key) {
+        return clear(memory.allocate(key, getByteCount(memory.getPartCount())), memory.getPartCount());
     }
 
-    static void free(SegmentMemory memory, long directory) {
-        memory.free(directory, getByteCount(memory.getPartCount()));
+    static void free(SegmentMemory memory, long key, long directory) {
+        memory.free(key, directory, getByteCount(memory.getPartCount()));
     }
 
     static long getHash(long directory) {

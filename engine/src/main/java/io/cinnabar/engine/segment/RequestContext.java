@@ -11,6 +11,7 @@ public final class RequestContext implements ExecutionContext {
     private static final int COMMAND_INDEX_BITS = 16;
 
     private final SegmentMemory memory;
+    private final CacheLines cacheLines = new CacheLines();
     private SegmentView[] views = new SegmentView[0];
     private @Nullable Segment[] segmentsById = new Segment[0];
     private int keyCount;
@@ -85,6 +86,10 @@ public final class RequestContext implements ExecutionContext {
 
     Segment resolve(int segmentId) {
         return Objects.requireNonNull(segmentsById[segmentId]);
+    }
+
+    CacheLines getCacheLines() {
+        return cacheLines;
     }
 
     long getGeneration() {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Segment implements SegmentState {
     private static final int INITIAL_SPARE_BYTES = 32;
-    private static final int SPARE_BYTES = 96;
+    private static final int SPARE_BYTES = 64;
     private static final int MAX_IDLE_BYTES = 1024;
     private static final @Nullable Details[] NO_DETAILS = new Details[Long.SIZE];
 
@@ -35,7 +35,7 @@ public final class Segment implements SegmentState {
 
     static Segment createEmpty(long key, SegmentMemory memory) {
         Segment segment = new Segment(key, memory);
-        segment.directory = PartDirectory.allocate(memory);
+        segment.directory = PartDirectory.allocate(memory, key);
         segment.detailsByRank = new Details[Long.bitCount(memory.getDetailsPartMask())];
         return segment;
     }
@@ -127,13 +127,13 @@ public final class Segment implements SegmentState {
         int capacity = 0;
         long address = 0;
         if (length > 0) {
-            long spareBytes = oldCapacity == 0 ? INITIAL_SPARE_BYTES : SPARE_BYTES + (length >> 4);
+            long spareBytes = oldCapacity == 0 ? INITIAL_SPARE_BYTES : SPARE_BYTES + (length >> 3);
             capacity = (int) Math.min(Integer.MAX_VALUE, NativeHeap.getBlockBytes(length + spareBytes));
-            address = memory.allocate(capacity);
+            address = memory.allocate(key, capacity);
         }
         if (oldCapacity > 0) {
             UnsafeApi.copyMemory(oldAddress, address, Math.min(length, PartDirectory.getLength(entry)));
-            memory.free(oldAddress, oldCapacity);
+            memory.free(key, oldAddress, oldCapacity);
         }
         PartDirectory.setBlock(entry, address, capacity);
         PartDirectory.setLength(entry, length);
@@ -224,7 +224,7 @@ public final class Segment implements SegmentState {
                 reallocatePart(part, 0);
             }
         }
-        PartDirectory.free(memory, directory);
+        PartDirectory.free(memory, key, directory);
         directory = PartDirectory.EMPTY;
         for (Details details : getAllDetails()) {
             setDetails(details.getPart(), null);

@@ -80,14 +80,14 @@ public final class SegmentMemory {
         nonResidentBytes.add(delta);
     }
 
-    long allocate(long capacity) {
+    long allocate(long key, long capacity) {
         allocatedBytes.add(NativeHeap.getBlockBytes(capacity));
-        return NativeHeap.SHARED.allocate(capacity);
+        return NativeHeap.SHARED.allocate(key, capacity);
     }
 
-    void free(long address, long capacity) {
+    void free(long key, long address, long capacity) {
         allocatedBytes.add(-NativeHeap.getBlockBytes(capacity));
-        NativeHeap.SHARED.free(address, capacity);
+        NativeHeap.SHARED.free(key, address, capacity);
     }
 
     static void copyIn(byte[] source, int sourceOffset, long address, int length) {

@@ -9,6 +9,7 @@ import java.util.List;
  */
 public final class SegmentVersion implements SegmentState {
     private final SegmentMemory memory;
+    private final long key;
     private final long address;
     private final int length;
     private final List<Details> allDetails;
@@ -19,8 +20,9 @@ public final class SegmentVersion implements SegmentState {
     /** Copies the current state of {@code segment}. The version has no reference yet. */
     public SegmentVersion(Segment segment, SegmentMemory memory) {
         this.memory = memory;
+        this.key = segment.getKey();
         this.length = segment.getHeadLength();
-        this.address = memory.allocate(length);
+        this.address = memory.allocate(key, length);
         this.allDetails = segment.retainDetails();
         this.detailsLengths = new int[allDetails.size()];
         this.cachedHash = segment.getCachedHash();
@@ -77,7 +79,7 @@ public final class SegmentVersion implements SegmentState {
 
     public void release() {
         if (--referenceCount == 0) {
-            memory.free(address, length);
+            memory.free(key, address, length);
             allDetails.forEach(Details::release);
         }
     }

@@ -109,7 +109,8 @@ final class SegmentView implements SegmentAccess {
                 part,
                 count == 0
                         ? null
-                        : requireDetails(segment, part).compact(context.getGeneration(), detailsOffsets, count));
+                        : requireDetails(segment, part)
+                                .compact(context.getGeneration(), detailsOffsets, count, context.getCacheLines()));
         context.addStateBytes(0, segment.getDetailsLength(part) - oldLength);
     }
 

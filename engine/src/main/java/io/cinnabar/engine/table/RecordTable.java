@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *  8  i32  bytes of removed records
  * 12  i32  a counter for the owner
  * 16  i64  log time from which a sweep rebuilds the table
- * 24  slots (linear probing), each 0 or: 6 bits of the hash, 26 bits of record offset + 1
+ * 24  i32  count of the records that are not removed and have a discard time
+ * 28  slots (linear probing), each 0 or: 6 bits of the hash, 26 bits of record offset + 1
  *     records in order of insertion, each: u16 length and removed flag, i128 id, payload
  * </pre>
  *
@@ -45,7 +46,8 @@ public final class RecordTable {
     private static final int REMOVED_BYTES_OFFSET = 8;
     private static final int COUNTER_OFFSET = 12;
     private static final int RECLAIM_TIME_OFFSET = 16;
-    private static final int SLOTS_OFFSET = 24;
+    private static final int EXPIRING_COUNT_OFFSET = 24;
+    private static final int SLOTS_OFFSET = 28;
 
     private static final int RECORD_HEADER_BYTES = 18;
     private static final int REMOVED_FLAG = 0x8000;
@@ -206,6 +208,7 @@ public final class RecordTable {
         if (isNew || buffer.getLong(RECLAIM_TIME_OFFSET) == NEVER) {
             buffer.putLong(RECLAIM_TIME_OFFSET, discardTime);
         }
+        addToInt(EXPIRING_COUNT_OFFSET, discardTime == NEVER ? 0 : 1);
         addToInt(RECORD_COUNT_OFFSET, 1);
         buffer.putChar(recordOffset, (char) (RECORD_HEADER_BYTES + payloadLength));
         buffer.putLong(record - 2 * Long.BYTES, idHigh);
@@ -214,8 +217,19 @@ public final class RecordTable {
         return record;
     }
 
+    /** Must precede a write that makes the record's discard time {@link #NEVER}. It spares the next sweep a rebuild. */
+    public void prepareForPermanence(int record) {
+        if (getDiscardTime(record) != NEVER) {
+            addToInt(EXPIRING_COUNT_OFFSET, -1);
+            if (buffer.getInt(EXPIRING_COUNT_OFFSET) == 0) {
+                buffer.putLong(RECLAIM_TIME_OFFSET, NEVER);
+            }
+        }
+    }
+
     /** Removes a record of a table that is prepared for writing. */
     public void remove(int record) {
+        prepareForPermanence(record);
         int recordLength = getRecordLength(record);
         buffer.putChar(record - RECORD_HEADER_BYTES, (char) (recordLength | REMOVED_FLAG));
         addToInt(REMOVED_BYTES_OFFSET, recordLength);
@@ -233,6 +247,7 @@ public final class RecordTable {
 
     private void rebuild() {
         prepareForWrite();
+        buffer.prefetch();
         int oldRecordsOffset = getRecordsOffset();
         int recordBytes = compactRecords() - oldRecordsOffset;
         if (recordBytes == 0) {
@@ -295,6 +310,7 @@ public final class RecordTable {
         }
         buffer.putInt(RECORD_COUNT_OFFSET, recordCount);
         buffer.putInt(REMOVED_BYTES_OFFSET, 0);
+        buffer.putInt(EXPIRING_COUNT_OFFSET, expiringCount);
         // The mean, not the minimum: one short lifetime among many long ones must not cause a rebuild per sweep.
         buffer.putLong(RECLAIM_TIME_OFFSET, expiringCount == 0 ? NEVER : logTime + lifetimeSum / expiringCount);
         return moveRun(runOffset, offset, targetOffset);

@@ -48,13 +48,13 @@ class NativeHeapTest {
         for (int byteCount = 64; byteCount <= MEBIBYTE; byteCount *= 4) {
             long[] addresses = new long[16 * MEBIBYTE / byteCount];
             for (int index = 0; index < addresses.length; index++) {
-                addresses[index] = heap.allocate(byteCount);
+                addresses[index] = heap.allocate(0, byteCount);
             }
             for (long address : addresses) {
-                heap.free(address, byteCount);
+                heap.free(0, address, byteCount);
             }
         }
-        assertThat(heap.getFootprintBytes()).isLessThan(20 * MEBIBYTE);
+        assertThat(heap.getFootprintBytes()).isLessThanOrEqualTo(20 * MEBIBYTE);
     }
 
     @Test
@@ -63,8 +63,8 @@ class NativeHeapTest {
         while (heap.prefault(8 * MEBIBYTE)) {
             stepCount++;
         }
-        heap.allocate(7 * MEBIBYTE);
-        heap.allocate(100);
+        heap.allocate(0, 7 * MEBIBYTE);
+        heap.allocate(0, 100);
 
         assertThat(stepCount).isEqualTo(4);
         assertThat(heap.getFootprintBytes()).isEqualTo(8 * MEBIBYTE);
@@ -74,23 +74,29 @@ class NativeHeapTest {
     @Test
     void blockLargerThanARegionIsUsable() {
         long byteCount = 300L * MEBIBYTE;
-        long address = heap.allocate(byteCount);
+        long address = heap.allocate(0, byteCount);
         UnsafeApi.putByte(address + byteCount - 1, (byte) 1);
-        heap.free(address, byteCount);
+        heap.free(0, address, byteCount);
 
-        assertThat(heap.allocate(byteCount)).isEqualTo(address);
+        assertThat(heap.allocate(0, byteCount)).isEqualTo(address);
     }
 
     @Test
-    void freeingPagesTwiceThrows() {
-        long address = heap.allocate(MEBIBYTE);
-        heap.free(address, MEBIBYTE);
+    void freeingTwiceThrows() {
+        long address = heap.allocate(0, MEBIBYTE);
+        heap.free(0, address, MEBIBYTE);
 
-        assertThatIllegalStateException().isThrownBy(() -> heap.free(address, MEBIBYTE));
+        assertThatIllegalStateException().isThrownBy(() -> heap.free(0, address, MEBIBYTE));
+
+        long smallAddress = heap.allocate(0, 100);
+        heap.allocate(0, 100);
+        heap.free(0, smallAddress, 100);
+
+        assertThatIllegalStateException().isThrownBy(() -> heap.free(0, smallAddress, 100));
     }
 
     private Block allocateFilled(int byteCount, long pattern) {
-        Block block = new Block(heap.allocate(byteCount), byteCount, pattern);
+        Block block = new Block(heap.allocate(pattern & 3, byteCount), byteCount, pattern);
         for (int offset = 0; offset < byteCount; offset += 64) {
             UnsafeApi.putLong(block.address + offset, pattern);
         }
@@ -103,6 +109,6 @@ class NativeHeapTest {
             difference |= UnsafeApi.getLong(block.address + offset) ^ block.pattern;
         }
         assertThat(difference).isZero();
-        heap.free(block.address, block.byteCount);
+        heap.free(block.pattern & 3, block.address, block.byteCount);
     }
 }

@@ -112,6 +112,7 @@ public final class BookingTable {
             return;
         }
         records.prepareForWrite();
+        records.getBuffer().prefetch();
         int count = 0;
         for (int record = records.findFirst(); record != RecordTable.NOT_FOUND; record = records.findNext(record)) {
             if (getDetailsLength(getState(record)) > 0) {

@@ -113,6 +113,8 @@ public final class BookingWriter {
             if (lineMask == 0 || records.getPayloadLength(record) != payloadLength) {
                 records.remove(record);
                 record = RecordTable.NOT_FOUND;
+            } else if (!booking.isHeld()) {
+                records.prepareForPermanence(record);
             }
         }
         if (lineMask != 0) {

@@ -1,5 +1,6 @@
 package io.cinnabar.server.runtime;
 
+import io.cinnabar.engine.memory.NativeHeap;
 import io.cinnabar.server.replica.ReplicaExecutors;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,9 @@ import java.util.stream.IntStream;
 /** The real threads behind {@link ReplicaExecutors}. */
 public final class ReplicaThreads implements AutoCloseable {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+    private static final long PREFAULT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long MAX_RESERVE_BYTES = 96L << 20;
 
     /** Background tasks block on the disk, so a small machine needs more threads than cores. */
     private static final int BACKGROUND_THREAD_COUNT =
@@ -43,6 +47,7 @@ public final class ReplicaThreads implements AutoCloseable {
                         .mapToObj(index -> startSerialExecutor("worker-" + index))
                         .toList(),
                 background);
+        createFactory("prefault-").newThread(this::prefaultState).start();
     }
 
     public ReplicaExecutors getExecutors() {
@@ -69,6 +74,16 @@ public final class ReplicaThreads implements AutoCloseable {
         background.shutdown();
         background.getQueue().clear();
         background.close();
+    }
+
+    /** Keeps touched memory ready for the state, in proportion to its size, so that workers take no page faults. */
+    private void prefaultState() {
+        NativeHeap heap = NativeHeap.SHARED;
+        while (!isClosed) {
+            if (!heap.prefault(Math.min(heap.getFootprintBytes() / 8, MAX_RESERVE_BYTES))) {
+                LockSupport.parkNanos(PREFAULT_INTERVAL_NANOS);
+            }
+        }
     }
 
     private Executor startSerialExecutor(String name) {
