@@ -20,9 +20,6 @@ public final class PeerCluster implements AutoCloseable {
     /** What {@code bin/cinnabar} sets for a Cinnabar replica, whose state is allocated in the same way. */
     private static final String MALLOC_TUNABLES = "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864";
 
-    private static final List<String> COMMON_JAVA_OPTIONS = List.of(
-            "-XX:+UseTransparentHugePages", "-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData", "-Xms1g", "-Xmn512m");
-
     private final PortLayout ports;
     private final Path directory;
     private final boolean isDirectoryTemporary;
@@ -84,15 +81,17 @@ public final class PeerCluster implements AutoCloseable {
         }
     }
 
+    /** Starts from the options of a Cinnabar replica, so that a peer gains from any tuning of the JVM for the inventory. */
     private static List<String> createJavaCommand(List<String> javaOptions) {
+        Path binDirectory = Path.of(System.getProperty("cinnabar.home"), "bin");
         List<String> command = new ArrayList<>(List.of(
                 "env",
                 "GLIBC_TUNABLES=" + System.getenv().getOrDefault("GLIBC_TUNABLES", MALLOC_TUNABLES),
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "@" + Path.of(System.getProperty("cinnabar.home"), "bin", "jvm.options"),
+                "@" + binDirectory.resolve("jvm.options"),
+                "@" + binDirectory.resolve("replica.options"),
                 "-cp",
                 System.getProperty("java.class.path")));
-        command.addAll(COMMON_JAVA_OPTIONS);
         command.addAll(javaOptions);
         return command;
     }

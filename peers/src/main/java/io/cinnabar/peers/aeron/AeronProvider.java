@@ -15,8 +15,7 @@ import java.util.List;
 public final class AeronProvider implements SystemProvider {
     private static final BatchingSettings BATCHING = new BatchingSettings(1024, Duration.ofNanos(250_000), 64);
 
-    private static final List<String> JAVA_OPTIONS =
-            List.of("-XX:+UseParallelGC", "-Xmx2g", "-Dagrona.disable.bounds.checks=true");
+    private static final List<String> JAVA_OPTIONS = List.of("-Dagrona.disable.bounds.checks=true");
 
     @Override
     public String getName() {

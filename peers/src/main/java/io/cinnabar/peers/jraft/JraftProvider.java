@@ -18,7 +18,7 @@ public final class JraftProvider implements SystemProvider {
     private static final BatchingSettings BATCHING = new BatchingSettings(1024, Duration.ofMillis(1), 16);
 
     /** A follower keeps every entry on the heap until it has applied it, so the heap must hold a whole backlog. */
-    private static final List<String> JAVA_OPTIONS = List.of("-XX:+UseG1GC", "-Xmx8g");
+    private static final List<String> JAVA_OPTIONS = List.of("-Xms2g", "-Xmx8g", "-Xmn1g");
 
     @Override
     public String getName() {
