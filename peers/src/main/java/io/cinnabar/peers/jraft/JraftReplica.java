@@ -33,6 +33,9 @@ public final class JraftReplica {
     private static final int SNAPSHOT_INTERVAL_SECONDS = Integer.getInteger("jraft.snapshotIntervalSeconds", 30);
     private static final int ELECTION_TIMEOUT_MILLIS = Integer.getInteger("jraft.electionTimeoutMillis", 1000);
 
+    /** A snapshot is copied with one call at a time, so the size of a call decides its rate. */
+    private static final int SNAPSHOT_CHUNK_BYTES = 4 << 20;
+
     private final ReplicatedInventory inventory = new ReplicatedInventory();
     private final InventoryApplier applier = new InventoryApplier(inventory, this::requestSnapshot);
     private volatile @Nullable Node node; // Null until the local snapshot is loaded.
@@ -41,6 +44,8 @@ public final class JraftReplica {
 
     public static void main(String[] words) throws IOException {
         ReplicaLifecycle.superviseProcess(() -> {});
+        // The leader grows a chunk's buffer by this size, 1 KiB by default, and copies the buffer at each step.
+        System.setProperty("jraft.byte_buf.size", Integer.toString(SNAPSHOT_CHUNK_BYTES));
         BoltTransport.configureProcess();
         new JraftReplica().run(ReplicaArguments.parse(words));
     }
@@ -72,8 +77,7 @@ public final class JraftReplica {
         raft.setSync(true);
         raft.setSyncMeta(true);
         raft.setOpenStatistics(false);
-        // A snapshot is copied with one call at a time, so the size of a call decides its rate.
-        raft.setMaxByteCountPerRpc(4 << 20);
+        raft.setMaxByteCountPerRpc(SNAPSHOT_CHUNK_BYTES);
         raft.setMaxBodySize(1 << 20);
         raft.setMaxAppendBufferSize(4 << 20);
         raft.setMaxReplicatorInflightMsgs(128);
