@@ -11,6 +11,7 @@ import io.cinnabar.peers.replica.ConsensusStatus;
 import io.cinnabar.peers.replica.ReplicaArguments;
 import io.cinnabar.peers.replica.ReplicaLifecycle;
 import io.cinnabar.peers.replica.ReplicatedInventory;
+import io.cinnabar.peers.replica.StatePrefaulter;
 import io.cinnabar.peers.replica.StatusEndpoint;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,6 +31,7 @@ public final class AeronReplica {
         // The benchmark cannot delete these files if it is killed.
         ReplicaLifecycle.superviseProcess(
                 () -> IoUtil.delete(arguments.sharedMemoryDirectory().toFile(), true));
+        StatePrefaulter.startThreads(arguments.ports());
         // The mark files of a killed process would count as in use for 10 s.
         Directories.delete(settings.getVolatileDirectory());
         ArchivingMediaDriver.launch(

@@ -8,12 +8,9 @@ import io.cinnabar.peers.replica.BatchFormat;
 import io.cinnabar.peers.replica.PortLayout;
 import io.cinnabar.peers.replica.StatusEndpoint;
 import io.cinnabar.protocol.admin.ReplicaStatus;
-import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +42,7 @@ final class BackupRestore {
 
     private static void takeSnapshot(AeronSettings settings) {
         PortLayout ports = settings.arguments().ports();
-        long minIndex = fetchStatuses(ports).stream()
+        long minIndex = StatusEndpoint.fetchStatuses(ports).stream()
                 .mapToLong(ReplicaStatus::commitIndex)
                 .max()
                 .orElse(0);
@@ -56,20 +53,8 @@ final class BackupRestore {
                 "every running replica has the snapshot",
                 TIMEOUT,
                 POLL_INTERVAL,
-                () -> fetchStatuses(ports).stream().allMatch(status -> status.checkpointIndex() > minIndex));
-    }
-
-    private static List<ReplicaStatus> fetchStatuses(PortLayout ports) {
-        return ports.streamReplicaIds()
-                .boxed()
-                .flatMap(replicaId -> {
-                    try {
-                        return Stream.of(StatusEndpoint.fetchStatus(ports, replicaId));
-                    } catch (UncheckedIOException e) {
-                        return Stream.empty(); // The replica is down.
-                    }
-                })
-                .toList();
+                () -> StatusEndpoint.fetchStatuses(ports).stream()
+                        .allMatch(status -> status.checkpointIndex() > minIndex));
     }
 
     private static ClusterBackup.Context createBackupContext(AeronSettings settings) {

@@ -19,6 +19,7 @@ import io.cinnabar.peers.replica.PortLayout;
 import io.cinnabar.peers.replica.ReplicaArguments;
 import io.cinnabar.peers.replica.ReplicaLifecycle;
 import io.cinnabar.peers.replica.ReplicatedInventory;
+import io.cinnabar.peers.replica.StatePrefaulter;
 import io.cinnabar.peers.replica.StatusEndpoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -51,6 +52,7 @@ public final class JraftReplica {
     }
 
     private void run(ReplicaArguments arguments) throws IOException {
+        StatePrefaulter.startThreads(arguments.ports());
         PeerId self = getPeerId(arguments.ports(), arguments.replicaId());
         RpcServer server = RaftRpcServerFactory.createRaftRpcServer(self.getEndpoint());
         server.registerProcessor(new BatchProcessor());

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
+import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A replica's status over UDP, apart from its library, so that polling it adds nothing to the log. */
 public final class StatusEndpoint {
@@ -32,6 +34,20 @@ public final class StatusEndpoint {
                 socket.send(new DatagramPacket(reply.getArray(), reply.getLength(), request.getSocketAddress()));
             }
         }
+    }
+
+    /** Blocks for the status of each replica that answers. */
+    public static List<ReplicaStatus> fetchStatuses(PortLayout ports) {
+        return ports.streamReplicaIds()
+                .boxed()
+                .flatMap(replicaId -> {
+                    try {
+                        return Stream.of(fetchStatus(ports, replicaId));
+                    } catch (UncheckedIOException e) {
+                        return Stream.empty(); // The replica is down.
+                    }
+                })
+                .toList();
     }
 
     /** Blocks for a replica's status. Throws {@link UncheckedIOException} at once if the replica is down. */
