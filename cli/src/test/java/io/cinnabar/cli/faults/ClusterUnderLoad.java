@@ -85,7 +85,11 @@ abstract class ClusterUnderLoad {
                 resource.close();
             }
         }
-        assertThat(findings.getViolations()).isEmpty();
+        assertViolations(findings.getViolations());
+    }
+
+    void assertViolations(List<Findings.Violation> violations) {
+        assertThat(violations).isEmpty();
     }
 
     static List<LineRequest> createLines() {
