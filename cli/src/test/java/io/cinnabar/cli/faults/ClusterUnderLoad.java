@@ -53,7 +53,7 @@ abstract class ClusterUnderLoad {
     CinnabarClient client;
 
     void startCluster(int replicaCount) throws IOException {
-        Installation.installLauncher(directory);
+        Installation.installLauncher();
         cluster = new FaultCluster(
                 LocalClusterOptions.ofReplicaCount(replicaCount)
                         .withDirectory(directory.resolve("cluster"))

@@ -17,7 +17,7 @@ class VerifyFaultsIT {
     void shortRunFindsNoViolation(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
         Path outputFile = directory.resolve("output");
         Process process = new ProcessBuilder(
-                        Installation.installLauncher(directory).toString(),
+                        Installation.installLauncher().toString(),
                         "verify",
                         "faults",
                         "--seconds=20",

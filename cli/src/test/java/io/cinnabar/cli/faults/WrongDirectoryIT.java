@@ -80,7 +80,7 @@ class WrongDirectoryIT extends ClusterUnderLoad {
     private void assertStartIsRefused(Path dataDirectory, String... expectedTexts) throws IOException {
         Map<Path, String> filesBefore = describeFiles(dataDirectory);
         List<String> command = List.of(
-                directory.resolve("bin/cinnabar").toString(),
+                Installation.installLauncher().toString(),
                 "start",
                 cluster.getProcesses().getDirectory().resolve("replica-2").toString(),
                 "--exit-with-parent",

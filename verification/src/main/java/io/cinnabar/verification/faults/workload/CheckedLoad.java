@@ -59,9 +59,11 @@ public final class CheckedLoad implements AutoCloseable {
         ReplicaStatus leader = monitor.waitForLeader();
         long deadline = leader.logTime() + 2 * Session.REQUEST_TIMEOUT.toMillis();
         monitor.waitForStatus(leader.replicaId(), "passes log time " + deadline, status -> status.logTime() > deadline);
-        joinAll(drivers.stream()
-                .map(driver -> CompletableFuture.runAsync(driver::auditReplicas, NEW_THREAD))
-                .toList());
+        for (int replicaId : monitor.listReplicaIds()) {
+            for (LoadDriver driver : drivers) {
+                joinAll(driver.streamAudits(replicaId).map(audit -> CompletableFuture.runAsync(audit, Thread::startVirtualThread)).toList());
+            }
+        }
         monitor.compareDigests();
     }
 

@@ -63,15 +63,11 @@ final class LoadDriver {
         }
     }
 
-    void auditReplicas() {
-        for (int replicaId = 1; replicaId <= session.replicaCount; replicaId++) {
-            for (ContendedCoach coach : coaches) {
-                coach.readFinalState(replicaId);
-            }
-            for (SalesLedger ledger : ledgers) {
-                ledger.auditReplica(replicaId);
-            }
-        }
+    /** Returns tasks that check the final state of {@code replicaId}. They may run at once, after the load. */
+    Stream<Runnable> streamAudits(int replicaId) {
+        return Stream.concat(
+                coaches.stream().map(coach -> () -> coach.readFinalState(replicaId)),
+                ledgers.stream().map(ledger -> () -> ledger.auditReplica(replicaId)));
     }
 
     private void sendRequest() {
