@@ -49,7 +49,8 @@ public record FaultRun(Duration duration, long seed, int requestsPerSecond, Cons
         Findings findings = new Findings();
         int replicaCount;
         try (CinnabarClient client = CinnabarClient.connect(settings)) {
-            replicaCount = Polling.waitForResult("a replica answers", client::getMembers).size();
+            replicaCount = Polling.waitForResult("a replica answers", client::getMembers)
+                    .size();
         }
         try (ClusterMonitor monitor = new ClusterMonitor(settings, replicaCount, findings)) {
             try {

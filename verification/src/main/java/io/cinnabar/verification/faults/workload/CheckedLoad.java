@@ -61,7 +61,9 @@ public final class CheckedLoad implements AutoCloseable {
         monitor.waitForStatus(leader.replicaId(), "passes log time " + deadline, status -> status.logTime() > deadline);
         for (int replicaId : monitor.listReplicaIds()) {
             for (LoadDriver driver : drivers) {
-                joinAll(driver.streamAudits(replicaId).map(audit -> CompletableFuture.runAsync(audit, Thread::startVirtualThread)).toList());
+                joinAll(driver.streamAudits(replicaId)
+                        .map(audit -> CompletableFuture.runAsync(audit, Thread::startVirtualThread))
+                        .toList());
             }
         }
         monitor.compareDigests();

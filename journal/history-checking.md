@@ -1,0 +1,56 @@
+# Checking histories of real processes
+
+## Problem
+
+The simulator's oracle is the production state machine, and it reads the log. A mistake in the inventory's semantics, the
+transport, the client or the real file system is invisible to it. The second check therefore had to follow only the
+manual and the client API, and still keep up with tens of thousands of requests a second for minutes.
+
+## Options
+
+Only the last was built, so the others have no numbers.
+
+| Option | Why not |
+|---|---|
+| One search over the whole history | Exponential in the overlapping calls, of which there are thousands, and every unknown outcome stays open forever. |
+| Cycle detection over inferred versions | Bookings have versions but seats do not. A rejection or a free-seat count does not say which write it saw. |
+| Only an audit at the end | Finds lost sales, but no stale read and no half-visible booking. |
+| Many small objects, each checked while it runs, and an audit | Chosen. Linearizability is local, so checking each object checks the whole. |
+
+An object is one coach on two departures. Bookings and availability reads span both, which tests atomicity across
+departures. Eight objects share each pair, so they also run concurrently inside one segment.
+
+Three things keep the search small. An unknown outcome is retried under its request id until it is known, which also
+tests deduplication. An invocation is processed only once its result is known. Reads and rejections are linearized at the
+first state that explains them, so only accepted commands branch, at most four at a time. A 4-core client checked 5.4
+million results in a 235 s run.
+
+A small state is soon overwritten, which could hide a loss. So one booking of each object is never removed, and a
+separate stream of permanent sales is audited at the end. That stream leaves its unknown outcomes unresolved.
+
+## What it found
+
+- **The naive model** disagreed once, at seed 5. After a definition moved a coach, `DUPLICATE_BOOKING` reported the old
+  coach mask of another departure, although the request had declared it. The manual implied the new mask. The state
+  machine reads only one departure there, and a stale mask costs one `STALE_REFERENCE`, so the manual was corrected and
+  the model follows it. The server's code was read only for this diagnosis.
+- **No safety violation** in the runs that `docs/verification.md` lists. A check that never fails proves little, so
+  `DetectedLossIT` rolls back all replicas; both the linearizability check and the audit report it.
+- **Stalls on five 2-core machines**, at 40,000 requests a second:
+
+| Event | No new acknowledgement for |
+|---|---|
+| Power loss of one replica; of two | 0.6 s; 0.6 s |
+| A partition that leaves a current majority | Up to 0.65 s |
+| A partition moves, and the new majority needs two replicas that are 8 s behind | 3.7 to 5.1 s |
+| Power loss of all, counted from the restart | 7.3 to 8.2 s |
+
+In the third row the two replicas chose a transfer of 110-134 MB over 47-56 MB of missed log. They waited 1.5 s for a
+`SNAPSHOT` entry that could not commit without them, and then pulled from one peer. In the fourth, for the one restart
+whose logs were read, a leader was elected after 4.6 s, and executing 92 MB of log since the checkpoint took the rest.
+
+## What failed
+
+- The final audit read one booking at a time. That was fine on loopback; over a network, a 10 s run had not finished after
+  100 s. With concurrent reads the same audit took 11 s.
+- Each test first had its own copy of the launcher, and so recorded its own AOT cache. They now share one.
