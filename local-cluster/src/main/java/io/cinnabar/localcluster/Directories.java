@@ -16,7 +16,7 @@ public final class Directories {
     public static void copy(Path source, Path target) {
         try {
             for (Path path : listTree(source)) {
-                Path copy = target.resolve(source.relativize(path));
+                Path copy = target.resolve(source.relativize(path).toString());
                 if (Files.isDirectory(path)) {
                     Files.createDirectories(copy);
                 } else {

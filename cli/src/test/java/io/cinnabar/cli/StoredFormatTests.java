@@ -1,0 +1,126 @@
+package io.cinnabar.cli;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinnabar.client.CinnabarClient;
+import io.cinnabar.client.admin.ClusterAdministrator;
+import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.localcluster.Directories;
+import io.cinnabar.localcluster.EmbeddedCluster;
+import io.cinnabar.protocol.Bytes;
+import io.cinnabar.server.backup.BackupProgress;
+import io.cinnabar.server.backup.BackupReader;
+import io.cinnabar.server.backup.OnlineBackup;
+import io.cinnabar.server.config.ClusterFormatter;
+import io.cinnabar.server.config.ReplicaAddress;
+import io.cinnabar.server.config.ReplicaReplacer;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Every release must open what each earlier one stored. A fixture is never changed: a release that changes a format
+ * adds one with {@code -Dfixture.output=src/test/fixtures/VERSION.zip}.
+ */
+class StoredFormatTests {
+    private static final BackupProgress NO_PROGRESS = (doneBytes, totalBytes) -> {};
+    private static final int CHECKPOINTED_COUNT = 20;
+    private static final int LOGGED_COUNT = 30;
+
+    @TempDir
+    Path root;
+
+    static List<Path> listFixtures() throws IOException {
+        try (Stream<Path> files = Files.list(Path.of("src/test/fixtures"))) {
+            return files.sorted().toList();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFixtures")
+    void releasedDataDirectoryAndBackupOpen(Path fixture) throws IOException {
+        assertOpens(fixture);
+    }
+
+    @Test
+    void currentDataDirectoryAndBackupOpen() throws IOException, InterruptedException {
+        Path fixture = Path.of(
+                System.getProperty("fixture.output", root.resolve("current.zip").toString()));
+        writeFixture(fixture);
+        assertOpens(fixture);
+    }
+
+    @Test
+    void backupOfAnUnknownVersionIsRefused() throws IOException {
+        Path backup = unpack(listFixtures().getFirst()).resolve("backup");
+        byte[] bytes = Files.readAllBytes(backup);
+        Bytes.putInt(bytes, Long.BYTES, 99);
+        Files.write(backup, bytes);
+
+        assertThatThrownBy(() -> BackupReader.verify(backup, NO_PROGRESS)).hasMessageContaining("version=99");
+    }
+
+    private void assertOpens(Path fixture) throws IOException {
+        Path directory = unpack(fixture);
+        ReplicaAddress address = EmbeddedCluster.findFreeAddresses(1).getFirst();
+        ReplicaReplacer.replace(directory, 1, address, root.resolve("unused"));
+        assertServes(directory, LOGGED_COUNT);
+
+        Path restored = root.resolve("restored");
+        ClusterFormatter.format(
+                restored,
+                EmbeddedCluster.findFreeAddresses(1),
+                false,
+                (replicaId, dataDirectory) ->
+                        BackupReader.restore(directory.resolve("backup"), dataDirectory, NO_PROGRESS));
+        assertServes(restored, CHECKPOINTED_COUNT);
+    }
+
+    private static void assertServes(Path directory, int bookingCount) throws IOException {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(directory, InventoryStateMachine::create).startAll();
+                CinnabarClient client = cluster.connect()) {
+            SoldSeats.assertSoldExactly(client, bookingCount);
+            SoldSeats.sell(client, bookingCount, bookingCount + 4);
+            SoldSeats.assertSoldExactly(client, bookingCount + 4);
+        }
+    }
+
+    /** Stores one replica with a checkpoint and later commands in its log, and a backup of that checkpoint. */
+    private void writeFixture(Path fixture) throws IOException, InterruptedException {
+        Path directory = root.resolve("source");
+        UUID clusterId = ClusterFormatter.format(directory, EmbeddedCluster.findFreeAddresses(1), false)
+                .clusterId();
+        try (EmbeddedCluster cluster = new EmbeddedCluster(directory, InventoryStateMachine::create).startAll();
+                CinnabarClient client = cluster.connect()) {
+            SoldSeats.sell(client, 0, CHECKPOINTED_COUNT);
+            new OnlineBackup(clusterId, 1, directory.resolve("replica-1/data"))
+                    .copyNewCheckpoint(
+                            new ClusterAdministrator(client, Duration.ofMinutes(1)),
+                            directory.resolve("backup"),
+                            NO_PROGRESS);
+            SoldSeats.sell(client, CHECKPOINTED_COUNT, LOGGED_COUNT);
+        }
+        try (FileSystem zip = FileSystems.newFileSystem(fixture, Map.of("create", "true"))) {
+            Directories.copy(directory, zip.getPath("/"));
+        }
+    }
+
+    private Path unpack(Path fixture) throws IOException {
+        Path directory = root.resolve("unpacked");
+        try (FileSystem zip = FileSystems.newFileSystem(fixture)) {
+            Directories.copy(zip.getPath("/"), directory);
+        }
+        return directory;
+    }
+}
