@@ -23,10 +23,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Converts between names and the indexes of one version of a departure's definition. Immutable. */
+/** Converts between names and the indexes of one version of a departure's definition. Thread-safe. */
 final class NameResolver {
     private static final Pattern CALL_NUMBER = Pattern.compile("(.+)#([1-9][0-9]{0,2})");
     private static final Pattern COMBINING_MARKS = Pattern.compile("\\p{M}+");
+
+    private record FoldedStop(String code, String name) {}
 
     private final DepartureId id;
     private final int hash;
@@ -34,6 +36,9 @@ final class NameResolver {
     private final List<Coach> coaches;
     private final List<String> classes;
     private final int[] seatCountsByClass;
+
+    /** Computed at the first look-up by name, since many callers use only codes. A race computes it twice. */
+    private volatile @Nullable List<FoldedStop> foldedStops;
 
     /** {@code coaches} equals the definition's list, but may be shared with other departures. */
     NameResolver(Departure departure, List<Coach> coaches) {
@@ -235,13 +240,14 @@ final class NameResolver {
     }
 
     private List<Integer> findCalls(String text) {
-        List<Integer> calls = filterStops(stop -> stop.code().equals(text));
+        List<Integer> calls = filterStops(stops, stop -> stop.code().equals(text));
         if (!calls.isEmpty()) {
             return calls;
         }
         String folded = foldText(text);
-        calls = filterStops(stop ->
-                foldText(stop.code()).equals(folded) || foldText(stop.name()).equals(folded));
+        calls = filterStops(
+                getFoldedStops(),
+                stop -> stop.code().equals(folded) || stop.name().equals(folded));
         List<String> codes =
                 calls.stream().map(index -> stops.get(index).code()).distinct().toList();
         if (codes.size() > 1) {
@@ -252,7 +258,18 @@ final class NameResolver {
         return calls;
     }
 
-    private List<Integer> filterStops(Predicate<Stop> predicate) {
+    private List<FoldedStop> getFoldedStops() {
+        List<FoldedStop> folded = foldedStops;
+        if (folded == null) {
+            folded = stops.stream()
+                    .map(stop -> new FoldedStop(foldText(stop.code()), foldText(stop.name())))
+                    .toList();
+            foldedStops = folded;
+        }
+        return folded;
+    }
+
+    private static <T> List<Integer> filterStops(List<T> stops, Predicate<T> predicate) {
         List<Integer> indexes = new ArrayList<>(2);
         for (int stopIndex = 0; stopIndex < stops.size(); stopIndex++) {
             if (predicate.test(stops.get(stopIndex))) {

@@ -97,6 +97,10 @@ final class ApiClient {
         return new Reply(response);
     }
 
+    URI getBaseUri() {
+        return baseUri;
+    }
+
     Set<String> getSucceededOperations() {
         return succeededOperations;
     }

@@ -21,6 +21,7 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
@@ -349,12 +350,11 @@ class InventoryApiTests {
     void passengerDetailsReachNeitherLogsNorMetricsNorTheDashboard() {
         String name = "AdaLovelace1815";
         String encodedName = Base64.getEncoder().encodeToString(name.getBytes(UTF_8));
-        StringBuffer observed = new StringBuffer();
+        List<String> observed = new CopyOnWriteArrayList<>();
         AppenderBase<ILoggingEvent> appender = new AppenderBase<>() {
             @Override
             protected void append(ILoggingEvent event) {
-                observed.append(event.getFormattedMessage())
-                        .append(ThrowableProxyUtil.asString(event.getThrowableProxy()));
+                observed.add(event.getFormattedMessage() + ThrowableProxyUtil.asString(event.getThrowableProxy()));
             }
         };
         appender.start();
@@ -373,25 +373,21 @@ class InventoryApiTests {
                     List.of(body, body.replace(encodedName, name + "!"), body.replace("'" + encodedName + "'", name))) {
                 ApiClient.Reply reply = client.post("/v1/bookings", rejectedBody);
                 assertThat(reply.response().statusCode()).isIn(400, 409);
-                observed.append(reply.response().body());
+                observed.add(reply.response().body());
             }
             await().until(() -> {
                 client.post("/v1/admin/checkpoint", "{}").expectStatus(202);
                 Collections.nCopies(20, departure).forEach(client::get);
-                return observed.append(client.get("/v1/cluster")
-                                                .expectStatus(200)
-                                                .get("hot_trains"))
-                                        .indexOf("\"train\":\"PRIVATE1\"")
-                                >= 0
-                        && observed.indexOf("stored a checkpoint") >= 0;
+                observed.add(client.get("/v1/cluster").response().body());
+                String text = observed.toString();
+                return text.contains("\"train\":\"PRIVATE1\"") && text.contains("stored a checkpoint");
             });
         } finally {
             root.detachAppender(appender);
         }
         String metrics = client.get("/metrics").response().body();
         assertThat(metrics).contains("route=\"/v1/bookings\",status=\"201\"").doesNotContain("PRIVATE1");
-        assertThat(observed + metrics + client.get("/v1/cluster").response().body())
-                .doesNotContain(name, encodedName);
+        assertThat(observed + metrics).doesNotContain(name, encodedName);
     }
 
     private static String formatLoad(int departureCount, String fields) {
