@@ -20,6 +20,10 @@ final class AttemptTimeout {
         meanNanos += (latencyNanos - meanNanos) / 8;
     }
 
+    long getMeanNanos() {
+        return meanNanos;
+    }
+
     long getNanos() {
         return Math.min(maxNanos, Math.max(minNanos, 2 * meanNanos + 4 * deviationNanos));
     }

@@ -149,12 +149,19 @@ final class ClientDriver implements Network {
         return Reason.UNAVAILABLE;
     }
 
+    /** While requests overlap, a timer drains the queue, so frames are few and callers need not wake this thread. */
     private void drain() {
-        if (!isClosed) {
-            long nowNanos = getNowNanos();
-            queue.drain().forEach(batch -> router.submit(batch, nowNanos));
-            advance();
+        if (isClosed) {
+            return;
         }
+        long nowNanos = getNowNanos();
+        long lingerNanos = router.getLingerNanos();
+        List<Batch> batches = queue.drain(lingerNanos > 0);
+        if (lingerNanos > 0 && !batches.isEmpty()) {
+            eventLoop.schedule(drainTask, lingerNanos, TimeUnit.NANOSECONDS);
+        }
+        batches.forEach(batch -> router.submit(batch, nowNanos));
+        advance();
     }
 
     /** Keeps a timer that fires too early rather than replace it, so that steady traffic schedules few. */

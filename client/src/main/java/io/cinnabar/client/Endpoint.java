@@ -21,6 +21,9 @@ final class Endpoint {
     private static final Backoff BACKOFF =
             new Backoff(TimeUnit.MILLISECONDS.toNanos(2), TimeUnit.MILLISECONDS.toNanos(250));
 
+    private static final long MIN_WINDOW_BYTES = 16 * 1024;
+    private static final int WINDOW_GROWTH_DIVISOR = 16;
+
     /** Each state but {@link #SERVING} and {@link #CLOSING} ends at {@link #stateEndNanos} at the latest. */
     enum State {
         DISCONNECTED,
@@ -59,6 +62,9 @@ final class Endpoint {
     private int inFlightCount;
     private long inFlightBytes;
 
+    /** The bytes in flight that the replica is expected to admit. Sending more would only be refused and sent again. */
+    private long windowBytes = Frame.MAX_IN_FLIGHT_BYTES;
+
     Endpoint(int index, String address, RandomGenerator random) {
         this.random = random;
         this.index = index;
@@ -78,9 +84,20 @@ final class Endpoint {
         return state == State.SERVING || state == State.SUSPENDED || state == State.PINGED;
     }
 
-    /** Returns whether a replica would read another frame from this connection. */
+    /** Returns whether a replica would read and admit another frame from this connection. */
     boolean hasCapacity() {
-        return inFlightCount < Frame.MAX_IN_FLIGHT_COUNT && inFlightBytes < Frame.MAX_IN_FLIGHT_BYTES;
+        return inFlightCount < Frame.MAX_IN_FLIGHT_COUNT && inFlightBytes < windowBytes;
+    }
+
+    /** Follows a refusal for overload, after its attempt has been removed. */
+    void shrinkWindow() {
+        windowBytes = Math.max(MIN_WINDOW_BYTES, Math.min(windowBytes, inFlightBytes));
+    }
+
+    void recordResults(Batch batch) {
+        consecutiveFailureCount = 0;
+        windowBytes =
+                Math.min(Frame.MAX_IN_FLIGHT_BYTES, windowBytes + 1 + batch.payload.length / WINDOW_GROWTH_DIVISOR);
     }
 
     int getInFlightCount() {

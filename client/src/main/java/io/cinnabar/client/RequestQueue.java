@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes requests on the callers' threads, and bounds those in flight. A batch is whatever has accumulated when the
- * I/O thread next calls {@link #drain}, so batches grow with load and no request waits for a timer. Thread-safe.
+ * I/O thread next calls {@link #drain}, so batches grow with load. Thread-safe.
  */
 final class RequestQueue {
     /** A batch is sealed at this size; with one more envelope of the largest size it still fits in a frame. */
@@ -80,13 +80,17 @@ final class RequestQueue {
         addSealed(new Batch(FrameType.HELLO, false, Batch.ANY_REPLICA, new byte[0], callback), callback);
     }
 
-    /** Returns everything added since the last call. */
-    synchronized List<Batch> drain() {
-        isDrainScheduled = false;
+    /**
+     * Returns everything added since the last call.
+     *
+     * @param isRepeated whether the caller will call again by itself, unless the result is empty
+     */
+    synchronized List<Batch> drain(boolean isRepeated) {
         seal(commands, Batch.ANY_REPLICA);
         seal(reads, Batch.ANY_REPLICA);
         List<Batch> batches = sealed;
         sealed = new ArrayList<>();
+        isDrainScheduled = isRepeated && !batches.isEmpty();
         return batches;
     }
 

@@ -28,6 +28,8 @@ import java.util.random.RandomGenerator;
 final class Router {
     private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long MAX_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final int LINGER_DIVISOR = 8;
     private static final byte[] NO_PAYLOAD = {};
 
     private final ClientSettings settings;
@@ -65,6 +67,11 @@ final class Router {
             }
         }
         start(batch, nowNanos);
+    }
+
+    /** Returns how long later requests should accumulate: a small part of the latency, and 0 if none is in flight. */
+    long getLingerNanos() {
+        return unfinished.isEmpty() ? 0 : Math.min(MAX_LINGER_NANOS, attemptTimeout.getMeanNanos() / LINGER_DIVISOR);
     }
 
     /** Handles a frame from a replica. An exception means that the caller must close the connection. */
@@ -164,6 +171,9 @@ final class Router {
             Refusal refusal = reader.readEnum(Refusal.values());
             endpoint.removeAttempt(attempt);
             batch.recordRefusal(refusal);
+            if (refusal == Refusal.OVERLOADED) {
+                endpoint.shrinkWindow();
+            }
             suspend(endpoint, nowNanos);
             retry(batch, new Failure(Reason.UNAVAILABLE, endpoint.address + " refused the request"), nowNanos);
         } else if (type == FrameType.INVALID) {
@@ -179,7 +189,7 @@ final class Router {
             logClock.observe(reader.readLong(), nowNanos);
             BitSet skipped = batch.findSkippedReads(reader);
             endpoint.removeAttempt(attempt);
-            endpoint.consecutiveFailureCount = 0;
+            endpoint.recordResults(batch);
             attemptTimeout.recordLatency(nowNanos - attempt.sendNanos());
             finishExcept(batch, skipped, nowNanos);
             batch.completeWithResults(reader);

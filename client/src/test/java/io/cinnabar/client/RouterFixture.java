@@ -112,7 +112,7 @@ final class RouterFixture implements Network {
 
     CompletableFuture<String> submit(boolean isCommand) {
         CompletableFuture<String> future = enqueue(isCommand);
-        queue.drain().forEach(batch -> router.submit(batch, nowNanos));
+        queue.drain(false).forEach(batch -> router.submit(batch, nowNanos));
         advance();
         return future;
     }
