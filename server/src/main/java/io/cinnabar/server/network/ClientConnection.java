@@ -47,6 +47,8 @@ final class ClientConnection extends FramedConnection {
     private @Nullable Session session;
     private int inFlightCount;
     private int inFlightBytes;
+    private long commandCost;
+    private long readCost;
     private long lastProgressNanos = acceptNanos;
     private boolean hasSentSinceCheck;
     private boolean isReading = true;
@@ -179,9 +181,9 @@ final class ClientConnection extends FramedConnection {
     }
 
     private Response beginResponse(int frameId, boolean isCommand, int count, int byteCount) {
-        inFlightCount += count;
-        inFlightBytes += byteCount;
-        return new Response(frameId, isCommand, count, byteCount);
+        Response response = new Response(frameId, isCommand, count, byteCount);
+        response.addToInFlight(1);
+        return response;
     }
 
     private void updateReading() {
@@ -205,12 +207,31 @@ final class ClientConnection extends FramedConnection {
         private final boolean isCommand;
         private final int count;
         private final int byteCount;
+        private final long earlierCost;
 
         Response(int frameId, boolean isCommand, int count, int byteCount) {
             this.frameId = frameId;
             this.isCommand = isCommand;
             this.count = count;
             this.byteCount = byteCount;
+            this.earlierCost = isCommand ? commandCost : readCost;
+        }
+
+        /** Adds the frame to the connection's totals if {@code sign} is 1, and removes it if it is -1. */
+        void addToInFlight(int sign) {
+            inFlightCount += sign * count;
+            inFlightBytes += sign * byteCount;
+            int cost = sign * (RequestBatch.OVERHEAD_BYTES + byteCount);
+            if (isCommand) {
+                commandCost += cost;
+            } else {
+                readCost += cost;
+            }
+        }
+
+        @Override
+        public long getClientOutstandingBytes() {
+            return earlierCost;
         }
 
         @Override
@@ -241,8 +262,7 @@ final class ClientConnection extends FramedConnection {
                 return;
             }
             writeFrame(type, frameId, payload.getArray(), payload.getLength());
-            inFlightCount -= count;
-            inFlightBytes -= byteCount;
+            addToInFlight(-1);
             updateReading();
         }
     }

@@ -5,9 +5,6 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Bounds the unanswered requests of one kind, from their submission to their reply. Thread-safe. */
 final class AdmissionLimit {
-    /** What the objects of one batch cost beside its envelopes. */
-    private static final int BATCH_OVERHEAD_BYTES = 128;
-
     private final long maxBytes;
     private final AtomicLong outstandingBytes = new AtomicLong();
 
@@ -15,9 +12,12 @@ final class AdmissionLimit {
         this.maxBytes = maxBytes;
     }
 
-    /** Admits the batch, which must then be completed or refused exactly once, unless the limit is reached. */
+    /**
+     * Admits the batch, which must then be completed or refused exactly once, unless its client already holds as much as
+     * is free. Greedy clients thereby get equal shares, and leave one more share for the others.
+     */
     boolean tryAdmit(RequestBatch batch) {
-        if (outstandingBytes.get() >= maxBytes) {
+        if (batch.callback().getClientOutstandingBytes() >= maxBytes - outstandingBytes.get()) {
             return false;
         }
         outstandingBytes.addAndGet(getCost(batch));
@@ -39,6 +39,6 @@ final class AdmissionLimit {
     }
 
     private static int getCost(RequestBatch batch) {
-        return BATCH_OVERHEAD_BYTES + batch.envelopes().length;
+        return RequestBatch.OVERHEAD_BYTES + batch.envelopes().length;
     }
 }

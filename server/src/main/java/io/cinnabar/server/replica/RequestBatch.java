@@ -12,12 +12,20 @@ public record RequestBatch(boolean isCommand, byte[] envelopes, int count, Callb
     public static final int MAX_BYTES = 1024 * 1024;
     public static final int MAX_COUNT = 4096;
 
-    /** Exactly one method is called, once, on any thread. It must not block. */
+    /** What the objects of one batch cost beside its envelopes. */
+    public static final int OVERHEAD_BYTES = 128;
+
+    /** Receives either the results or a refusal, once, on any thread. It must not block. */
     public interface Callback {
         /** {@code results} is valid only during the call. */
         void onResults(Results results);
 
         void onRefused(Refusal refusal);
+
+        /** Returns the bytes and overhead of the client's earlier unanswered batches of the same kind. */
+        default long getClientOutstandingBytes() {
+            return 0;
+        }
     }
 
     /** The results of a batch. */

@@ -1,0 +1,54 @@
+package io.cinnabar.server.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.protocol.Refusal;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class AdmissionLimitTests {
+    private static final int BATCH_COST = 1000;
+    private static final int MAX_BYTES = 100 * BATCH_COST;
+
+    private final AdmissionLimit limit = new AdmissionLimit(MAX_BYTES);
+
+    private final class Client implements RequestBatch.Callback {
+        long outstandingBytes;
+
+        boolean trySubmit() {
+            byte[] envelopes = new byte[BATCH_COST - RequestBatch.OVERHEAD_BYTES];
+            boolean isAdmitted = limit.tryAdmit(new RequestBatch(true, envelopes, 1, this));
+            outstandingBytes += isAdmitted ? BATCH_COST : 0;
+            return isAdmitted;
+        }
+
+        @Override
+        public long getClientOutstandingBytes() {
+            return outstandingBytes;
+        }
+
+        @Override
+        public void onResults(RequestBatch.Results results) {}
+
+        @Override
+        public void onRefused(Refusal refusal) {}
+    }
+
+    @Test
+    void greedyClientsLeaveAShareForAnother() {
+        List<Client> greedyClients = Stream.generate(Client::new).limit(4).toList();
+        for (int round = 0; round < 100; round++) {
+            greedyClients.forEach(Client::trySubmit);
+        }
+
+        assertThat(greedyClients).allMatch(client -> client.outstandingBytes == MAX_BYTES / 5);
+        assertThat(new Client().trySubmit()).isTrue();
+    }
+
+    @Test
+    void manyLightClientsAreBoundedToo() {
+        assertThat(Stream.generate(Client::new).limit(200).filter(Client::trySubmit))
+                .hasSize(MAX_BYTES / BATCH_COST);
+    }
+}
