@@ -40,11 +40,19 @@ public record RateStep(Window window, double offeredReadRate, long p99LimitNanos
                 && isFast(sum, Latency.READ, offeredReadRate, sum.getCount(Counter.READS, Counter.FAILED_READS));
     }
 
+    /** Returns whether the results fell short of the offered requests by more than a stall explains. */
+    public boolean isSaturated(Timeline timeline) {
+        Interval sum = timeline.summarize(window);
+        long resultCount = sum.getCompletedCount() - sum.getFailedCount() + sum.getCount(Counter.READS);
+        return window.toRate(resultCount) < 0.9 * (window.offeredRate() + offeredReadRate);
+    }
+
     public Report describe(Timeline timeline) {
         Interval sum = timeline.summarize(window);
         Report report = new Report()
                 .put("offered_per_second", Math.round(window.offeredRate()))
                 .put("commands_per_second", Math.round(window.toRate(sum.getThroughputCount())))
+                .put("p50_ms", sum.getPercentileMillis(Latency.COMMAND, 50))
                 .put("p99_ms", sum.getPercentileMillis(Latency.COMMAND, 99))
                 .put("failed_commands", sum.getFailedCount());
         if (offeredReadRate > 0) {

@@ -56,18 +56,33 @@ public record RateSearch(
     private double searchRate(BenchmarkRun run, List<RateStep> steps) {
         double sustainedRate = 0;
         double failedRate = Double.POSITIVE_INFINITY;
-        double rate = run.getSettings().commandRate();
+        // A stall fails a low rate as it would any other, so only saturation ends the doubling.
+        for (double rate = run.getSettings().commandRate(); ; rate *= 2) {
+            if (tryRateTwice(run, rate, steps)) {
+                sustainedRate = rate;
+                failedRate = Double.POSITIVE_INFINITY;
+                continue;
+            }
+            failedRate = Math.min(failedRate, rate);
+            if (steps.getLast().isSaturated(run.getTimeline())) {
+                break;
+            }
+        }
         while (failedRate > RESOLUTION * sustainedRate && failedRate > MIN_RATE) {
-            // One stall fails a short trial, and would cap the whole search, so a failure is tried once more.
-            boolean isSustained = tryRate(run, rate, TRIAL_DURATION, steps);
-            if (isSustained || tryRate(run, rate, TRIAL_DURATION, steps)) {
+            double rate = (sustainedRate + failedRate) / 2;
+            if (tryRateTwice(run, rate, steps)) {
                 sustainedRate = rate;
             } else {
                 failedRate = rate;
             }
-            rate = Double.isInfinite(failedRate) ? 2 * rate : (sustainedRate + failedRate) / 2;
         }
         return Math.max(sustainedRate, MIN_RATE);
+    }
+
+    /** One stall fails a short trial, so a failure is tried once more. */
+    private boolean tryRateTwice(BenchmarkRun run, double rate, List<RateStep> steps) {
+        boolean isSustained = tryRate(run, rate, TRIAL_DURATION, steps);
+        return isSustained || tryRate(run, rate, TRIAL_DURATION, steps);
     }
 
     private Measurement measureFixedRates(BenchmarkRun run) {
