@@ -26,7 +26,20 @@ public sealed interface RaftMessage {
             long joinIncarnation,
             long joinIndex,
             List<LogEntry> entries)
-            implements RaftMessage {}
+            implements RaftMessage {
+        public AppendRequest withEntries(List<LogEntry> newEntries) {
+            return new AppendRequest(
+                    term,
+                    round,
+                    previousIndex,
+                    previousTerm,
+                    commitIndex,
+                    baseIndex,
+                    joinIncarnation,
+                    joinIndex,
+                    newEntries);
+        }
+    }
 
     /**
      * A follower's cumulative state.

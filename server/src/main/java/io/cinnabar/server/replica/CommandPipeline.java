@@ -26,13 +26,13 @@ final class CommandPipeline {
     private final long origin;
     private final RequestSettings settings;
     private final AdmissionLimit limit;
+    private final BatchPacer pacer;
     private final ProposalRouter router;
     private final LatencyMonitor latencyMonitor;
     private final CommandBatch.Builder builder = new CommandBatch.Builder();
     private final ArrayDeque<RequestBatch> unsent = new ArrayDeque<>();
     private final Map<Long, Payload> uncommittedBySequence = new LinkedHashMap<>();
     private final ArrayDeque<RequestGroup> executing = new ArrayDeque<>();
-    private long unsentBytes;
     private long lastSequence;
 
     private static final class Payload {
@@ -51,6 +51,7 @@ final class CommandPipeline {
         this.origin = origin;
         this.settings = settings;
         this.limit = new AdmissionLimit(settings.maxOutstandingBytes());
+        this.pacer = new BatchPacer(settings.maxBatchIntervalNanos(), latencyMonitor);
         this.router = router;
         this.latencyMonitor = latencyMonitor;
     }
@@ -61,18 +62,13 @@ final class CommandPipeline {
 
     void add(RequestBatch batch) {
         unsent.add(batch);
-        unsentBytes += batch.envelopes().length;
     }
 
-    private boolean canSend() {
-        return !unsent.isEmpty()
-                && (uncommittedBySequence.size() < settings.pipelineDepth()
-                        || unsentBytes >= settings.fullPayloadBytes());
-    }
-
-    /** Sends at once while the pipeline has room, so payloads grow with the load and never wait for a timer. */
     void flush(long nowNanos) {
-        while (canSend()) {
+        if (unsent.isEmpty() || !pacer.tryStartBatch(!uncommittedBySequence.isEmpty(), nowNanos)) {
+            return;
+        }
+        while (!unsent.isEmpty()) {
             RequestGroup group = new RequestGroup(takeBatches(), limit, nowNanos);
             Payload payload = new Payload(builder.build(origin, ++lastSequence), group);
             uncommittedBySequence.put(lastSequence, payload);
@@ -128,7 +124,6 @@ final class CommandPipeline {
     void refuseAll(Refusal refusal) {
         unsent.forEach(batch -> limit.refuse(batch, refusal));
         unsent.clear();
-        unsentBytes = 0;
         for (Payload payload : uncommittedBySequence.values()) {
             payload.group.refuse(payload.sendCount == 0 ? refusal : Refusal.OUTCOME_UNKNOWN);
         }
@@ -147,7 +142,6 @@ final class CommandPipeline {
             }
             builder.add(batch.envelopes(), 0, length, batch.count());
             batches.add(unsent.remove());
-            unsentBytes -= length;
         }
         return batches;
     }

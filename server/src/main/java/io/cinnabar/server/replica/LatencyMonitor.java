@@ -3,6 +3,7 @@ package io.cinnabar.server.replica;
 /** Compares the recent commit latency with the normal one, so that background work can yield. Core thread only. */
 final class LatencyMonitor {
     private static final long WINDOW_NANOS = 50_000_000;
+    private static final int RECENT_SAMPLE_COUNT = 16;
 
     // The normal latency follows a fall within a second, and a rise only over many seconds.
     private static final double FALL_WEIGHT = 0.05;
@@ -11,12 +12,19 @@ final class LatencyMonitor {
     private long windowStartNanos;
     private long totalNanos;
     private int sampleCount;
+    private long recentNanos;
     private double normalNanos;
     private double ratio = 1;
 
     void recordLatency(long nanos) {
         totalNanos += nanos;
         sampleCount++;
+        recentNanos += (nanos - recentNanos) / RECENT_SAMPLE_COUNT;
+    }
+
+    /** Returns the moving average of the last few latencies. */
+    long getRecentNanos() {
+        return recentNanos;
     }
 
     void tick(long nowNanos) {

@@ -1,8 +1,8 @@
 package io.cinnabar.server.replica;
 
-import io.cinnabar.consensus.Raft;
 import io.cinnabar.consensus.RaftMessage;
 import io.cinnabar.consensus.RaftMessageCodec;
+import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.admin.StateDigest;
@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /** Decodes peers' messages on the network's threads, and passes each to its component on the core thread. */
 record PeerMessageRouter(
         Executor core,
-        Raft raft,
+        RaftEffects raftEffects,
         Recovery recovery,
         ProposalRouter proposals,
         DigestMonitor digests,
@@ -30,7 +30,7 @@ record PeerMessageRouter(
     @Override
     public void onConnected(int peerId) {
         core.execute(() -> {
-            raft.onPeerConnected(peerId);
+            raftEffects.getRaft().onPeerConnected(peerId);
             recovery.onPeerConnected(peerId);
             connectionListener.accept(peerId);
         });
@@ -39,7 +39,8 @@ record PeerMessageRouter(
     @Override
     public void onDisconnected(int peerId) {
         core.execute(() -> {
-            raft.onPeerDisconnected(peerId);
+            raftEffects.getPayloadResolver().onPeerDisconnected(peerId);
+            raftEffects.getRaft().onPeerDisconnected(peerId);
             recovery.onPeerDisconnected(peerId);
         });
     }
@@ -51,10 +52,20 @@ record PeerMessageRouter(
             switch (reader.readEnum(TYPES)) {
                 case RAFT -> {
                     RaftMessage raftMessage = RaftMessageCodec.decode(reader);
-                    core.execute(() -> raft.receive(peerId, raftMessage));
+                    core.execute(() -> raftEffects.receive(peerId, raftMessage));
                 }
                 case RECOVERY -> recovery.receive(peerId, reader.readBytes(reader.getRemaining()));
-                case PROPOSAL -> core.execute(proposals.decode(reader));
+                case PROPOSAL -> core.execute(proposals.decode(reader, false));
+                case SHARED_PROPOSAL -> core.execute(proposals.decode(reader, true));
+                case PAYLOAD_REQUEST -> {
+                    long index = reader.readLong();
+                    core.execute(() -> raftEffects.sendPayload(peerId, index));
+                }
+                case PAYLOAD -> {
+                    byte[] payload = reader.readBytes(reader.getRemaining());
+                    CommandBatch.validate(payload);
+                    core.execute(() -> raftEffects.getPayloadResolver().addPayload(payload));
+                }
                 case MONITORING -> monitor.accept(peerId, reader);
                 case DIGESTS -> {
                     List<StateDigest> peerDigests = reader.readList(StateDigest::decode);

@@ -9,5 +9,11 @@ public enum PeerMessageType {
     /** The sender's latest state digests. */
     DIGESTS,
     /** Pings and reports, which the replica passes to its monitor. */
-    MONITORING
+    MONITORING,
+    /** A proposal of commands that every replica is sent; see {@link PayloadResolver}. */
+    SHARED_PROPOSAL,
+    /** Asks the leader for the payload of the entry at an index. */
+    PAYLOAD_REQUEST,
+    /** Answers {@link #PAYLOAD_REQUEST}. */
+    PAYLOAD
 }

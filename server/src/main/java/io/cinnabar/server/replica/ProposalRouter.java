@@ -23,9 +23,13 @@ final class ProposalRouter {
     private record Proposal(EntryType type, byte[] payload) {}
 
     private final int replicaId;
+    private final int replicaCount;
     private final long incarnation;
+    private final int sharedPayloadBytes;
+    private final PayloadResolver payloads;
     private final Raft raft;
     private final PeerTransport transport;
+    private final BatchPacer pacer;
     private long sentCount;
 
     // The leader's state, valid for one term.
@@ -34,11 +38,20 @@ final class ProposalRouter {
     private long queuedBytes;
     private long term;
 
-    ProposalRouter(int replicaId, long incarnation, Raft raft, PeerTransport transport) {
-        this.replicaId = replicaId;
-        this.incarnation = incarnation;
+    ProposalRouter(
+            ReplicaEnvironment environment,
+            RequestSettings settings,
+            Raft raft,
+            PayloadResolver payloads,
+            LatencyMonitor latencyMonitor) {
+        this.replicaId = environment.getReplicaId();
+        this.replicaCount = environment.getReplicaCount();
+        this.incarnation = environment.incarnation();
+        this.transport = environment.transport();
+        this.sharedPayloadBytes = settings.sharedPayloadBytes();
         this.raft = raft;
-        this.transport = transport;
+        this.payloads = payloads;
+        this.pacer = new BatchPacer(settings.maxBatchIntervalNanos(), latencyMonitor);
     }
 
     /** Sends the entry to the current leader, which may lose it. Returns false if there is none. */
@@ -48,16 +61,34 @@ final class ProposalRouter {
             resetOnNewTerm();
             enqueue(type, payload);
         } else if (leaderId != Raft.NO_REPLICA) {
-            ByteWriter message = new ByteWriter(HEADER_BYTES + payload.length).writeEnum(PeerMessageType.PROPOSAL);
-            message.writeLong(raft.getTerm()).writeLong(incarnation).writeLong(++sentCount);
-            transport.sendControl(
-                    leaderId, message.writeEnum(type).writeSizedBytes(payload).finish());
+            forward(leaderId, type, payload);
         }
         return leaderId != Raft.NO_REPLICA;
     }
 
+    private void forward(int leaderId, EntryType type, byte[] payload) {
+        boolean isShared = type == EntryType.COMMANDS && payload.length >= sharedPayloadBytes;
+        byte[] message = new ByteWriter(HEADER_BYTES + payload.length)
+                .writeEnum(isShared ? PeerMessageType.SHARED_PROPOSAL : PeerMessageType.PROPOSAL)
+                .writeLong(raft.getTerm())
+                .writeLong(incarnation)
+                .writeLong(++sentCount)
+                .writeEnum(type)
+                .writeSizedBytes(payload)
+                .finish();
+        if (isShared) {
+            payloads.addPayload(payload);
+            for (int peerId = 1; peerId <= replicaCount; peerId++) {
+                if (peerId != replicaId && peerId != leaderId) {
+                    transport.sendControl(peerId, message);
+                }
+            }
+        }
+        transport.sendControl(leaderId, message);
+    }
+
     /** Decodes a peer's proposal on the calling thread, and returns the task that handles it on the core thread. */
-    Runnable decode(ByteReader message) {
+    Runnable decode(ByteReader message, boolean isShared) {
         long senderTerm = message.readLong();
         long senderIncarnation = message.readLong();
         long number = message.readLong();
@@ -72,6 +103,9 @@ final class ProposalRouter {
             default -> throw new MalformedMessageException("a peer may not propose type=" + type);
         }
         return () -> {
+            if (isShared && type == EntryType.COMMANDS) {
+                payloads.addPayload(payload);
+            }
             resetOnNewTerm();
             if (senderTerm == term && number > lastNumberByIncarnation.getOrDefault(senderIncarnation, 0L)) {
                 lastNumberByIncarnation.put(senderIncarnation, number);
@@ -81,8 +115,11 @@ final class ProposalRouter {
     }
 
     /** Appends what Raft has room for. */
-    void flush() {
+    void flush(long nowNanos) {
         resetOnNewTerm();
+        if (queue.isEmpty() || !pacer.tryStartBatch(raft.getCommitIndex() < raft.getLastIndex(), nowNanos)) {
+            return;
+        }
         for (Proposal next; (next = queue.peek()) != null; ) {
             if (raft.propose(next.type(), next.payload()) == Raft.REFUSED) {
                 return;

@@ -2,9 +2,11 @@ package io.cinnabar.server.replica;
 
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.consensus.RaftMessage;
+import io.cinnabar.consensus.RaftMessage.AppendRequest;
 import io.cinnabar.consensus.RaftMessageCodec;
 import io.cinnabar.consensus.RaftOutput;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -16,6 +18,7 @@ final class RaftEffects implements RaftOutput {
     private final ReadPipeline reads;
     private final Executor core;
     private final Raft raft;
+    private final PayloadResolver payloads;
     private final LatencyHistogram syncDurations = new LatencyHistogram();
     private boolean isLogStarted;
 
@@ -40,6 +43,33 @@ final class RaftEffects implements RaftOutput {
                 storage.restartState(),
                 this,
                 environment.incarnation());
+        payloads = new PayloadResolver(
+                2L * settings.raft().maxPendingBytes(),
+                environment.transport(),
+                (request, peerId) -> raft.receive(peerId, request));
+    }
+
+    PayloadResolver getPayloadResolver() {
+        return payloads;
+    }
+
+    /** Answers a follower that lacks a payload. An entry that has left the cache is not answered. */
+    void sendPayload(int peerId, long index) {
+        LogEntry entry = raft.getEntry(index);
+        if (entry != null && entry.type() == EntryType.COMMANDS) {
+            ByteWriter message = new ByteWriter(1 + entry.payload().length).writeEnum(PeerMessageType.PAYLOAD);
+            environment
+                    .transport()
+                    .sendControl(peerId, message.writeBytes(entry.payload()).finish());
+        }
+    }
+
+    void receive(int peerId, RaftMessage message) {
+        if (message instanceof AppendRequest request) {
+            payloads.receive(peerId, request);
+        } else {
+            raft.receive(peerId, message);
+        }
     }
 
     Raft getRaft() {
@@ -76,8 +106,9 @@ final class RaftEffects implements RaftOutput {
 
     @Override
     public void send(int to, RaftMessage message) {
-        ByteWriter writer = new ByteWriter(1 + RaftMessageCodec.getMaxEncodedLength(message));
-        RaftMessageCodec.encode(message, writer.writeEnum(PeerMessageType.RAFT));
+        RaftMessage sent = message instanceof AppendRequest request ? payloads.insertReferences(request) : message;
+        ByteWriter writer = new ByteWriter(1 + RaftMessageCodec.getMaxEncodedLength(sent));
+        RaftMessageCodec.encode(sent, writer.writeEnum(PeerMessageType.RAFT));
         environment.transport().sendControl(to, writer.finish());
     }
 

@@ -20,15 +20,17 @@ final class ReadPipeline {
 
     private final RequestSettings settings;
     private final AdmissionLimit limit;
+    private final BatchPacer pacer;
     private final Map<Long, List<Read>> unconfirmedByRoundId = new TreeMap<>();
     private final ArrayDeque<ConfirmedRead> confirmed = new ArrayDeque<>();
     private final ArrayDeque<RequestGroup> unanswered = new ArrayDeque<>();
     private List<Read> unrequested = new ArrayList<>();
     private long lastRoundId;
 
-    ReadPipeline(RequestSettings settings) {
+    ReadPipeline(RequestSettings settings, LatencyMonitor latencyMonitor) {
         this.settings = settings;
         this.limit = new AdmissionLimit(settings.maxOutstandingBytes());
+        this.pacer = new BatchPacer(settings.maxBatchIntervalNanos(), latencyMonitor);
     }
 
     AdmissionLimit getLimit() {
@@ -41,8 +43,8 @@ final class ReadPipeline {
         unanswered.add(group);
     }
 
-    void requestReadIndex(Raft raft) {
-        if (!unrequested.isEmpty()) {
+    void requestReadIndex(Raft raft, long nowNanos) {
+        if (!unrequested.isEmpty() && pacer.tryStartBatch(!unconfirmedByRoundId.isEmpty(), nowNanos)) {
             unconfirmedByRoundId.put(++lastRoundId, unrequested);
             unrequested = new ArrayList<>();
             raft.requestReadIndex(lastRoundId);

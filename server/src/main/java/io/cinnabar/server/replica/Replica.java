@@ -39,6 +39,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private final LeadershipMonitor leadership;
     private final ProposalRouter proposals;
     private final LatencyMonitor latencyMonitor = new LatencyMonitor();
+    private final LagMonitor lagMonitor = new LagMonitor();
     private final CommandPipeline commands;
     private final ReadPipeline reads;
     private final RequestPath requests;
@@ -63,12 +64,12 @@ public final class Replica implements RequestHandler, AutoCloseable {
         this.observer = observer;
         startMillis = environment.wallClock().getAsLong() - environment.uptimeMillis();
         core = new FlushingExecutor(environment.executors().core(), this::flush);
-        reads = new ReadPipeline(settings.requests());
+        reads = new ReadPipeline(settings.requests(), latencyMonitor);
         raftEffects = new RaftEffects(environment, settings, storage, reads, core);
         raft = raftEffects.getRaft();
         leadership = new LeadershipMonitor(raft, observer, settings.requests().leaderlessNanos());
         proposals = new ProposalRouter(
-                environment.getReplicaId(), environment.incarnation(), raft, environment.transport());
+                environment, settings.requests(), raft, raftEffects.getPayloadResolver(), latencyMonitor);
         commands = new CommandPipeline(environment.incarnation(), settings.requests(), proposals, latencyMonitor);
         requests = new RequestPath(commands, reads, core, environment.nanoClock());
         state = new StateHolder(environment, settings, storage.checkpoints(), core, observer, this::repairState);
@@ -127,7 +128,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     public PeerListener getPeerListener(BiConsumer<Integer, ByteReader> monitor) {
         return new PeerMessageRouter(
                 core,
-                raft,
+                raftEffects,
                 recovery,
                 proposals,
                 state.getDigestMonitor(),
@@ -212,6 +213,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         isTickQueued.set(false);
         long nowNanos = environment.getNanos();
         raft.tick(nowNanos, environment.wallClock().getAsLong());
+        raftEffects.getPayloadResolver().tick(nowNanos);
         recovery.tick();
         commands.tick(nowNanos);
         reads.tick(nowNanos);
@@ -242,14 +244,15 @@ public final class Replica implements RequestHandler, AutoCloseable {
         recovery.poll();
         sendRequests(nowNanos); // Dispatch makes room in the pipeline, and recovery appends entries.
         raft.releaseEntries(recovery.getDispatchedIndex());
+        lagMonitor.update(raft.getLeaderCommitIndex(), recovery.getDispatchedIndex(), nowNanos);
         requests.setRefusal(findRefusal(nowNanos));
         reads.dispatchConfirmed(state.getEngine(), recovery.getDispatchedIndex());
     }
 
     private void sendRequests(long nowNanos) {
         commands.flush(nowNanos);
-        proposals.flush();
-        reads.requestReadIndex(raft);
+        proposals.flush(nowNanos);
+        reads.requestReadIndex(raft, nowNanos);
         raftEffects.flush();
     }
 
@@ -263,14 +266,15 @@ public final class Replica implements RequestHandler, AutoCloseable {
         if (!isLogTimeCurrent()) {
             return Refusal.RECOVERING;
         }
-        return drainListener == null ? null : Refusal.DRAINING;
+        if (drainListener != null) {
+            return Refusal.DRAINING;
+        }
+        return lagMonitor.isLagging() ? Refusal.OVERLOADED : null;
     }
 
     /** Clients derive deadlines from the log time, so serving starts only after an entry of the leader's term. */
     private boolean isLogTimeCurrent() {
-        Refusal refusal = requests.getRefusal();
-        return refusal == null
-                || refusal == Refusal.DRAINING
+        return RequestPath.canFinishRequests(requests.getRefusal())
                 || state.getEngine().getDispatchedPoint().term() == raft.getTerm();
     }
 
@@ -335,6 +339,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
             observer.onEntryDispatched(entry);
             logTime = entry.logTime();
             state.getEngine().dispatch(entry, commands.claimEntry(entry, environment.nanoClock()));
+            raftEffects.getPayloadResolver().onDispatched(entry);
             markers.onDispatched(entry);
             if (entry.type() == EntryType.SNAPSHOT) {
                 recovery.onSnapshotMarker(entry);

@@ -39,15 +39,20 @@ final class RequestPath {
         }
     }
 
-    /** Sets why requests are refused, or null to accept them. Only draining lets admitted requests finish. */
+    /** Sets why requests are refused, or null to accept them. */
     void setRefusal(@Nullable Refusal newRefusal) {
         if (refusal != newRefusal) {
             refusal = newRefusal;
-            if (newRefusal != null && newRefusal != Refusal.DRAINING) {
+            if (newRefusal != null && !canFinishRequests(newRefusal)) {
                 commands.refuseAll(newRefusal);
                 reads.refuseAll(newRefusal);
             }
         }
+    }
+
+    /** Returns whether a replica that gives {@code refusal} to new requests still answers those that it has admitted. */
+    static boolean canFinishRequests(@Nullable Refusal refusal) {
+        return refusal == null || refusal == Refusal.DRAINING || refusal == Refusal.OVERLOADED;
     }
 
     @Nullable

@@ -52,8 +52,9 @@ public record MachineProfile(
                                 context.drawLogUniform(64 * KIB, 4096 * KIB)),
                 new RequestSettings(
                         (int) context.drawLogUniform(2 * KIB, 256 * KIB),
-                        random.nextInt(1, 4),
+                        context.drawLogUniform(10 * MICROSECOND, 10_000 * MICROSECOND),
                         (int) context.drawLogUniform(256, 8 * KIB),
+                        (int) context.drawLogUniform(32, 2 * KIB),
                         requests.resendNanos(),
                         requests.timeoutNanos(),
                         requests.leaderlessNanos()),

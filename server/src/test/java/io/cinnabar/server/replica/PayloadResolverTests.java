@@ -1,0 +1,122 @@
+package io.cinnabar.server.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.consensus.RaftMessage.AppendRequest;
+import io.cinnabar.engine.CommandBatch;
+import io.cinnabar.protocol.Bytes;
+import io.cinnabar.storage.EntryType;
+import io.cinnabar.storage.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PayloadResolverTests implements PeerTransport {
+    private static final int LEADER_ID = 1;
+    private static final int MAX_CACHE_BYTES = 3 * CommandBatch.HEADER_BYTES;
+
+    private final List<byte[]> deliveredPayloads = new ArrayList<>();
+    private final List<Long> fetchedIndexes = new ArrayList<>();
+    private final PayloadResolver leader = new PayloadResolver(MAX_CACHE_BYTES, this, (_, _) -> {});
+    private final PayloadResolver follower = new PayloadResolver(
+            MAX_CACHE_BYTES,
+            this,
+            (request, _) -> request.entries().forEach(entry -> deliveredPayloads.add(entry.payload())));
+
+    @Test
+    void leaderSendsReferencesOnlyForSharedPayloadsThatAreNotDispatched() {
+        leader.addPayload(createPayload(1));
+        leader.addPayload(createPayload(2));
+        leader.onDispatched(createRequest(2).entries().getFirst());
+
+        assertThat(getSentLength(1)).isLessThan(CommandBatch.HEADER_BYTES);
+        assertThat(getSentLength(2)).isEqualTo(CommandBatch.HEADER_BYTES);
+        assertThat(getSentLength(3)).isEqualTo(CommandBatch.HEADER_BYTES);
+    }
+
+    @Test
+    void cacheEvictsItsOldestPayloadAtTheByteLimit() {
+        List.of(1, 2, 3, 4).forEach(index -> leader.addPayload(createPayload(index)));
+
+        assertThat(getSentLength(1)).isEqualTo(CommandBatch.HEADER_BYTES);
+        assertThat(getSentLength(2)).isLessThan(CommandBatch.HEADER_BYTES);
+    }
+
+    @Test
+    void requestsWaitInOrderForALatePayload() {
+        follower.addPayload(createPayload(2));
+        receiveReference(1);
+        receiveReference(2);
+        assertThat(deliveredPayloads).isEmpty();
+
+        follower.addPayload(createPayload(1));
+
+        assertThat(deliveredPayloads).containsExactly(createPayload(1), createPayload(2));
+        assertThat(fetchedIndexes).isEmpty();
+    }
+
+    @Test
+    void missingPayloadIsFetchedOnceAndItsRequestIsDroppedAtTheTimeout() {
+        receiveReference(1);
+        follower.tick(PayloadResolver.FETCH_DELAY_NANOS);
+        follower.receive(LEADER_ID, createRequest(2));
+        assertThat(fetchedIndexes).isEmpty();
+
+        follower.tick(PayloadResolver.FETCH_DELAY_NANOS + 1);
+        follower.tick(PayloadResolver.TIMEOUT_NANOS);
+        assertThat(fetchedIndexes).containsExactly(1L);
+        assertThat(deliveredPayloads).isEmpty();
+
+        follower.tick(PayloadResolver.TIMEOUT_NANOS + 1);
+        assertThat(deliveredPayloads).containsExactly(createPayload(2));
+    }
+
+    @Test
+    void requestOfADisconnectedLeaderIsNeverDelivered() {
+        receiveReference(1);
+        follower.onPeerDisconnected(LEADER_ID);
+        follower.addPayload(createPayload(1));
+
+        assertThat(deliveredPayloads).isEmpty();
+    }
+
+    @Test
+    void newLeaderDoesNotWaitBehindTheOldOne() {
+        receiveReference(1);
+        follower.receive(LEADER_ID + 1, createRequest(2));
+
+        assertThat(deliveredPayloads).containsExactly(createPayload(2));
+    }
+
+    @Override
+    public void sendControl(int peerId, byte[] message) {
+        fetchedIndexes.add(Bytes.getLong(message, 1));
+    }
+
+    @Override
+    public void sendBulk(int peerId, int streamIndex, byte[] message) {
+        throw new AssertionError("unexpected bulk message");
+    }
+
+    private int getSentLength(int index) {
+        return leader.insertReferences(createRequest(index))
+                .entries()
+                .getFirst()
+                .payload()
+                .length;
+    }
+
+    private void receiveReference(int index) {
+        leader.addPayload(createPayload(index));
+        follower.receive(LEADER_ID, leader.insertReferences(createRequest(index)));
+    }
+
+    private static AppendRequest createRequest(int index) {
+        LogEntry entry = new LogEntry(index, 1, 0, EntryType.COMMANDS, createPayload(index));
+        return new AppendRequest(1, 1, index - 1L, 1, 0, 0, 0, 0, List.of(entry));
+    }
+
+    private static byte[] createPayload(int sequence) {
+        return new CommandBatch.Builder().build(7, sequence);
+    }
+}
