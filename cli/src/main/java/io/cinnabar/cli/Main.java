@@ -20,15 +20,18 @@ import io.cinnabar.cli.server.ForceVoteCommand;
 import io.cinnabar.cli.server.FormatCommand;
 import io.cinnabar.cli.server.ReplaceCommand;
 import io.cinnabar.cli.server.RestoreCommand;
+import io.cinnabar.cli.server.StartArguments;
 import io.cinnabar.cli.server.StartCommand;
 import io.cinnabar.cli.timetable.ImportCommand;
 import io.cinnabar.cli.verify.VerifyCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.FileSystemException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -47,14 +50,27 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        Optional<StartCommand> start = StartArguments.tryParse(arguments, System.getenv());
+        System.exit(start.isPresent() ? runReplica(start.get()) : runCommand(arguments));
+    }
+
+    private static int runReplica(StartCommand command) {
+        try {
+            return command.call();
+        } catch (IOException | RuntimeException e) {
+            return reportFailure(e, new PrintWriter(System.err, true, UTF_8));
+        }
+    }
+
+    private static int runCommand(String[] arguments) {
         // JSON and CSV are UTF-8 in any locale. Unlike System.out, this stream reports a failed write.
         PrintWriter out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
         int exitCode = createCommandLine(arguments).setOut(out).execute(arguments);
         out.flush();
-        System.exit(exitCode);
+        return exitCode;
     }
 
-    /** Builds only the subcommand that {@code arguments} name, because reflecting on all of them delays a rejoin. */
+    /** Builds only the subcommand that {@code arguments} name, because reflecting on all of them is slow. */
     static CommandLine createCommandLine(String... arguments) {
         Map<String, Supplier<Object>> subcommands = listSubcommands();
         if (arguments.length > 0 && subcommands.containsKey(arguments[0])) {
@@ -66,7 +82,7 @@ public final class Main {
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler(Main::reportUsageError)
-                .setExecutionExceptionHandler(Main::reportFailure);
+                .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command.getErr()));
     }
 
     private static Map<String, Supplier<Object>> listSubcommands() {
@@ -124,17 +140,14 @@ public final class Main {
         return CommandLine.ExitCode.USAGE;
     }
 
-    private static int reportFailure(Exception failure, CommandLine commandLine, CommandLine.ParseResult parseResult) {
+    private static int reportFailure(Exception failure, PrintWriter err) {
         if (failure.getMessage() == null || System.getenv("CINNABAR_DEBUG") != null) {
-            failure.printStackTrace(commandLine.getErr());
+            failure.printStackTrace(err);
         } else if (failure instanceof FileSystemException fileFailure && fileFailure.getReason() == null) {
-            commandLine
-                    .getErr()
-                    .printf(
-                            "error: %s: %s%n",
-                            failure.getMessage(), failure.getClass().getSimpleName());
+            err.printf(
+                    "error: %s: %s%n", failure.getMessage(), failure.getClass().getSimpleName());
         } else {
-            commandLine.getErr().println("error: " + failure.getMessage());
+            err.println("error: " + failure.getMessage());
         }
         return CommandLine.ExitCode.SOFTWARE;
     }

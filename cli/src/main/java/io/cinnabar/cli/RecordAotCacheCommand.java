@@ -1,11 +1,13 @@
 package io.cinnabar.cli;
 
 import io.cinnabar.benchmark.scenario.TrainingRun;
-import io.cinnabar.cli.server.StartCommand;
+import io.cinnabar.cli.server.StartArguments;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.server.Server;
+import io.cinnabar.server.http.HttpSettings;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -23,12 +25,9 @@ final class RecordAotCacheCommand implements Callable<Integer> {
 
     private static Server startReplica(Path directory, RouteChoice route) throws IOException {
         String[] arguments = {"start", directory.toString(), "--route", route.name()};
-        StartCommand command = Main.createCommandLine(arguments)
-                .parseArgs(arguments)
-                .subcommand()
-                .commandSpec()
-                .commandLine()
-                .getCommand();
-        return command.startServer();
+        Server server =
+                StartArguments.tryParse(arguments, Map.of()).orElseThrow().startServer();
+        server.startHttp(HttpSettings.DEFAULT);
+        return server;
     }
 }

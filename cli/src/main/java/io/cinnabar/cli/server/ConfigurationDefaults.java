@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Locale;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.IDefaultValueProvider;
@@ -26,8 +25,7 @@ final class ConfigurationDefaults implements IDefaultValueProvider {
             return null;
         }
         String key = option.longestName().substring(2);
-        String variable =
-                System.getenv("CINNABAR_" + key.toUpperCase(Locale.ROOT).replace('-', '_'));
+        String variable = System.getenv(StartArguments.getVariableName(key));
         Path directory = option.command().positionalParameters().getFirst().getValue();
         if (variable != null || directory == null) {
             return variable;

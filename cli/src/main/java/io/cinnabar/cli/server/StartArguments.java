@@ -1,0 +1,125 @@
+package io.cinnabar.cli.server;
+
+import io.cinnabar.cli.logging.LogFormat;
+import io.cinnabar.engine.SchedulerKind;
+import io.cinnabar.recovery.RouteChoice;
+import io.cinnabar.server.config.ClusterFormatter;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.UUID;
+
+/**
+ * Parses the usual arguments of {@code cinnabar start} without picocli, whose class files are too old for the AOT cache
+ * and took half of a replica's start-up. Anything unusual or invalid is left to picocli, with its help and messages.
+ */
+public final class StartArguments {
+    private static final String EXIT_WITH_PARENT = "exit-with-parent";
+
+    /** Every option of {@link StartCommand}, since each may come from the environment. */
+    static final List<String> KEYS = List.of(
+            "cluster-id",
+            "replica-id",
+            "replicas",
+            "data-directory",
+            "workers",
+            "scheduler",
+            "route",
+            "checkpoint-log-bytes",
+            "log-retention-bytes",
+            "peer-proxy",
+            "log-format",
+            EXIT_WITH_PARENT);
+
+    private StartArguments() {}
+
+    /** Accepts {@code start DIRECTORY [--key VALUE]...}, and applies the defaults of {@link ConfigurationDefaults}. */
+    public static Optional<StartCommand> tryParse(String[] arguments, Map<String, String> environment) {
+        if (arguments.length < 2 || !arguments[0].equals("start") || arguments[1].startsWith("-")) {
+            return Optional.empty();
+        }
+        try {
+            StartCommand command = new StartCommand();
+            command.replica = new ReplicaOptions();
+            command.replica.directory = Path.of(arguments[1]);
+            Map<String, String> values = readDefaults(command.replica.directory, environment);
+            values.putAll(parseFlags(arguments));
+            for (Map.Entry<String, String> entry : values.entrySet()) {
+                setOption(command, entry.getKey(), entry.getValue());
+            }
+            return Optional.of(command);
+        } catch (IOException | IllegalArgumentException e) {
+            return Optional.empty();
+        }
+    }
+
+    private static Map<String, String> readDefaults(Path directory, Map<String, String> environment)
+            throws IOException {
+        Properties properties = new Properties();
+        try (Reader reader = Files.newBufferedReader(directory.resolve(ClusterFormatter.CONFIGURATION_FILE))) {
+            properties.load(reader);
+        }
+        Map<String, String> values = new HashMap<>();
+        for (String key : properties.stringPropertyNames()) {
+            values.put(key, properties.getProperty(key));
+        }
+        for (String key : KEYS) {
+            String value = environment.get(getVariableName(key));
+            if (value != null) {
+                values.put(key, value);
+            }
+        }
+        return values;
+    }
+
+    static String getVariableName(String key) {
+        return "CINNABAR_" + key.toUpperCase(Locale.ROOT).replace('-', '_');
+    }
+
+    private static Map<String, String> parseFlags(String[] arguments) {
+        Map<String, String> values = new HashMap<>();
+        for (int index = 2; index < arguments.length; index++) {
+            requireUsual(arguments[index].startsWith("--"));
+            String key = arguments[index].substring(2);
+            boolean hasValue = !key.equals(EXIT_WITH_PARENT);
+            requireUsual(!hasValue || (index + 1 < arguments.length && !arguments[index + 1].startsWith("-")));
+            requireUsual(values.put(key, hasValue ? arguments[++index] : "true") == null);
+        }
+        return values;
+    }
+
+    private static void setOption(StartCommand command, String key, String value) {
+        requireUsual(!value.isEmpty() && !value.contains("$") && !value.contains("\""));
+        String constantName = value.toUpperCase(Locale.ROOT);
+        switch (key) {
+            case "cluster-id" -> command.replica.clusterId = UUID.fromString(value);
+            case "replica-id" -> command.replica.replicaId = Integer.parseInt(value);
+            case "replicas" -> command.replica.addresses = List.of(value.split(",", -1));
+            case "data-directory" -> command.replica.dataDirectory = Path.of(value);
+            case "workers" -> command.workerCount = Integer.parseInt(value);
+            case "scheduler" -> command.scheduler = SchedulerKind.valueOf(constantName);
+            case "route" -> command.route = RouteChoice.valueOf(constantName);
+            case "checkpoint-log-bytes" -> command.checkpointLogBytes = Long.parseLong(value);
+            case "log-retention-bytes" -> command.logRetentionBytes = Long.parseLong(value);
+            case "log-format" -> command.logFormat = LogFormat.valueOf(constantName);
+            case EXIT_WITH_PARENT -> {
+                requireUsual(value.equals("true"));
+                command.exitsWithParent = true;
+            }
+            default -> requireUsual(false);
+        }
+    }
+
+    private static void requireUsual(boolean isUsual) {
+        if (!isUsual) {
+            throw new IllegalArgumentException("the arguments need the full parser");
+        }
+    }
+}
