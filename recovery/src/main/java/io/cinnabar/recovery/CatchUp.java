@@ -258,7 +258,14 @@ final class CatchUp implements Transfer.Listener {
             }
             return;
         }
-        LOG.info("Catching up by route={} from commitIndex={}: {}", route, host.getCommitIndex(), gap);
+        // A record's first toString takes 50 ms, so the gap is logged by its fields.
+        LOG.info(
+                "Catching up by route={} from commitIndex={}: replayBytes={} missedLogBytes={} transferBytes={}",
+                route,
+                host.getCommitIndex(),
+                gap.getReplayBytes(),
+                gap.missedLogBytes(),
+                gap.getTransferBytes());
         report.recordPlan(route);
         host.setCatchingUp(true);
         isReplayStalled = false;

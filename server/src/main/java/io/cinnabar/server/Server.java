@@ -1,6 +1,7 @@
 package io.cinnabar.server;
 
 import io.cinnabar.engine.StateMachine;
+import io.cinnabar.engine.segment.HashWarmUp;
 import io.cinnabar.server.config.ServerConfiguration;
 import io.cinnabar.server.http.HttpSettings;
 import io.cinnabar.server.http.api.HttpApi;
@@ -63,6 +64,9 @@ public final class Server implements AutoCloseable {
                     () -> ReplicaStorage.open(
                             fileSystem, configuration.getIdentity(), configuration.settings(), background),
                     background);
+            background.execute(HashWarmUp::hashSamples);
+            CompletableFuture<Long> incarnation =
+                    CompletableFuture.supplyAsync(() -> new SecureRandom().nextLong(), background);
             Runnable closeStorage = () -> openingStorage.thenAccept(ReplicaStorage::close);
             closeActions.add(closeStorage);
             security = ServerSecurity.load(configuration.securityDirectory(), configuration.cluster(), replicaId);
@@ -73,7 +77,6 @@ public final class Server implements AutoCloseable {
                     security,
                     PeerSettings.DEFAULT.withDialAddresses(configuration.dialAddresses()));
             closeActions.addFirst(transport::close);
-            long incarnation = new SecureRandom().nextLong();
             RuntimeMXBean runtime = ManagementFactory.getRuntimeMXBean();
             ReplicaStorage storage = waitForStorage(openingStorage);
             ReplicaEnvironment environment = new ReplicaEnvironment(
@@ -85,7 +88,7 @@ public final class Server implements AutoCloseable {
                     System::nanoTime,
                     System::currentTimeMillis,
                     runtime.getUptime(),
-                    incarnation);
+                    incarnation.join());
             replica = Replica.start(environment, configuration.settings(), storage, ReplicaObserver.NONE);
             closeActions.remove(closeStorage);
             closeActions.addLast(replica::close);

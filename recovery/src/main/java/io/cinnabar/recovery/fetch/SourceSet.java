@@ -3,7 +3,6 @@ package io.cinnabar.recovery.fetch;
 import io.cinnabar.recovery.RecoverySettings;
 import io.cinnabar.recovery.message.Message.StatusResponse;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /** The peers of a replica, and the choice among them. Confined to the core thread. */
@@ -126,9 +125,17 @@ public final class SourceSet {
                 candidates.add(source);
             }
         }
-        candidates.sort(Comparator.comparingDouble((Source source) -> source.getUtilization(leaderId))
-                .thenComparingLong(source -> source.getAssignedBytes() * (source.getPeerId() == leaderId ? 2 : 1)));
+        candidates.sort((first, second) -> compareLoad(first, second, leaderId));
         return candidates;
+    }
+
+    private static int compareLoad(Source first, Source second, int leaderId) {
+        int order = Double.compare(first.getUtilization(leaderId), second.getUtilization(leaderId));
+        return order != 0 ? order : Long.compare(getWeightedBytes(first, leaderId), getWeightedBytes(second, leaderId));
+    }
+
+    private static long getWeightedBytes(Source source, int leaderId) {
+        return source.getAssignedBytes() * (source.getPeerId() == leaderId ? 2 : 1);
     }
 
     /** The share limit holds only while enough comparable sources exist and one below the limit is taking work. */
