@@ -10,6 +10,7 @@ import io.cinnabar.recovery.message.Query;
 import io.cinnabar.recovery.message.Query.SegmentKind;
 import io.cinnabar.recovery.message.Query.SegmentsQuery;
 import io.cinnabar.recovery.message.Query.StoredSegment;
+import io.cinnabar.storage.checkpoint.ExtentBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -152,17 +153,19 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
         Runnable consume(ByteReader body) {
             int bodyBytes = body.getRemaining();
             BatchResult result = new BatchResult(segments);
-            do {
-                if (result.answeredCount == segments.size()) {
-                    throw new MalformedMessageException(
-                            "more than the %d requested segments".formatted(segments.size()));
-                }
-                consumeSegment(body, result);
-            } while (body.getRemaining() > 0);
+            try (ExtentBatch batch = sink.openBatch()) {
+                do {
+                    if (result.answeredCount == segments.size()) {
+                        throw new MalformedMessageException(
+                                "more than the %d requested segments".formatted(segments.size()));
+                    }
+                    consumeSegment(body, result, batch);
+                } while (body.getRemaining() > 0);
+            }
             return () -> acceptResult(result, bodyBytes);
         }
 
-        private void consumeSegment(ByteReader body, BatchResult result) {
+        private void consumeSegment(ByteReader body, BatchResult result, ExtentBatch batch) {
             int position = result.answeredCount++;
             StoredSegment stored = segments.get(position);
             switch (body.readEnum(KINDS)) {
@@ -180,7 +183,7 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
                 }
                 case INLINE -> {
                     int offset = body.getOffset();
-                    result.hashes[position] = sink.installInline(stored, body);
+                    result.hashes[position] = sink.installInline(stored, body, batch);
                     result.inlineBytes += body.getOffset() - offset;
                 }
                 case LARGE -> {

@@ -11,6 +11,7 @@ import io.cinnabar.recovery.message.Query.StoredSegment;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointWriter;
 import io.cinnabar.storage.checkpoint.DetailsVersion;
+import io.cinnabar.storage.checkpoint.ExtentBatch;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -48,8 +49,12 @@ final class SegmentSink {
         writer.keepSegment(key);
     }
 
+    ExtentBatch openBatch() {
+        return writer.openBatch();
+    }
+
     /** Reads a head and its suffixes from {@code body}, and returns the hash of the head. */
-    long installInline(StoredSegment stored, ByteReader body) {
+    long installInline(StoredSegment stored, ByteReader body, ExtentBatch batch) {
         byte[] array = body.getArray();
         int headLength = body.readInt();
         int headOffset = body.skip(headLength);
@@ -66,10 +71,10 @@ final class SegmentSink {
             installation.abort();
         }
         for (Range suffix : suffixes) {
-            writer.putDetails(stored.key(), suffix.part(), suffix.offset(), array, suffixesOffset, suffix.length());
+            batch.putDetails(stored.key(), suffix.part(), suffix.offset(), array, suffixesOffset, suffix.length());
             suffixesOffset += suffix.length();
         }
-        putHead(stored.key(), installation, array, headOffset, headLength);
+        batch.putHead(stored.key(), installation.getHash(), listVersions(installation), array, headOffset, headLength);
         return installation.getHash();
     }
 
@@ -106,11 +111,10 @@ final class SegmentSink {
     /** The head is stored last, because it makes the segment part of the saved progress and must be verified first. */
     void finishLarge(long key, SegmentInstallation installation, byte[] head) {
         installation.commit();
-        putHead(key, installation, head, 0, head.length);
+        writer.putHead(key, installation.getHash(), listVersions(installation), head, 0, head.length);
     }
 
-    private void putHead(long key, SegmentInstallation installation, byte[] array, int offset, int length) {
-        List<DetailsVersion> versions = Descriptors.toVersions(installation.getDescriptors());
-        writer.putHead(key, installation.getHash(), versions, array, offset, length);
+    private static List<DetailsVersion> listVersions(SegmentInstallation installation) {
+        return Descriptors.toVersions(installation.getDescriptors());
     }
 }

@@ -5,8 +5,7 @@ import io.cinnabar.storage.file.StorageException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.zip.CRC32C;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -61,46 +60,23 @@ public final class CheckpointWriter {
         }
     }
 
-    /**
-     * Includes a segment with a new head. May block on I/O.
-     *
-     * @param details the non-empty details that the head names, by ascending part
-     */
-    public void putHead(
-            long key, long hash, List<DetailsVersion> details, byte[] source, int sourceOffset, int length) {
-        for (int i = 1; i < details.size(); i++) {
-            if (details.get(i - 1).part() >= details.get(i).part()) {
-                throw new IllegalArgumentException("details=" + details + " are not by ascending part");
-            }
-        }
-        append(
-                idleHeadAppenders,
-                source,
-                sourceOffset,
-                length,
-                (location, lengthAndChecksum) -> draft.putHead(key, hash, location, lengthAndChecksum, details));
+    /** Starts a run of puts that takes this writer's lock only a few times. The caller must close it. */
+    public ExtentBatch openBatch() {
+        return new ExtentBatch(this, settings.ioBytes());
     }
 
-    /**
-     * Stores a range of a part's details. May block on I/O. Ranges may repeat exactly but not otherwise overlap. To be
-     * joined with stored bytes, they must start at the end of the base's prefix or follow a {@link RewritePlan}.
-     */
-    public void putDetails(long key, int part, int detailsOffset, byte[] source, int sourceOffset, int length) {
-        if (part < 0 || part >= Long.SIZE || detailsOffset < 0 || length > Integer.MAX_VALUE - detailsOffset) {
-            throw new IllegalArgumentException(
-                    "invalid part=%d, detailsOffset=%d or length=%d".formatted(part, detailsOffset, length));
+    /** Is {@link ExtentBatch#putHead} in a batch of its own. */
+    public void putHead(
+            long key, long hash, List<DetailsVersion> details, byte[] source, int sourceOffset, int length) {
+        try (ExtentBatch batch = openBatch()) {
+            batch.putHead(key, hash, details, source, sourceOffset, length);
         }
-        for (int putBytes = 0; putBytes < length; ) {
-            int extentOffset = detailsOffset + putBytes;
-            int extentLength = Math.min(length - putBytes, settings.ioBytes());
-            append(
-                    idleDetailsAppenders,
-                    source,
-                    sourceOffset + putBytes,
-                    extentLength,
-                    (location, lengthAndChecksum) ->
-                            draft.putExtent(key, part, extentOffset, location, lengthAndChecksum));
-            putBytes += extentLength;
+    }
+
+    /** Is {@link ExtentBatch#putDetails} in a batch of its own. */
+    public void putDetails(long key, int part, int detailsOffset, byte[] source, int sourceOffset, int length) {
+        try (ExtentBatch batch = openBatch()) {
+            batch.putDetails(key, part, detailsOffset, source, sourceOffset, length);
         }
     }
 
@@ -142,7 +118,7 @@ public final class CheckpointWriter {
     }
 
     /**
-     * Durably makes this the store's checkpoint. Blocks on I/O. Every put must have returned.
+     * Durably makes this the store's checkpoint. Blocks on I/O. Every batch must be closed.
      *
      * @return false if {@link #abort} or {@link CheckpointStore#discard} came first, or the store has a later point
      * @throws StorageException if this or any earlier call failed
@@ -165,6 +141,8 @@ public final class CheckpointWriter {
             appenders.addAll(idleDetailsAppenders);
         }
         try {
+            // With all writes first, one commit of the file system's journal covers the growth of every file.
+            appenders.forEach(FileAppender::flush);
             appenders.forEach(FileAppender::finishFile);
             ManifestBuilder builder =
                     new ManifestBuilder(draft, base.getManifest(), getLengths(newFiles), point, digest);
@@ -192,39 +170,30 @@ public final class CheckpointWriter {
         return state == State.ENDED;
     }
 
-    private void append(
-            ArrayDeque<FileAppender> idleAppenders, byte[] source, int offset, int length, ExtentRecorder recorder) {
-        Objects.checkFromIndexSize(offset, length, source.length);
-        if (length == 0) {
-            throw new IllegalArgumentException("length=0, but an extent must not be empty");
-        }
-        CRC32C checksum = new CRC32C();
-        checksum.update(source, offset, length);
+    /** Returns an appender for the caller alone, until {@link #returnAppender}, or null after an abort. */
+    @Nullable
+    FileAppender takeAppender(boolean isForHeads) {
         FileAppender appender;
         synchronized (this) {
             if (!isOpen()) {
-                return;
+                return null;
             }
             activeCallCount++;
             activeAppendCount++;
-            appender = idleAppenders.poll();
+            appender = (isForHeads ? idleHeadAppenders : idleDetailsAppenders).poll();
         }
-        try {
-            if (appender == null) {
-                appender = new FileAppender(settings, this::createFile);
-            }
-            long location = appender.append(source, offset, length);
-            synchronized (this) {
-                recorder.recordExtent(location, Table.packInts(length, (int) checksum.getValue()));
-                writtenBytes += length;
-                idleAppenders.push(appender);
-                activeAppendCount--;
-            }
-        } catch (StorageException e) {
-            throw fail(e);
-        } finally {
-            endCall();
-        }
+        return appender == null ? new FileAppender(settings, this::createFile) : appender;
+    }
+
+    synchronized void returnAppender(boolean isForHeads, FileAppender appender) {
+        (isForHeads ? idleHeadAppenders : idleDetailsAppenders).push(appender);
+        activeAppendCount--;
+        endCall();
+    }
+
+    synchronized void recordExtents(List<Consumer<Draft>> extents, long byteCount) {
+        extents.forEach(extent -> extent.accept(draft));
+        writtenBytes += byteCount;
     }
 
     private synchronized DataFile createFile() {
@@ -240,7 +209,7 @@ public final class CheckpointWriter {
         return state == State.OPEN;
     }
 
-    private synchronized StorageException fail(StorageException cause) {
+    synchronized StorageException fail(StorageException cause) {
         if (failure == null) {
             failure = cause;
         }
@@ -266,10 +235,5 @@ public final class CheckpointWriter {
             lengths.put(file.getId(), file.getLength());
         }
         return lengths;
-    }
-
-    @FunctionalInterface
-    private interface ExtentRecorder {
-        void recordExtent(long location, long lengthAndChecksum);
     }
 }

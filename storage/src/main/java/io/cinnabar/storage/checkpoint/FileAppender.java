@@ -43,17 +43,22 @@ final class FileAppender {
         return location;
     }
 
-    /** Pads, writes and syncs the current file. */
-    void finishFile() {
-        if (file == null) {
-            return;
-        }
-        if (bufferedBytes > 0) {
+    /** Pads and writes the buffered bytes. Only {@link #finishFile} may follow. */
+    void flush() {
+        if (file != null && bufferedBytes > 0) {
             int paddedBytes = Math.ceilDiv(bufferedBytes, FileSystem.BLOCK_BYTES) * FileSystem.BLOCK_BYTES;
             Arrays.fill(buffer, bufferedBytes, paddedBytes, (byte) 0);
             file.append(buffer, paddedBytes);
+            bufferedBytes = 0;
         }
-        file.sync();
-        file = null;
+    }
+
+    /** Writes and syncs the current file. */
+    void finishFile() {
+        if (file != null) {
+            flush();
+            file.sync();
+            file = null;
+        }
     }
 }
