@@ -11,13 +11,18 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** A real file, opened twice: with O_DIRECT for reads and aligned writes, and buffered for everything else. */
 final class DiskFileHandle implements FileHandle {
+    private static final int LARGE_WRITE_BYTES = 256 * 1024;
     private static final int STAGING_BYTES = 1024 * 1024 + 2 * BLOCK_BYTES;
     private static final ThreadLocal<ByteBuffer> STAGING_BUFFER = ThreadLocal.withInitial(
             () -> ByteBuffer.allocateDirect(STAGING_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES));
+
+    /** More large writes in flight add no throughput, and a log's sync on the same disk waits behind all of them. */
+    private static final Semaphore STAGED_WRITE_PERMITS = new Semaphore(3);
 
     private final Path path;
     private final FileChannel bufferedChannel;
@@ -146,9 +151,22 @@ final class DiskFileHandle implements FileHandle {
         while (source.hasRemaining()) {
             int byteCount = Math.min(source.remaining(), STAGING_BYTES);
             staging.clear().limit(byteCount).put(0, source, source.position(), byteCount);
-            writeFully(channel, nextPosition, staging);
+            if (byteCount < LARGE_WRITE_BYTES) {
+                writeFully(channel, nextPosition, staging);
+            } else {
+                writeWithPermit(channel, nextPosition, staging);
+            }
             source.position(source.position() + byteCount);
             nextPosition += byteCount;
+        }
+    }
+
+    private static void writeWithPermit(FileChannel channel, long position, ByteBuffer source) throws IOException {
+        STAGED_WRITE_PERMITS.acquireUninterruptibly();
+        try {
+            writeFully(channel, position, source);
+        } finally {
+            STAGED_WRITE_PERMITS.release();
         }
     }
 
