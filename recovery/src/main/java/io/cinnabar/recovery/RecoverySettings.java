@@ -80,10 +80,10 @@ public record RecoverySettings(
                 Duration.ofMillis(1500).toNanos(),
                 Duration.ofSeconds(3).toNanos(),
                 Duration.ofSeconds(20).toNanos(),
-                Duration.ofSeconds(1).toNanos(),
+                Duration.ofSeconds(2).toNanos(),
                 2048 * MIB,
-                256 * MIB,
-                3,
+                512 * MIB,
+                2,
                 48 * MIB,
                 1024 * MIB);
     }

@@ -40,7 +40,6 @@ public final class FetchServer {
     private final Map<Integer, LogLease> logLeasesByPeerId = new TreeMap<>();
     private int activeTaskCount;
     private long tickNanos;
-    private long servedBytes;
     private long pacedNanos;
     private double minBytesPerSecond = Double.POSITIVE_INFINITY;
 
@@ -97,7 +96,7 @@ public final class FetchServer {
             logLeasesByPeerId.values().removeIf(lease -> nowNanos - lease.renewalNanos() > leaseNanos);
             minBytesPerSecond = Math.min(minBytesPerSecond, pacer.getBytesPerSecond());
             pacedNanos += queue.isEmpty() || pacer.isSendAllowed() ? 0 : nowNanos - tickNanos;
-        } else if (servedBytes > 0) {
+        } else if (pacer.getSentBytes() > 0) {
             finishServing();
         }
         tickNanos = nowNanos;
@@ -107,11 +106,11 @@ public final class FetchServer {
     private void finishServing() {
         LOG.info(
                 "Served recovering peers: bytes={} pacedMillis={} minBytesPerSecond={}",
-                servedBytes,
+                pacer.getSentBytes(),
                 pacedNanos / 1_000_000,
                 (long) minBytesPerSecond);
         idleBuffers.clear();
-        servedBytes = 0;
+        pacer.endRecovery();
         pacedNanos = 0;
         minBytesPerSecond = Double.POSITIVE_INFINITY;
     }
@@ -153,7 +152,6 @@ public final class FetchServer {
         activeTaskCount--;
         if (isServed) {
             pacer.recordSent(buffer.getLength());
-            servedBytes += buffer.getLength();
         } else {
             refuse(queued.peerId(), queued.request());
         }

@@ -7,8 +7,16 @@ import io.cinnabar.recovery.RecoverySettings;
  * again when it is not, between a floor and a ceiling. Confined to the core thread.
  */
 final class Pacer {
-    /** Below the target of twice the normal p99, because the signal lags. */
-    private static final double MAX_LATENCY_RATIO = 1.6;
+    private static final double MAX_LATENCY_RATIO = 2;
+
+    /**
+     * An open snapshot raises the latency whatever the rate, so slowing a short transfer only prolongs the disturbance.
+     * The first bytes of a recovery therefore yield only to a queue that builds up; see journal/rejoin-transfer.md.
+     */
+    private static final double MAX_INITIAL_LATENCY_RATIO = 8;
+
+    /** The initial bytes are those of this long at the highest rate. */
+    private static final double INITIAL_SECONDS = 1;
 
     private static final long ADJUSTMENT_INTERVAL_NANOS = 25_000_000;
     private static final double DECREASE_FACTOR = 0.8;
@@ -21,6 +29,7 @@ final class Pacer {
     private final double maxBytesPerSecond;
     private double bytesPerSecond;
     private double availableBytes = 1;
+    private long sentBytes;
     private long refillNanos;
     private long adjustmentNanos;
     private boolean isUsedSinceAdjustment;
@@ -39,7 +48,7 @@ final class Pacer {
         refillNanos = nowNanos;
         if (nowNanos - adjustmentNanos >= ADJUSTMENT_INTERVAL_NANOS) {
             // Latency that rises while nothing is sent has another cause.
-            boolean isDisturbing = isUsedSinceAdjustment && latencyRatio > MAX_LATENCY_RATIO;
+            boolean isDisturbing = isUsedSinceAdjustment && latencyRatio > getMaxLatencyRatio();
             double factor = isDisturbing ? DECREASE_FACTOR : INCREASE_FACTOR;
             bytesPerSecond = Math.clamp(bytesPerSecond * factor, minBytesPerSecond, maxBytesPerSecond);
             adjustmentNanos = nowNanos;
@@ -58,6 +67,20 @@ final class Pacer {
     /** Charges a response after it is built, when its size is known, so the balance may become negative. */
     void recordSent(long byteCount) {
         availableBytes -= (double) byteCount;
+        sentBytes += byteCount;
         isUsedSinceAdjustment = true;
+    }
+
+    /** Returns the bytes sent since {@link #endRecovery}. */
+    long getSentBytes() {
+        return sentBytes;
+    }
+
+    void endRecovery() {
+        sentBytes = 0;
+    }
+
+    private double getMaxLatencyRatio() {
+        return sentBytes < maxBytesPerSecond * INITIAL_SECONDS ? MAX_INITIAL_LATENCY_RATIO : MAX_LATENCY_RATIO;
     }
 }

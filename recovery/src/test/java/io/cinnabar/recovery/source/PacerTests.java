@@ -21,6 +21,16 @@ class PacerTests {
         assertThat(sendForOneSecond(1)).isCloseTo(settings.maxSourceBytesPerSecond(), withinPercentage(5));
     }
 
+    @Test
+    void initialBytesOfEachRecoveryYieldOnlyToAHighLatency() {
+        for (int recovery = 0; recovery < 2; recovery++) {
+            assertThat(sendForOneSecond(5)).isCloseTo(settings.maxSourceBytesPerSecond(), withinPercentage(5));
+            pacer.endRecovery();
+        }
+        sendForOneSecond(10);
+        assertThat(sendForOneSecond(10)).isCloseTo(settings.minSourceBytesPerSecond(), withinPercentage(5));
+    }
+
     private long sendForOneSecond(double latencyRatio) {
         long sentBytes = 0;
         for (int tickCount = 0; tickCount < 500; tickCount++) {
