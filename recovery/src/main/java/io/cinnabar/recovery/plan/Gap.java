@@ -15,6 +15,7 @@ import io.cinnabar.storage.log.Log;
  * @param stateBytes the size of the peers' state
  * @param storedBytes the size of the local checkpoint
  * @param storedHeadBytes the part of {@code storedBytes} that commands overwrite
+ * @param canPeersCommit whether the peers that are up to date form a majority without this replica
  */
 public record Gap(
         long localLogBytes,
@@ -22,18 +23,22 @@ public record Gap(
         long logBytesSinceCheckpoint,
         long stateBytes,
         long storedBytes,
-        long storedHeadBytes) {
+        long storedHeadBytes,
+        boolean canPeersCommit) {
     private static final int HEAD_SAMPLE_SIZE = 2048;
 
     /** Measures the gap of a replica that has executed up to {@code executedIndex}. Does no I/O. */
     public static Gap measure(SourceSet sources, Log log, Checkpoint checkpoint, long executedIndex, long commitIndex) {
         long missedLogBytes = 0;
         long stateBytes = 0;
+        long midpointIndex = (commitIndex + sources.getHighestCommitIndex()) / 2;
+        int currentPeerCount = 0;
         for (Source source : sources.getAll()) {
             StatusResponse status = source.getStatus();
             if (status != null) {
                 missedLogBytes = Math.max(missedLogBytes, status.logBytes());
                 stateBytes = Math.max(stateBytes, status.stateBytes());
+                currentPeerCount += source.getCommitIndex() > midpointIndex ? 1 : 0;
             }
         }
         return new Gap(
@@ -42,7 +47,8 @@ public record Gap(
                 log.estimateBytes(checkpoint.getPoint().index() + 1, commitIndex) + missedLogBytes,
                 stateBytes,
                 checkpoint.getStateBytes(),
-                estimateHeadBytes(checkpoint));
+                estimateHeadBytes(checkpoint),
+                currentPeerCount > sources.getAll().size() / 2);
     }
 
     public long getReplayBytes() {

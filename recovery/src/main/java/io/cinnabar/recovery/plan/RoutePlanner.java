@@ -4,12 +4,17 @@ import io.cinnabar.recovery.RouteChoice;
 
 /** Chooses the route with the lower estimated time. Confined to the core thread. */
 public final class RoutePlanner {
-    // The initial rates were measured on one busy 32-core machine (journal/recovery.md). Their ratio matters most.
-    private static final double INITIAL_REPLAY_BYTES_PER_SECOND = 50e6;
-    private static final double INITIAL_TRANSFER_BYTES_PER_SECOND = 250e6;
+    // The initial rates were measured in journal/rejoin-transfer.md; that of a transfer is halved for a real network.
+    private static final double INITIAL_REPLAY_BYTES_PER_SECOND = 150e6;
+    private static final double INITIAL_TRANSFER_BYTES_PER_SECOND = 700e6;
 
     /** The marker's commit, the listing and the checkpoint's syncs. */
     private static final double TRANSFER_SETUP_SECONDS = 0.3;
+
+    /** Without a commit, a transfer first waits for its marker to time out, and then has a single source. */
+    private static final double MARKER_TIMEOUT_SECONDS = 1.5;
+
+    private static final int SINGLE_SOURCE_SLOWDOWN = 3;
 
     /** A transfer is paid for by the peers, so it may move at most this multiple of the log that was missed. */
     private static final int MAX_TRANSFER_AMPLIFICATION = 4;
@@ -55,6 +60,9 @@ public final class RoutePlanner {
     private boolean isTransferFaster(Gap gap) {
         double replaySeconds = (double) gap.getReplayBytes() / replayBytesPerSecond;
         double transferSeconds = TRANSFER_SETUP_SECONDS + (double) gap.getTransferBytes() / transferBytesPerSecond;
+        if (!gap.canPeersCommit()) {
+            transferSeconds = MARKER_TIMEOUT_SECONDS + SINGLE_SOURCE_SLOWDOWN * transferSeconds;
+        }
         return transferSeconds < replaySeconds
                 && gap.getTransferBytes() <= MAX_TRANSFER_AMPLIFICATION * gap.missedLogBytes();
     }

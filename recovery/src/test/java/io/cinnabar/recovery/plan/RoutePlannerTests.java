@@ -21,6 +21,14 @@ class RoutePlannerTests {
     }
 
     @Test
+    void smallGapIsReplayedWhenTheMajorityNeedsThisReplica() {
+        assertThat(planner.chooseRoute(new Gap(100 * MB, 54 * MB, 154 * MB, 110 * MB, 0, 0, true), true, true))
+                .isEqualTo(Route.TRANSFER);
+        assertThat(planner.chooseRoute(new Gap(100 * MB, 54 * MB, 154 * MB, 110 * MB, 0, 0, false), true, true))
+                .isEqualTo(Route.REPLAY);
+    }
+
+    @Test
     void measuredRatesChangeTheChoice() {
         for (int count = 0; count < 6; count++) {
             planner.recordRecovery(Route.TRANSFER, 100 * MB, 10_000_000_000L);
@@ -41,6 +49,6 @@ class RoutePlannerTests {
     private static Gap createGap(long localMegabytes, long missedMegabytes) {
         long localBytes = localMegabytes * MB;
         long missedBytes = missedMegabytes * MB;
-        return new Gap(localBytes, missedBytes, localBytes + missedBytes, 2000 * MB, 2000 * MB, 400 * MB);
+        return new Gap(localBytes, missedBytes, localBytes + missedBytes, 2000 * MB, 2000 * MB, 400 * MB, true);
     }
 }
