@@ -37,6 +37,9 @@ import org.slf4j.LoggerFactory;
 public final class Recovery implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
+    /** Details that would load in this long at the paced rate are not paced. */
+    private static final int UNPACED_DETAILS_SECONDS = 4;
+
     private final RecoveryContext context;
     private final RecoveryHost host;
     private final Log log;
@@ -48,9 +51,11 @@ public final class Recovery implements AutoCloseable {
     private final FetchServer server;
     private final CatchUp catchUp;
 
-    /** The commit index when the replica last needed its peers: the rejoin ends once it is applied and synced. */
+    /** A commit index from after the replica last needed its peers: the rejoin ends once it is applied and synced. */
     private long rejoinIndex;
 
+    private long rejoinIndexNanos;
+    private boolean isExecutionCurrent;
     private boolean isPollScheduled;
 
     public Recovery(RecoveryContext context, Log log, CheckpointStore store, CheckpointSettings checkpointSettings) {
@@ -82,7 +87,7 @@ public final class Recovery implements AutoCloseable {
         server.tick();
         LocalState state = catchUp.getState();
         if (state != null) {
-            state.getLoader().setDetailsBytesPerSecond(getDetailsBytesPerSecond());
+            state.getLoader().setDetailsBytesPerSecond(getDetailsBytesPerSecond(state.getLoader()));
             state.getLoader().tick(context.getNanos());
             if (report.isOpen()) {
                 updateReport(state);
@@ -157,6 +162,16 @@ public final class Recovery implements AutoCloseable {
         return server.getRetainIndex();
     }
 
+    /** Returns whether a peer has recently fetched from this replica, or asked what it has. */
+    public boolean isPeerRecovering() {
+        return server.getRetainIndex() != Long.MAX_VALUE;
+    }
+
+    /** Returns whether this replica holds a snapshot for a peer. */
+    public boolean isServingTransfer() {
+        return !snapshotLeases.isEmpty();
+    }
+
     /** Returns the last entry passed to the current engine, or 0 before the first engine exists. */
     public long getDispatchedIndex() {
         LocalState state = catchUp.getState();
@@ -168,6 +183,11 @@ public final class Recovery implements AutoCloseable {
         return catchUp.needsPeers()
                 || host.getLeaderCommitIndex() - getDispatchedIndex()
                         > context.settings().maxBacklogEntries();
+    }
+
+    /** Returns whether a rejoin has dispatched a backlog that a client's request would have to wait for. */
+    public boolean isExecutingBacklog() {
+        return report.isOpen() && !isExecutionCurrent;
     }
 
     /** Returns whether a checkpoint of the current engine may start. */
@@ -253,36 +273,56 @@ public final class Recovery implements AutoCloseable {
         requestRepair();
     }
 
-    /** A transfer needs the disk for writing; a replay needs the details soon; a serving replica needs low latency. */
-    private long getDetailsBytesPerSecond() {
-        if (catchUp.getTransfer() != null || !catchUp.isStateUsable()) {
+    /**
+     * Details load once all heads have. Until they are resident, compactions and reads wait for the disk, so pacing
+     * starts only when the replica serves and the state has proved too large to load in about a second.
+     */
+    private long getDetailsBytesPerSecond(CheckpointLoader loader) {
+        if (catchUp.getTransfer() == null && !catchUp.isStateUsable()) {
             return 0;
         }
-        return report.isOpen() || isRecovering()
-                ? CheckpointLoader.UNLIMITED
-                : context.settings().detailsBytesPerSecond();
+        long pacedRate = context.settings().detailsBytesPerSecond();
+        boolean isSmall = loader.getProgress().totalDetailsBytes() <= UNPACED_DETAILS_SECONDS * pacedRate;
+        return isSmall || report.isOpen() || isRecovering() ? CheckpointLoader.UNLIMITED : pacedRate;
     }
 
     private void updateReport(LocalState state) {
         Timeline timeline = report.getTimeline();
         boolean areHeadsLoaded = state.getInstaller().getPendingCount() == 0;
+        if (state.getLoader().isComplete()) {
+            timeline.recordEvent("details_loaded");
+        }
         if (areHeadsLoaded) {
             timeline.recordEvent("heads_loaded");
         }
         if (isRecovering()) {
-            rejoinIndex = host.getCommitIndex();
+            isExecutionCurrent = false;
+            advanceRejoinIndex();
             return;
         }
-        boolean isExecuted = state.getAppliedIndex() >= rejoinIndex;
+        if (!isExecutionCurrent && state.getAppliedIndex() >= rejoinIndex) {
+            // The entries that were committed meanwhile are a new backlog, unless they are few.
+            isExecutionCurrent =
+                    context.getNanos() - rejoinIndexNanos <= context.settings().probeIntervalNanos()
+                            || state.getAppliedIndex() >= host.getCommitIndex();
+            if (!isExecutionCurrent) {
+                advanceRejoinIndex();
+            }
+        }
         boolean isSynced = host.getSyncedIndex() >= rejoinIndex;
-        if (isExecuted) {
+        if (isExecutionCurrent) {
             timeline.recordEvent("execution_done");
         }
         if (isSynced) {
             timeline.recordEvent("sync_done");
         }
-        if (areHeadsLoaded && isExecuted && isSynced) {
+        if (areHeadsLoaded && isExecutionCurrent && isSynced) {
             report.finish();
         }
+    }
+
+    private void advanceRejoinIndex() {
+        rejoinIndex = host.getCommitIndex();
+        rejoinIndexNanos = context.getNanos();
     }
 }

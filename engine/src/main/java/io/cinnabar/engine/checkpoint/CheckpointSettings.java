@@ -27,7 +27,7 @@ public record CheckpointSettings(
         long scrubBytesPerSecond,
         Duration scrubInterval) {
     public static final CheckpointSettings DEFAULT = new CheckpointSettings(
-            1 << 20, 128 << 20, Duration.ZERO, Duration.ofSeconds(30), 15, 2, 8, 4, 16 << 20, Duration.ofMinutes(10));
+            1 << 20, 128 << 20, Duration.ZERO, Duration.ofSeconds(30), 20, 2, 8, 4, 16 << 20, Duration.ofMinutes(10));
 
     /** For simulations and tests, in which a state of a few kilobytes must still take several steps. */
     public static final CheckpointSettings TINY = new CheckpointSettings(

@@ -26,6 +26,7 @@ public final class Checkpointer {
     private final Executor background;
     private final Listener listener;
     private long nowNanos;
+    private boolean isYielding;
     private @Nullable Run run;
 
     /** Called on core. A checkpoint that is cancelled, or that the store refuses as outdated, reports nothing. */
@@ -70,6 +71,11 @@ public final class Checkpointer {
         if (run != null) {
             run.tick();
         }
+    }
+
+    /** Suspends writing during the first half of {@code maxDuration}, for other work that needs the disk and cores. */
+    public void setYielding(boolean isYielding) {
+        this.isYielding = isYielding;
     }
 
     /** Ends the pacing of the running checkpoint, if any, as when the next one is already due. */
@@ -162,6 +168,11 @@ public final class Checkpointer {
         }
 
         private void startSteps(SnapshotCursor.Job currentJob) {
+            if (isYielding
+                    && !isExpedited
+                    && getWritingNanos() < settings.maxDuration().toNanos() / 2) {
+                return;
+            }
             while (!idleCursors.isEmpty()) {
                 boolean isPaced = runningStepCount == 0 && getWritingNanos() >= 0 && bucket.hasCredit();
                 if (!isPaced && !isUrgent(currentJob)) {

@@ -127,6 +127,19 @@ class CheckpointerTest {
     }
 
     @Test
+    void yieldingSuspendsWritingForHalfOfMaxDuration() {
+        try (SimulatedReplica replica = SimulatedReplica.start(fileSystem, createSettings(1 << 20, 0, 4, 100), 1)) {
+            replica.dispatchThrough(HISTORY, 40);
+            replica.checkpointer.setYielding(true);
+            replica.startCheckpoint();
+            replica.runTicks(1900);
+            assertThat(fileSystem.listFiles()).isEmpty();
+            replica.finishCheckpoint();
+            assertThat(replica.digestsByIndex).containsEntry(40L, HISTORY.getDigest(40));
+        }
+    }
+
+    @Test
     void maxDurationOverridesTheRate() {
         try (SimulatedReplica replica = startWithCheckpoint(createSettings(1, 0, 3, 100))) {
             assertThat(replica.nowNanos / 1e9).isBetween(2.0, 3.5);

@@ -68,6 +68,10 @@ public final class SnapshotLeases {
         }
     }
 
+    public boolean isEmpty() {
+        return leasesByPeerId.isEmpty();
+    }
+
     public void releaseAll() {
         leasesByPeerId.values().forEach(lease -> lease.snapshot.close());
         leasesByPeerId.clear();

@@ -46,9 +46,13 @@ final class MarkerScheduler {
         }
     }
 
-    /** Proposes the markers that are due. Called on the leader only. */
-    void proposeDueMarkers() {
-        if (logTime >= proposalExpiryTime && isCheckpointDue()) {
+    /**
+     * Proposes the markers that are due. Called on the leader only.
+     *
+     * @param isPeerRecovering defers a checkpoint until the limit of time or of log retention requires it
+     */
+    void proposeDueMarkers(boolean isPeerRecovering) {
+        if (logTime >= proposalExpiryTime && isCheckpointDue(isPeerRecovering)) {
             proposalExpiryTime = logTime + PROPOSAL_TIMEOUT_MILLIS;
             router.propose(EntryType.CHECKPOINT, NO_PAYLOAD);
         }
@@ -59,11 +63,12 @@ final class MarkerScheduler {
         }
     }
 
-    private boolean isCheckpointDue() {
+    private boolean isCheckpointDue(boolean isPeerRecovering) {
         long elapsedMillis = logTime - checkpointTime;
         return elapsedMillis >= settings.maxCheckpointMillis()
                 || bytesSinceCheckpoint >= retentionBytes / 2
-                || (elapsedMillis >= settings.minCheckpointMillis()
+                || (!isPeerRecovering
+                        && elapsedMillis >= settings.minCheckpointMillis()
                         && bytesSinceCheckpoint >= settings.checkpointLogBytes()
                         && bytesSinceCheckpoint >= headBytes.getAsLong());
     }

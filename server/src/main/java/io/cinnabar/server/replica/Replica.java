@@ -218,13 +218,13 @@ public final class Replica implements RequestHandler, AutoCloseable {
         commands.tick(nowNanos);
         reads.tick(nowNanos);
         latencyMonitor.tick(nowNanos);
-        state.tick(nowNanos);
+        state.tick(nowNanos, recovery.isServingTransfer());
         if (!recovery.isRecovering()) {
             disk.tick(nowNanos);
             requests.setDiskFull(disk.getFreeBytes() < settings.maintenance().minFreeBytes() + getHeadBytes());
             storage.log().discardBefore(storage.checkpoints().getPoint().index(), recovery.getRetainIndex());
             if (raft.getRole() == Role.LEADER) {
-                markers.proposeDueMarkers();
+                markers.proposeDueMarkers(recovery.isPeerRecovering());
             }
         }
         if (drainListener != null
@@ -257,7 +257,9 @@ public final class Replica implements RequestHandler, AutoCloseable {
     }
 
     private @Nullable Refusal findRefusal(long nowNanos) {
-        if (recovery.isRecovering() || !raft.getVotingState().isVoting()) {
+        if (recovery.isRecovering()
+                || recovery.isExecutingBacklog()
+                || !raft.getVotingState().isVoting()) {
             return Refusal.RECOVERING;
         }
         if (!leadership.hasRecentLeader(nowNanos)) {

@@ -109,7 +109,9 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         }
     }
 
-    void tick(long nowNanos) {
+    /** @param isServingTransfer whether a peer is fetching the state, which takes priority over a checkpoint */
+    void tick(long nowNanos, boolean isServingTransfer) {
+        checkpointer.setYielding(isServingTransfer);
         checkpointer.tick(nowNanos);
         digestMonitor.tick(nowNanos);
     }
