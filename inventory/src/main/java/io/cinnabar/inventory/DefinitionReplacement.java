@@ -46,7 +46,7 @@ final class DefinitionReplacement {
         departures = workspace.departures;
         booking = workspace.booking;
         newStops = new int[oldDefinition.stops().size()];
-        workspace.forEachLiveShare((part, record) -> liveShares.add(new Share(part, record)));
+        workspace.forEachLiveShare((records, part, record) -> liveShares.add(new Share(part, record)));
         matchStops();
         matchSeats();
     }

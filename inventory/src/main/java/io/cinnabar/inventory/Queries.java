@@ -18,12 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The reads. Each writes its own result, or returns why it is rejected. None changes the state. */
 final class Queries {
-    private record ManifestEntry(BookingId id, int part, int record) {}
-
     private final Workspace workspace;
     private final Request request;
     private final DepartureCursor departures;
     private final ResultEncoder encoder;
+    private final LowestBookings lowestBookings = new LowestBookings();
     private final int[] freeSeatCounts = new int[Limits.MAX_COACHES];
 
     Queries(Workspace workspace, ResultEncoder encoder) {
@@ -84,17 +83,17 @@ final class Queries {
             return Cause.DEPARTURE_NOT_FOUND;
         }
         // The extra entry shows whether another page follows.
-        List<ManifestEntry> entries = findLowestEntries(request.maxBookingCount + 1);
+        int selectedCount = selectLowestBookings(request.maxBookingCount + 1);
         int countOffset = result.writeBoolean(true).reserve(Short.BYTES);
         int count = 0;
-        while (count < Math.min(entries.size(), request.maxBookingCount)
+        while (count < Math.min(selectedCount, request.maxBookingCount)
                 && result.getLength() - countOffset < Limits.MANIFEST_PAGE_BYTES) {
-            ManifestEntry entry = entries.get(count++);
-            workspace.reader.readShare(0, entry.part(), entry.record());
+            workspace.reader.readShare(0, lowestBookings.getPart(count), lowestBookings.getRecord(count));
+            count++;
             encoder.writeBooking(result, request.flag);
         }
         Bytes.putShort(result.getArray(), countOffset, count);
-        result.writeBoolean(count < entries.size());
+        result.writeBoolean(count < selectedCount);
         return null;
     }
 
@@ -156,24 +155,16 @@ final class Queries {
         }
     }
 
-    /** Returns up to {@code maxCount} live bookings after the cursor, in order of id. */
-    private List<ManifestEntry> findLowestEntries(int maxCount) {
-        Comparator<ManifestEntry> byId = Comparator.comparing(ManifestEntry::id);
-        PriorityQueue<ManifestEntry> lowest = new PriorityQueue<>(byId.reversed());
-        BookingId cursor = new BookingId(request.idHigh, request.idLow);
-        workspace.forEachLiveShare((part, record) -> {
-            RecordTable records = departures.getBookings(part).getRecords();
-            BookingId id = new BookingId(records.getIdHigh(record), records.getIdLow(record));
-            boolean isAfterCursor = !request.hasCursor || id.compareTo(cursor) > 0;
-            if (isAfterCursor
-                    && (lowest.size() < maxCount
-                            || id.compareTo(lowest.element().id()) < 0)) {
-                lowest.add(new ManifestEntry(id, part, record));
-                if (lowest.size() > maxCount) {
-                    lowest.remove();
-                }
+    /** Selects up to {@code maxCount} live bookings after the cursor, in order of id, and returns their count. */
+    private int selectLowestBookings(int maxCount) {
+        lowestBookings.reset(maxCount);
+        workspace.forEachLiveShare((records, part, record) -> {
+            long idHigh = records.getIdHigh(record);
+            long idLow = records.getIdLow(record);
+            if (!request.hasCursor || LowestBookings.isLess(request.idHigh, request.idLow, idHigh, idLow)) {
+                lowestBookings.offer(idHigh, idLow, part, record);
             }
         });
-        return lowest.stream().sorted(byId).toList();
+        return lowestBookings.sort();
     }
 }

@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The flyweights and scratch space that the operations of one state machine instance share. */
 final class Workspace {
-    /** Receives the booking part and the record of a share. */
+    /** Receives the table, the booking part and the record of a share. */
     @FunctionalInterface
     interface ShareConsumer {
-        void accept(int part, int record);
+        void accept(RecordTable records, int part, int record);
     }
 
     final Request request = new Request();
@@ -82,9 +82,10 @@ final class Workspace {
         for (int part = Parts.FIRST_BOOKING_PART; part < Parts.FIRST_COACH_PART; part++) {
             BookingTable table = departures.getBookings(part);
             RecordTable records = table.getRecords();
+            records.getBuffer().prefetch();
             for (int record = records.findFirst(); record != RecordTable.NOT_FOUND; record = records.findNext(record)) {
                 if (table.isLive(record, departures.getLogTime())) {
-                    consumer.accept(part, record);
+                    consumer.accept(records, part, record);
                 }
             }
         }
