@@ -1,19 +1,14 @@
 package io.cinnabar.inventory;
 
-import io.cinnabar.engine.table.RecordTable;
 import io.cinnabar.inventory.state.CoachOccupancy;
 import io.cinnabar.inventory.state.DepartureCursor;
 import io.cinnabar.inventory.state.DepartureHeader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
-import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.SeatMap;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
-import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /** The reads. Each writes its own result, or returns why it is rejected. None changes the state. */

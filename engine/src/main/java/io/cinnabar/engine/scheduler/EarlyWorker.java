@@ -186,7 +186,8 @@ final class EarlyWorker extends Worker {
 
     private void execute(Batch batch, int operation) {
         if (batch.hasFlag(operation, Batch.SPANNING)) {
-            runner.prefetchOperation(batch, operation);
+            runner.addOperationPrefetch(batch, operation);
+            runner.prefetch(batch);
         }
         runner.execute(batch, operation);
     }

@@ -49,6 +49,17 @@ final class GroupPrefetcher {
         runner.prefetch(batches.getBatch(newestReference));
     }
 
+    /** Takes at least one operation. All are ready, so the exclusions do not apply. */
+    void prefetchOperations(long[] references, int count) {
+        sum += loadRecords(references, count) + loadEnvelopes(references, count) + loadEnvelopeEnds(references, count);
+        long newestReference = Batch.NO_REFERENCE;
+        for (int index = 0; index < count; index++) {
+            newestReference = Math.max(newestReference, references[index]);
+            runner.addOperationPrefetch(batches.getBatch(references[index]), Batch.getAccess(references[index]));
+        }
+        runner.prefetch(batches.getBatch(newestReference));
+    }
+
     private int loadRecords(long[] references, int count) {
         int loaded = 0;
         for (int index = 0; index < count; index++) {

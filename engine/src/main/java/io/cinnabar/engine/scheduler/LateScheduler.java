@@ -29,6 +29,9 @@ final class LateScheduler implements Scheduler {
     private final LongArrayList[] readyByWorker;
     private int currentOperation;
 
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+    private long prefetchSum;
+
     LateScheduler(WorkerEnvironment environment, BatchWindow window, SegmentActivity activity) {
         this.window = window;
         this.activity = activity;
@@ -45,6 +48,7 @@ final class LateScheduler implements Scheduler {
         findEdges(batch, activeCount);
         long[] batchEdges = edges.toLongArray();
         batch.edges = batchEdges;
+        prefetchPredecessors(batchEdges);
         for (int edge = 0; edge < batchEdges.length; edge += EDGE_WORDS) {
             int operation = (int) batchEdges[edge + EDGE_OPERATION];
             if (!linkEdge(batch, edge) && batch.resolveOrClaim(operation)) {
@@ -68,16 +72,15 @@ final class LateScheduler implements Scheduler {
 
     private void findEdges(Batch batch, int activeCount) {
         partOwners.ensureCapacity(activity.getCapacity());
+        partOwners.prefetch(batch);
         edges.clear();
         long completedSequence = window.getCompletedSequence();
         for (currentOperation = 0; currentOperation < batch.getAccessCount(); ) {
             int end = currentOperation + batch.getKeyCount(currentOperation);
             int firstEdge = edges.size();
-            long reference = batch.toReference(currentOperation);
             for (int access = currentOperation; access < end; access++) {
-                int id = batch.getSegmentId(access);
-                if (id != SegmentTable.ABSENT_ID) {
-                    partOwners.acquire(id, batch.getMask(access), reference, completedSequence, predecessorCollector);
+                if (batch.getSegmentId(access) != SegmentTable.ABSENT_ID) {
+                    partOwners.acquire(batch, access, completedSequence, predecessorCollector);
                 }
             }
             batch.addDependencies(currentOperation, (edges.size() - firstEdge) / EDGE_WORDS);
@@ -91,6 +94,18 @@ final class LateScheduler implements Scheduler {
     private void addEdge(long predecessor) {
         edges.addLong(predecessor);
         edges.addLong(currentOperation);
+    }
+
+    /** The compare-and-set of each edge would otherwise wait for its cache miss alone. */
+    private void prefetchPredecessors(long[] batchEdges) {
+        long loaded = 0;
+        for (int edge = 0; edge < batchEdges.length; edge += EDGE_WORDS) {
+            Batch predecessorBatch = window.findBatch(Batch.getSequence(batchEdges[edge + EDGE_NEXT]));
+            loaded += predecessorBatch == null
+                    ? 0
+                    : predecessorBatch.getLink(Batch.getAccess(batchEdges[edge + EDGE_NEXT]));
+        }
+        prefetchSum += loaded;
     }
 
     /** Returns false if the edge's predecessor has already run. */

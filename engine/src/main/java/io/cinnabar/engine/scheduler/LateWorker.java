@@ -6,8 +6,8 @@ import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongArrayQueue;
 
 /**
- * Runs ready operations. It continues with one successor, whose segment is in its cache, and queues the others where
- * idle workers can steal them; otherwise chained operations would collapse onto one worker.
+ * Runs ready operations in groups, whose memory it prefetches together. It takes only half of a queue, and queues the
+ * successors again, where idle workers can steal them; otherwise chained operations would collapse onto one worker.
  */
 final class LateWorker extends Worker {
     /** The workers of one scheduler. Thread-safe. */
@@ -43,39 +43,47 @@ final class LateWorker extends Worker {
         }
     }
 
+    private static final int MAX_GROUP_LENGTH = 24;
+
     private final int workerIndex;
     private final Pool pool;
     private final OperationRunner runner;
     private final ReadyQueue ready = new ReadyQueue();
-    private final LongArrayList transferred = new LongArrayList();
-    private long nextReference = Batch.NO_REFERENCE;
+    private final GroupPrefetcher prefetcher;
+    private final LongArrayList successors = new LongArrayList();
+    private final long[] group = new long[MAX_GROUP_LENGTH];
+    private int groupLength;
+    private int groupIndex;
 
     private LateWorker(WorkerEnvironment environment, int workerIndex, Pool pool) {
         super(environment, workerIndex);
         this.workerIndex = workerIndex;
         this.pool = pool;
         this.runner = new OperationRunner(environment, workerIndex);
+        this.prefetcher = new GroupPrefetcher(batches, runner, (batch, access) -> 0);
     }
 
     @Override
     boolean step() {
-        long reference = nextReference != Batch.NO_REFERENCE ? nextReference : ready.poll();
-        if (reference == Batch.NO_REFERENCE) {
-            return steal();
+        if (groupIndex == groupLength && !takeGroup()) {
+            return false;
         }
-        nextReference = Batch.NO_REFERENCE;
+        long reference = group[groupIndex++];
         Batch batch = batches.getBatch(reference);
         int operation = Batch.getAccess(reference);
-        runner.prefetchOperation(batch, operation);
         runner.execute(batch, operation);
         resolveSuccessors(batch.getAndSetLink(operation, LateScheduler.EXECUTED));
         runner.completeAccesses(batch, batch.getKeyCount(operation));
+        if (groupIndex == groupLength) {
+            pool.submit(workerIndex, successors);
+            successors.clear();
+        }
         return true;
     }
 
     @Override
     boolean hasWork() {
-        return nextReference != Batch.NO_REFERENCE || ready.size > 0 || findVictim() >= 0;
+        return groupIndex < groupLength || ready.size > 0 || findVictim() >= 0;
     }
 
     @Override
@@ -89,35 +97,25 @@ final class LateWorker extends Worker {
     }
 
     private void resolveSuccessors(long firstEdge) {
-        transferred.clear();
         for (long edge = firstEdge; edge != Batch.NO_REFERENCE; ) {
             Batch batch = batches.getBatch(edge);
             long[] edges = Objects.requireNonNull(batch.edges);
             int operation = (int) edges[Batch.getAccess(edge) + LateScheduler.EDGE_OPERATION];
             edge = edges[Batch.getAccess(edge) + LateScheduler.EDGE_NEXT];
             if (batch.resolveOrClaim(operation)) {
-                // Edges are stacked newest first, so this worker ends up with the oldest successor.
-                if (nextReference != Batch.NO_REFERENCE) {
-                    transferred.addLong(nextReference);
-                }
-                nextReference = batch.toReference(operation);
+                successors.addLong(batch.toReference(operation));
             }
         }
-        pool.submit(workerIndex, transferred);
     }
 
-    private boolean steal() {
-        int victim = findVictim();
-        if (victim < 0) {
-            return false;
+    private boolean takeGroup() {
+        int source = ready.size > 0 ? workerIndex : findVictim();
+        groupIndex = 0;
+        groupLength = source < 0 ? 0 : pool.workers[source].ready.takeHalf(group);
+        if (groupLength > 0) {
+            prefetcher.prefetchOperations(group, groupLength);
         }
-        transferred.clear();
-        pool.workers[victim].ready.takeHalf(transferred);
-        if (!transferred.isEmpty()) {
-            nextReference = transferred.removeAt(transferred.size() - 1);
-            ready.addAll(transferred);
-        }
-        return true;
+        return groupLength > 0;
     }
 
     /** Returns the index of another worker with queued operations, or -1. A worker that is not active finds none. */
@@ -133,8 +131,6 @@ final class LateWorker extends Worker {
     }
 
     private static final class ReadyQueue {
-        private static final int MAX_STOLEN_COUNT = 64;
-
         private final LongArrayQueue references = new LongArrayQueue(Batch.NO_REFERENCE);
         private volatile int size;
 
@@ -145,22 +141,14 @@ final class LateWorker extends Worker {
             size = references.size();
         }
 
-        long poll() {
-            if (size == 0) {
-                return Batch.NO_REFERENCE;
-            }
-            synchronized (this) {
-                long reference = references.pollLong();
-                size = references.size();
-                return reference;
-            }
-        }
-
-        synchronized void takeHalf(LongArrayList target) {
-            for (int count = Math.min(MAX_STOLEN_COUNT, (references.size() + 1) / 2); count > 0; count--) {
-                target.addLong(references.pollLong());
+        /** Moves the older half, or as much as fits, to {@code target}, and returns the count. */
+        synchronized int takeHalf(long[] target) {
+            int count = Math.min(target.length, (references.size() + 1) / 2);
+            for (int index = 0; index < count; index++) {
+                target[index] = references.pollLong();
             }
             size = references.size();
+            return count;
         }
     }
 }

@@ -61,12 +61,11 @@ final class OperationRunner {
         prefetcher.load(newestBatch.segmentsById);
     }
 
-    /** Loads the memory of an operation whose parts no other thread is writing. */
-    void prefetchOperation(Batch batch, int operation) {
+    /** Is {@link #addPrefetch} for all accesses of an operation that is ready. */
+    void addOperationPrefetch(Batch batch, int operation) {
         for (int keyIndex = 0; keyIndex < batch.getKeyCount(operation); keyIndex++) {
             addPrefetch(batch, operation + keyIndex, 0);
         }
-        prefetch(batch);
     }
 
     void execute(Batch batch, int operation) {
