@@ -29,6 +29,7 @@
     <module>verification</module>
     <module>cli</module>
     <module>peers</module>
+    <module>stress</module>
     <module>examples</module>
     <module>distribution</module>
   </modules>
