@@ -108,7 +108,7 @@ public final class NamedInventory {
     }
 
     public CompletableFuture<NamedResult<NamedBooking>> getBooking(BookingReference reference) {
-        return readBooking(reference, 0);
+        return readBooking(reference, 0, false);
     }
 
     /** Counts the free seats of all {@code ranges} at one log position. Each range has its own result. */
@@ -206,23 +206,24 @@ public final class NamedInventory {
                 });
     }
 
-    private CompletableFuture<NamedResult<NamedBooking>> readBooking(BookingReference reference, int attempt) {
+    private CompletableFuture<NamedResult<NamedBooking>> readBooking(
+            BookingReference reference, int attempt, boolean refresh) {
         return submitter.submit(new Query.GetBooking(reference), null).thenCompose(result -> {
             if (!result.isAccepted()) {
                 BookingReference current = findReplacementReference(result, attempt);
                 return current != null
-                        ? readBooking(current, attempt + 1)
+                        ? readBooking(current, attempt + 1, refresh)
                         : completedFuture(NamedResult.reject(NamedRejection.from(result.getRejection())));
             }
             Booking booking = result.getValue();
             List<DepartureId> departures =
                     booking.lines().stream().map(BookedLine::departure).toList();
-            return cache.load(departures, attempt > 0).thenCompose(definitions -> {
+            return cache.load(departures, refresh).thenCompose(definitions -> {
                 if (definitions.canDescribe(booking)) {
                     return completedFuture(NamedResult.accept(definitions.describeBooking(booking)));
                 }
                 return attempt + 1 < MAX_ATTEMPTS
-                        ? readBooking(booking.reference(), attempt + 1)
+                        ? readBooking(booking.reference(), attempt + 1, true)
                         : completedFuture(NamedResult.reject(DEFINITION_CHANGED));
             });
         });
