@@ -1,0 +1,42 @@
+# Starting a replica quickly
+
+## Problem
+
+Of the 3 s allowed for a rejoin, 0.9 s passed before the first byte arrived. The first 0.6 s of the transfer then moved
+under 0.2 GB, although later it moved 1.4 GB/s. The machine and the method are those of `rejoin-transfer.md`.
+
+## An AOT cache
+
+The launcher records one for each installation. The training run keeps three replicas and the load generator in one JVM,
+with and without TLS, so the cache covers sources and the leader as well as the recovering replica. Recording took 18 s.
+
+| Milliseconds since the process started | Without the cache (2 runs) | With it (6 runs) |
+|---|---|---|
+| `recovery_started` | 688-734 | 449-571 |
+| `first_byte` | 946-992 | 567-712 |
+| From `log_pulled` to `execution_done` | 68-447 | 0-162 |
+
+Rejected, not built: shipping a cache, since it is valid for one JDK build and one set of jar timestamps; and recording in
+the background after a start, which would leave a stray process competing with the replica.
+
+## What the cache does not hold
+
+A class-load log of a cached start showed what still came from jars or was generated.
+
+- **picocli.** Its class files are version 49, which the cache excludes. On a loaded machine it ran from 0.33 s to 0.98 s
+  of a 1.23 s start. `StartArguments` now parses the usual arguments, and leaves the rest to picocli. Rejected: turning
+  bytecode verification off, and rewriting the library's class version.
+- **A record's `toString`.** `plan` followed `peer_connected` by 47 to 58 ms in every run. The first guess was the 50 ms
+  probe interval. It was the bootstrap of `Gap.toString` for a log line.
+- **`Comparator.comparing`**, whose lambdas are serializable, and pattern switches. The first is gone from this path; the
+  switches remain, at a few milliseconds each.
+
+## The slow first half second
+
+A wall-clock profile of the receiver, on a loaded machine, had two causes.
+
+- Half the samples of background threads waited for the checkpoint writer's lock, which each extent took three times.
+  `ExtentBatch` takes it five times for a whole response.
+- In the next 0.4 s half were in the hash function's `VarHandle` reads, still interpreted. The cached profiles queue
+  about 10 CPU-seconds of C2 compilation at once, and the hash waited among them. `HashWarmUp` now runs it while the network
+  starts.
