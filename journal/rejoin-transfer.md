@@ -27,8 +27,8 @@ in the fifth run.
 - **Pacing cost 1.5 s and bought little.** Every source sat at its floor for 0.6 to 2.2 s, and p99 was still three times
   the normal. The latency came from the open snapshot: in the profile, the sources' workers spent 3.2 CPU-seconds in
   `malloc` for copies of heads. So the first GiB of each source now yields only to 8 times the normal latency, and later
-  bytes to twice the normal, which keeps a long recovery in the background.
-- **One write in flight is too few**, since the thread that fills the next buffer leaves the disk idle. Three are kept.
+  bytes to twice the normal, down to a fifth of the ceiling.
+- **One write in flight was the slowest**, and three the fastest. Three are kept.
 - **The parallel collector changed nothing** outside the spread of these runs.
 - **Serving too early.** In one run the survivors' p99 was 285 ms just after the recovery. The likely cause is that the
   replica accepted clients while dispatched entries were still waiting to execute. It now refuses until it has applied a

@@ -7,15 +7,18 @@ import io.cinnabar.recovery.RecoverySettings;
  * again when it is not, between a floor and a ceiling. Confined to the core thread.
  */
 final class Pacer {
-    private static final double MAX_LATENCY_RATIO = 2;
+    /** Above this ratio a queue is building up, and the rate falls to the floor. */
+    private static final double OVERLOAD_LATENCY_RATIO = 8;
+
+    /** An open snapshot alone can cause this ratio, so the rate falls only to a share of the ceiling. */
+    private static final double RAISED_LATENCY_RATIO = 2;
+
+    private static final double RAISED_LATENCY_RATE_SHARE = 0.2;
 
     /**
-     * An open snapshot raises the latency whatever the rate, so slowing a short transfer only prolongs the disturbance.
-     * The first bytes of a recovery therefore yield only to a queue that builds up; see journal/rejoin-transfer.md.
+     * The bytes of this long at the ceiling yield only to overload, because slowing a short transfer only prolongs its
+     * disturbance. See journal/rejoin-transfer.md.
      */
-    private static final double MAX_INITIAL_LATENCY_RATIO = 8;
-
-    /** The initial bytes are those of this long at the highest rate. */
     private static final double INITIAL_SECONDS = 1;
 
     private static final long ADJUSTMENT_INTERVAL_NANOS = 25_000_000;
@@ -48,9 +51,8 @@ final class Pacer {
         refillNanos = nowNanos;
         if (nowNanos - adjustmentNanos >= ADJUSTMENT_INTERVAL_NANOS) {
             // Latency that rises while nothing is sent has another cause.
-            boolean isDisturbing = isUsedSinceAdjustment && latencyRatio > getMaxLatencyRatio();
-            double factor = isDisturbing ? DECREASE_FACTOR : INCREASE_FACTOR;
-            bytesPerSecond = Math.clamp(bytesPerSecond * factor, minBytesPerSecond, maxBytesPerSecond);
+            double targetRate = isUsedSinceAdjustment ? getTargetRate(latencyRatio) : maxBytesPerSecond;
+            bytesPerSecond = Math.clamp(targetRate, bytesPerSecond * DECREASE_FACTOR, bytesPerSecond * INCREASE_FACTOR);
             adjustmentNanos = nowNanos;
             isUsedSinceAdjustment = availableBytes <= 0;
         }
@@ -80,7 +82,13 @@ final class Pacer {
         sentBytes = 0;
     }
 
-    private double getMaxLatencyRatio() {
-        return sentBytes < maxBytesPerSecond * INITIAL_SECONDS ? MAX_INITIAL_LATENCY_RATIO : MAX_LATENCY_RATIO;
+    private double getTargetRate(double latencyRatio) {
+        if (latencyRatio > OVERLOAD_LATENCY_RATIO) {
+            return minBytesPerSecond;
+        }
+        boolean isYielding = latencyRatio > RAISED_LATENCY_RATIO && sentBytes >= maxBytesPerSecond * INITIAL_SECONDS;
+        return isYielding
+                ? Math.max(minBytesPerSecond, RAISED_LATENCY_RATE_SHARE * maxBytesPerSecond)
+                : maxBytesPerSecond;
     }
 }

@@ -16,7 +16,9 @@ class PacerTests {
     void rateFallsToTheFloorUnderLoadAndRecovers() {
         assertThat(sendForOneSecond(1)).isCloseTo(settings.maxSourceBytesPerSecond(), withinPercentage(5));
         sendForOneSecond(5);
-        assertThat(sendForOneSecond(5)).isCloseTo(settings.minSourceBytesPerSecond(), withinPercentage(5));
+        assertThat(sendForOneSecond(5)).isCloseTo(settings.maxSourceBytesPerSecond() / 5, withinPercentage(5));
+        sendForOneSecond(10);
+        assertThat(sendForOneSecond(10)).isCloseTo(settings.minSourceBytesPerSecond(), withinPercentage(5));
         sendForOneSecond(1);
         assertThat(sendForOneSecond(1)).isCloseTo(settings.maxSourceBytesPerSecond(), withinPercentage(5));
     }
