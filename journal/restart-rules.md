@@ -61,6 +61,18 @@ Wrong at first: the model's fault budget. It was evaluated when the grace period
 exposed *after* the replica had voted no longer counted as hidden, and the model reported false violations. The
 assumption now belongs to the probe or election that relies on the hidden rollback.
 
+## Damage found while running
+
+The durable `DAMAGED` state came after the model, in which every loss of data was also a restart. Its longer wait for a
+release only removes behaviour. But it is entered without a restart, so the restart epoch stayed the same. Added as fault
+kind 8, it gave a violation after 121,000 states: a copy votes and catches up, then the only holder of an entry finds
+damage and answers the same election as a stale replica, which refuses nothing. That is `COPY_IGNORES_RESTARTS` again.
+
+In the code the pre-vote's term check, which the model leaves out, appears to exclude that trace; we have no proof. So
+becoming stale now changes the epoch, and `DAMAGE_KEEPS_EPOCH` is the variant that must fail. The bounded set is safe
+with the new fault kind (1.9 M, 8.5 M and 3.7 M states for rows 1, 2 and 4 above); `--long` was not repeated. The scripted
+test reaches the rule with a copy that has not yet caught up, and loses an entry without the fix.
+
 ## Planted bugs
 
 Twelve one-line bugs were planted in the Java code. The seeded runs (200 seeds) caught five: acknowledging unsynced

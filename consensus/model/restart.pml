@@ -24,7 +24,8 @@
 #define DISK_FAULTS 1
 #endif
 #ifndef FAULT_KINDS
-#define FAULT_KINDS 7 /* a sum of 1 (empty or damaged disk), 2 (copy) and 4 (block-level rollback) */
+/* A sum of 1 (empty or damaged disk), 2 (copy), 4 (block-level rollback) and 8 (damage found while running). */
+#define FAULT_KINDS 15
 #endif
 #ifndef CRASHES
 #define CRASHES 0 /* restarts with an intact disk */
@@ -313,6 +314,21 @@ inline loseData(p) {
     printf("%d has lost data: term=%d log=%d state=%d\n", p, term[p], log[p], state[p])
 }
 
+/*
+ * Damage found while running: no restart, and the term and the vote stay. The repair then discards the log. Discarding
+ * it at once is equivalent, because a stale replica's log decides nothing.
+ */
+inline markDamaged(p) {
+    printf("%d finds damage\n", p);
+    diskFaultCount++;
+    leaveRole(p);
+#ifndef DAMAGE_KEEPS_EPOCH
+    changeEpoch(p);
+#endif
+    setState(p, STALE); joinLog[p] = 0; log[p] = 1;
+    lostData = lostData | BIT(p); rolledBack = rolledBack & ~BIT(p)
+}
+
 #define MAY_PROBE(p, peer) ((state[p] == PROBING || state[p] == COPY) && !HAS(probeAnswers[p], peer))
 inline probe(p, peer) {
     printf("%d probes %d\n", p, peer);
@@ -350,6 +366,7 @@ end:
         use(self); crashCount++; restart(self, STATE_AFTER_CRASH(self))
     }
     :: atomic { MAY_USE(self) && MAY_LOSE_DATA(self) -> use(self); loseData(self) }
+    :: d_step { (FAULT_KINDS & 8) && MAY_USE(self) && MAY_LOSE_DATA(self) -> use(self); markDamaged(self) }
     :: d_step { /* A witness exposes the rollback. */
         (FAULT_KINDS & 1) && HAS(rolledBack, self) ->
         rolledBack = rolledBack & ~BIT(self); leaveRole(self); setState(self, STALE); joinLog[self] = 0

@@ -193,6 +193,8 @@ final class RestartGuard {
     private void becomeStale(DiskState diskState, String reason) {
         isConfirmed = false;
         incarnation = context.createUniqueId();
+        // This replica stops refusing candidates, so its answer must not count in an election that has begun.
+        restartEpoch = context.createUniqueId();
         setStale(diskState, reason);
         if (context.getRole().getRole() != Role.FOLLOWER) {
             context.becomeFollower();

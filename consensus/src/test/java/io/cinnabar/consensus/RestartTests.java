@@ -204,6 +204,32 @@ class RestartTests {
     }
 
     @Test
+    void answerOfAReplicaThatFoundDamageDuringTheElectionDoesNotValidateTheVoteOfACopy() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica holder = cluster.waitUntilStable();
+        TestReplica outdated = cluster.getOthers(List.of(holder)).getFirst();
+        TestReplica restored = cluster.getOthers(List.of(holder)).getLast();
+        cluster.isolate(List.of(outdated));
+        TestDisk copy = restored.disk.createCopy();
+        cluster.commit(holder);
+
+        Predicate<TestCluster.Packet> isVoteRequestToHolder = packet -> packet.to() == holder.id
+                && packet.message() instanceof VoteRequest request
+                && request.phase() == VotePhase.VOTE;
+        cluster.hold(isVoteRequestToHolder);
+        holder.isCatchingUp = true;
+        cluster.restart(holder);
+        cluster.heal();
+        cluster.restart(restored, copy);
+        cluster.runUntil(() -> cluster.isHeld(isVoteRequestToHolder));
+        holder.raft.markDamaged();
+        cluster.deliverHeld(isVoteRequestToHolder);
+        cluster.run(10);
+
+        assertThat(cluster.getLeader()).isNull();
+    }
+
+    @Test
     void intactReplicaAcknowledgesAsSoonAsItsPeersAnswer() {
         TestCluster cluster = new TestCluster(5);
         TestReplica follower =
