@@ -218,6 +218,27 @@ class RecoveryTests {
         assertThat(subject.recovery.getStatus().changedBytes()).isGreaterThan(30_000);
     }
 
+    /** Installing the snapshot clears the host's repair mark, so the damage must be reported after it. */
+    @Test
+    void damageFoundWhileATransferCommitsKeepsItsRepairMark() {
+        missEntries(16, RouteChoice.TRANSFER, 600);
+        subject.commitListener = () -> {
+            subject.commitListener = () -> {};
+            subject.reportDamage(new IllegalStateException("injected"));
+            subject.recovery.requestRepair();
+        };
+        restartUnderLoad();
+
+        cluster.runUntil(() -> subject.installCount == 1);
+        assertThat(subject.damageCount).isPositive();
+        assertThat(subject.isMarkedForRepair).isTrue();
+        assertThat(subject.isRecovering()).isTrue();
+
+        cluster.verifyConvergence();
+        assertThat(subject.installCount).isEqualTo(2);
+        assertThat(subject.isMarkedForRepair).isFalse();
+    }
+
     @Test
     void damagedCheckpointIsRepairedFromPeers() {
         missEntries(15, RouteChoice.REPLAY, 0);

@@ -35,7 +35,11 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     double linkBytesPerMillisecond = Double.POSITIVE_INFINITY;
     int installCount;
     int damageCount;
+    boolean isMarkedForRepair;
     int overtakingCommandCount;
+
+    /** Runs before each core task while a transfer has stored its checkpoint, but not yet installed it. */
+    Runnable commitListener = () -> {};
 
     private final TestCluster cluster;
     private final int replicaId;
@@ -66,6 +70,9 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
         queues.add(backgroundQueue);
         Executor coreQueue = createSerialExecutor();
         core = task -> coreQueue.execute(() -> {
+            if (getCheckpointIndex() > commitIndex) {
+                commitListener.run();
+            }
             task.run();
             recovery.poll();
         });
@@ -232,6 +239,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     @Override
     public void installSnapshot(long sourceTerm, LogPoint point) {
         installCount++;
+        isMarkedForRepair = false;
         commitIndex = point.index();
         syncedIndex = point.index();
         lastIndexBySequence.clear();
@@ -273,6 +281,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     @Override
     public void reportDamage(RuntimeException damage) {
         damageCount++;
+        isMarkedForRepair = true;
     }
 
     @Override
