@@ -34,7 +34,7 @@ disks, or crash in writes.
 | With that fix, a replica between two disagreeing peers repeated its transfer until they had discarded the log that would have broken the tie. | 1 of 30,000 | The log stays leased until the digest is agreed, and a tie leads to a replay at once. | `replicaReplaysWhenItsTwoPeersDisagreeAndSoBreaksTheTie` |
 | One ReadIndex round with more batches than the engine had room for stopped the replica. A read burst could stop them all. | 3 of 25,000 | Capacity is checked per batch. | `readsBeyondTheEnginesCapacityWaitForIt` |
 | A damaged replica reported the highest commit index but could supply neither entry nor state. All others transferred from each other forever, and none campaigned. | 1 of 8,000 | A replica under repair reports no log, and a transfer needs a source that is ahead. | `damagedReplicaThatKnowsTheHighestCommitIndexBlocksNoElection` |
-| Damage found while a transfer was committing lost its mark to that transfer's snapshot. | Reading the code | It is reported again. | none |
+| Damage found while a transfer was committing lost its mark to that transfer's snapshot. | Reading the code | It is reported again. | `damageFoundWhileATransferCommitsKeepsItsRepairMark` |
 
 ## Failures that changed the simulator instead
 
@@ -45,6 +45,22 @@ disks, or crash in writes.
 - Old metadata restored in place beside a diverged checkpoint undoes the detection. That is a new undetected divergence
   beside other faults, so it is excluded for the same reason.
 - A read error is treated as damage by design, so it counts toward the minority of data faults.
+
+### Independent check of these changes
+
+The question for each was whether the simulator still rejects everything that [the guarantees](../docs/guarantees.md)
+forbid.
+
+| Change | Verdict | Reason and consequence |
+|---|---|---|
+| A wrapped I/O error is an intended stop | Right, but too wide | The stop is right. But the check accepted any exception around an injected error, and any `DamagedFileException` that quoted one, so damage that escaped its repair would have passed. It now unwraps only `UncertainCommitException`, and never accepts damage. |
+| Wrong executions only in a healthy cluster | Accepted | The guarantees assume that replicas stop or lose data, not that they compute wrongly. Detecting that is an addition whose limits the manual states. After the detection, all faults apply again. |
+| No old metadata over a diverged checkpoint | Accepted | It needs a wrong execution too. Old metadata over a checkpoint with flipped bits, which the guarantees do cover, is still injected. |
+| A read error is a data fault | Rejected: it hid a defect | The injected error fails one read and loses nothing. Yet one such error in a checkpoint file, or a failure to open it, durably marked the replica as damaged. On a majority, for example while all load after a power loss, that would stop sales until an operator forced a vote, with every disk intact. |
+
+A checkpoint read is now damage only if it fails twice, and a failed open stops the process. The simulator injects single
+read errors on any number of replicas again, under `NO_UNEXPLAINED_DAMAGE`; only a repeated one is a data fault. With the
+retry removed, five of the six cases of `singleReadErrorOnEveryReplicaIsNotDamage` fail. With it, seeds 1 to 4,000 pass.
 
 ## Planted bugs
 

@@ -194,7 +194,7 @@ public final class CheckpointStore implements AutoCloseable {
             }
             fileSystem.syncDirectory();
         } catch (StorageException e) {
-            throw new IllegalStateException("the content of file=" + fileSystem.getPath(name) + " is uncertain", e);
+            throw new UncertainCommitException(fileSystem.getPath(name), e);
         }
         return checkpoint;
     }

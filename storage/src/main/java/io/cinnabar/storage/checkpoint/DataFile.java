@@ -16,6 +16,7 @@ final class DataFile {
     static final int HEADER_BYTES = 16;
 
     private static final int MAGIC = 0x44424e43; // "CNBD"
+    private static final int MAX_READ_ATTEMPTS = 2;
     private static final String NAME_PREFIX = "checkpoint-";
     private static final String NAME_SUFFIX = ".data";
 
@@ -97,18 +98,9 @@ final class DataFile {
         }
     }
 
-    /** Reads without verifying. An I/O error counts as damage, since the remedy is the same. */
+    /** Reads without verifying. A failure to open the file is not damage: its cause may be a limit or a permission. */
     void read(long position, byte[] target, int byteCount) {
-        try {
-            getHandle().readFully(position, target, 0, byteCount);
-        } catch (DamagedFileException e) {
-            isDamaged = true;
-            throw e;
-        } catch (StorageException e) {
-            DamagedFileException damage = reportDamage(position, String.valueOf(e.getMessage()));
-            damage.initCause(e);
-            throw damage;
-        }
+        readWithRetry(getHandle(), position, target, byteCount);
     }
 
     /** Marks the file as damaged and returns the exception to throw. */
@@ -122,6 +114,25 @@ final class DataFile {
         if (openHandle != null) {
             handle = null;
             openHandle.close();
+        }
+    }
+
+    /** An I/O error is damage only if it recurs, because damage takes the replica out of every quorum. */
+    private void readWithRetry(FileHandle source, long position, byte[] target, int byteCount) {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                source.readFully(position, target, 0, byteCount);
+                return;
+            } catch (DamagedFileException e) {
+                isDamaged = true;
+                throw e;
+            } catch (StorageException e) {
+                if (attemptCount == MAX_READ_ATTEMPTS) {
+                    DamagedFileException damage = reportDamage(position, String.valueOf(e.getMessage()));
+                    damage.initCause(e);
+                    throw damage;
+                }
+            }
         }
     }
 
@@ -140,7 +151,7 @@ final class DataFile {
             byte[] expectedHeader = new byte[HEADER_BYTES];
             byte[] header = new byte[HEADER_BYTES];
             encodeHeader(expectedHeader);
-            openHandle.readFully(0, header, 0, HEADER_BYTES);
+            readWithRetry(openHandle, 0, header, HEADER_BYTES);
             if (!Arrays.equals(header, expectedHeader)) {
                 throw reportDamage(0, "invalid header");
             }

@@ -52,6 +52,7 @@ public final class MemoryFileSystem implements FileSystem {
     private int processNumber;
     private int openHandleCount;
     private boolean isCrashed;
+    private boolean isReadFailureRepeated;
     private boolean isLocked;
     private boolean hasLostSyncedData;
 
@@ -77,9 +78,10 @@ public final class MemoryFileSystem implements FileSystem {
         failureOperation = operationCount + successCount;
     }
 
-    /** Lets {@code successCount} reads succeed and fails the next with EIO. */
-    public synchronized void failReadAfter(long successCount) {
+    /** Lets {@code successCount} reads succeed and fails the next with EIO, and its retry too if {@code isRepeated}. */
+    public synchronized void failReadAfter(long successCount, boolean isRepeated) {
         readsBeforeFailure = successCount;
+        isReadFailureRepeated = isRepeated;
     }
 
     /** Fails with EIO the next sync of a file whose name starts with {@code namePrefix}. */
@@ -366,7 +368,10 @@ public final class MemoryFileSystem implements FileSystem {
             synchronized (MemoryFileSystem.this) {
                 checkOpen("read");
                 if (readsBeforeFailure != NEVER && readsBeforeFailure-- == 0) {
-                    hasLostSyncedData = true;
+                    if (isReadFailureRepeated) {
+                        hasLostSyncedData = true;
+                        failReadAfter(0, false);
+                    }
                     throw createFailure("read", name, "Input/output error");
                 }
                 return file.read(position, target);

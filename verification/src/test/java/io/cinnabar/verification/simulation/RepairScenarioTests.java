@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas whose state is damaged or has diverged. */
 class RepairScenarioTests {
@@ -121,6 +122,23 @@ class RepairScenarioTests {
             scenario.startAll();
             scenario.checkPurchased(purchase);
             assertThat(victims).allMatch(victim -> victim.getStatus().repairCount() == 0);
+        }
+    }
+
+    /** The error hits the log, which stops the process, or the loading checkpoint, which repeats the read. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void singleReadErrorOnEveryReplicaIsNotDamage(int successCount) {
+        try (Scenario scenario = new Scenario(3, RARE_CHECKPOINTS)) {
+            Command.Buy purchase = scenario.buySeat(scenario.getLeader(), 0);
+            scenario.storeCheckpoint();
+            scenario.getMachines().forEach(SimulatedMachine::losePower);
+            scenario.startAll();
+            scenario.getMachines().forEach(machine -> machine.getDisk().failReadAfter(successCount, false));
+            scenario.runMillis(5000);
+
+            scenario.startAll();
+            scenario.checkPurchased(purchase);
         }
     }
 

@@ -8,6 +8,8 @@ import io.cinnabar.server.replica.Replica;
 import io.cinnabar.server.replica.ReplicaEnvironment;
 import io.cinnabar.server.replica.ReplicaStorage;
 import io.cinnabar.server.replica.RequestBatch;
+import io.cinnabar.storage.checkpoint.UncertainCommitException;
+import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.storage.file.StorageException;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
@@ -281,10 +283,11 @@ public final class SimulatedMachine {
     }
 
     private void handleFailure(RuntimeException failure) {
-        Throwable cause = failure.getCause() instanceof StorageException ? failure.getCause() : failure;
-        String message = String.valueOf(cause.getMessage());
+        Throwable cause = failure instanceof UncertainCommitException ? failure.getCause() : failure;
+        String message = String.valueOf(cause);
         boolean isIoError = message.endsWith("Input/output error");
         if (!(cause instanceof StorageException exception)
+                || cause instanceof DamagedFileException
                 || !(isIoError || message.endsWith("No space left on device"))) {
             throw new Violation(
                     Invariant.NO_UNEXPECTED_EXCEPTION, "replicaId=%d threw %s".formatted(getId(), failure), failure);

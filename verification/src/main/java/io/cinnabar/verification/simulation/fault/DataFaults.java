@@ -145,15 +145,17 @@ final class DataFaults {
         }
     }
 
-    /** A replica takes an unreadable sector for damage. */
-    void failRead(SimulatedMachine machine) {
+    /** A single read error loses no data, so any replica may have one. A repeated one is an unreadable sector. */
+    void failRead(SimulatedMachine machine, boolean isRepeated) {
         if (context.random().nextBoolean()) {
             machine.kill();
         }
-        context.trace("replica %d: fail a read", machine.getId());
+        context.trace("replica %d: fail a read, isRepeated=%b", machine.getId(), isRepeated);
         context.counters().increment(Counter.READ_ERRORS);
-        machine.getDisk().failReadAfter(context.drawLogUniform(1, 64) - 1);
-        getVictim(machine).hasLatentDamage = true;
+        machine.getDisk().failReadAfter(context.drawLogUniform(1, 64) - 1, isRepeated);
+        if (isRepeated) {
+            getVictim(machine).hasLatentDamage = true;
+        }
     }
 
     void corruptState(SimulatedMachine machine) {

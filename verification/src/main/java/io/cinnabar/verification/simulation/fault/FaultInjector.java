@@ -40,6 +40,7 @@ public final class FaultInjector {
         CHECKPOINT_REQUEST,
         IO_ERROR,
         READ_ERROR,
+        UNREADABLE_SECTOR,
         FULL_DISK,
         CLOCK_JUMP,
         BIT_FLIP,
@@ -187,7 +188,11 @@ public final class FaultInjector {
                 machine.setWallOffsetMillis(
                         (random.nextBoolean() ? 1 : -1) * context.drawLogUniform(1, MAX_CLOCK_JUMP_MILLIS));
             }
-            case BIT_FLIP, READ_ERROR, ERASURE, RESTORE, DIVERGENCE -> injectDataFault(fault, machine);
+            case READ_ERROR -> {
+                dataFaults.failRead(machine, false);
+                scheduleStart(machine);
+            }
+            case BIT_FLIP, UNREADABLE_SECTOR, ERASURE, RESTORE, DIVERGENCE -> injectDataFault(fault, machine);
             case PAUSE, EXECUTOR_STALL, CRASH, DRAIN, LEADERSHIP_TRANSFER -> {
                 if (machine.isRunning()) {
                     injectProcessFault(fault, machine);
@@ -230,7 +235,7 @@ public final class FaultInjector {
                     machine.kill(); // A restart reads the files before the scrubber does.
                 }
             }
-            case READ_ERROR -> dataFaults.failRead(machine);
+            case UNREADABLE_SECTOR -> dataFaults.failRead(machine, true);
             case ERASURE -> dataFaults.eraseDisk(machine);
             case RESTORE -> restoreDisk(machine);
             default -> {
