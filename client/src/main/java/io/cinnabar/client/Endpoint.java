@@ -21,8 +21,15 @@ final class Endpoint {
     private static final Backoff BACKOFF =
             new Backoff(TimeUnit.MILLISECONDS.toNanos(2), TimeUnit.MILLISECONDS.toNanos(250));
 
-    private static final long MIN_WINDOW_BYTES = 16 * 1024;
-    private static final int WINDOW_GROWTH_DIVISOR = 16;
+    private static final long MIN_WINDOW_BYTES = 128 * 1024;
+    private static final int WINDOW_GROWTH_DIVISOR = 4;
+    private static final int LATENCY_SAMPLE_COUNT = 16;
+
+    /** A latency this old is measured again, so that a replica that was slow is not avoided for ever. */
+    private static final long MAX_LATENCY_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** This many requests in flight double a replica's cost, which spreads a heavy load over the slower ones too. */
+    private static final double SPREAD_REQUEST_COUNT = 512;
 
     /** Each state but {@link #SERVING} and {@link #CLOSING} ends at {@link #stateEndNanos} at the latest. */
     enum State {
@@ -61,6 +68,8 @@ final class Endpoint {
     private int nextFrameId = 1;
     private int inFlightCount;
     private long inFlightBytes;
+    private long latencyNanos;
+    private long latencyExpiryNanos;
 
     /** The bytes in flight that the replica is expected to admit. Sending more would only be refused and sent again. */
     private long windowBytes = Frame.MAX_IN_FLIGHT_BYTES;
@@ -94,14 +103,27 @@ final class Endpoint {
         windowBytes = Math.max(MIN_WINDOW_BYTES, Math.min(windowBytes, inFlightBytes));
     }
 
-    void recordResults(Batch batch) {
+    void recordResults(Attempt attempt, long nowNanos) {
         consecutiveFailureCount = 0;
-        windowBytes =
-                Math.min(Frame.MAX_IN_FLIGHT_BYTES, windowBytes + 1 + batch.payload.length / WINDOW_GROWTH_DIVISOR);
+        long sampleNanos = nowNanos - attempt.sendNanos();
+        // One sample stands for all the time in which the replica was not used.
+        latencyNanos += (sampleNanos - latencyNanos) / (nowNanos >= latencyExpiryNanos ? 1 : LATENCY_SAMPLE_COUNT);
+        latencyExpiryNanos = nowNanos + MAX_LATENCY_AGE_NANOS;
+        windowBytes = Math.min(
+                Frame.MAX_IN_FLIGHT_BYTES, windowBytes + 1 + attempt.batch().payload.length / WINDOW_GROWTH_DIVISOR);
     }
 
-    int getInFlightCount() {
-        return inFlightCount;
+    /**
+     * Returns how unattractive this replica is for the next batch. The leader is normally the fastest, because it need
+     * not forward. An attempt that is overdue counts at once, so a stalled replica gets no more.
+     */
+    double estimateCost(long nowNanos) {
+        Attempt oldest = findOldestAttempt();
+        if (oldest == null) {
+            return nowNanos >= latencyExpiryNanos ? 0 : latencyNanos;
+        }
+        long expectedNanos = Math.max(latencyNanos, (nowNanos - oldest.sendNanos()) / 2);
+        return (1 + expectedNanos) * (1 + inFlightCount / SPREAD_REQUEST_COUNT);
     }
 
     boolean hasAttemptOf(Batch batch) {

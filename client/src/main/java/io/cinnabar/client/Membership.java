@@ -82,16 +82,16 @@ final class Membership {
                 .toList();
     }
 
-    /** Picks the least busy serving replica, so that a slow one gets less; equally busy ones take turns. */
+    /** Picks the serving replica with the lowest cost; equal ones take turns. */
     @Nullable
-    Endpoint chooseEndpoint(Batch batch) {
+    Endpoint chooseEndpoint(Batch batch, long nowNanos) {
         Endpoint best = null;
         for (int step = 1; step <= endpoints.size(); step++) {
             Endpoint endpoint = endpoints.get((rotationIndex + step) % endpoints.size());
             if (endpoint.state == State.SERVING
                     && endpoint.hasCapacity()
                     && !endpoint.hasAttemptOf(batch)
-                    && (best == null || endpoint.getInFlightCount() < best.getInFlightCount())) {
+                    && (best == null || endpoint.estimateCost(nowNanos) < best.estimateCost(nowNanos))) {
                 best = endpoint;
             }
         }

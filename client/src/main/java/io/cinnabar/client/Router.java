@@ -189,7 +189,7 @@ final class Router {
             logClock.observe(reader.readLong(), nowNanos);
             BitSet skipped = batch.findSkippedReads(reader);
             endpoint.removeAttempt(attempt);
-            endpoint.recordResults(batch);
+            endpoint.recordResults(attempt, nowNanos);
             attemptTimeout.recordLatency(nowNanos - attempt.sendNanos());
             finishExcept(batch, skipped, nowNanos);
             batch.completeWithResults(reader);
@@ -332,7 +332,7 @@ final class Router {
     }
 
     private boolean trySend(Batch batch, long nowNanos) {
-        Endpoint endpoint = membership.chooseEndpoint(batch);
+        Endpoint endpoint = membership.chooseEndpoint(batch, nowNanos);
         if (endpoint != null) {
             send(endpoint, batch, nowNanos);
         }
