@@ -13,6 +13,7 @@ import io.cinnabar.server.config.ServerConfiguration;
 import io.cinnabar.server.http.HttpSettings;
 import io.cinnabar.server.replica.MaintenanceSettings;
 import io.cinnabar.server.replica.ReplicaSettings;
+import io.cinnabar.server.runtime.JavaHeapPrefaulter;
 import io.cinnabar.storage.log.LogSettings;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -67,6 +68,7 @@ public final class StartCommand implements Callable<Integer> {
         LogLayout.selectFormat(logFormat, replica.replicaId);
         Server server = startServer();
         server.startHttp(HttpSettings.DEFAULT);
+        JavaHeapPrefaulter.start();
         // The disk is consistent at every instant, so the process ends without freeing anything.
         server.getFailure().thenRun(() -> Runtime.getRuntime().halt(ExitCode.SOFTWARE));
         Runtime.getRuntime().addShutdownHook(new Thread(server::drain, "shutdown"));

@@ -1,0 +1,21 @@
+package io.cinnabar.server.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.server.runtime.JavaHeapPrefaulter.AddressRange;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class JavaHeapPrefaulterTests {
+    @Test
+    void findsOnlyTheCommittedHeap() {
+        List<String> mappings = List.of(
+                "2e000000-2e400000 rw-p 00000000 00:00 0 ",
+                "80000000-b0000000 rw-p 00000000 00:00 0 ",
+                "b0000000-100000000 ---p 00000000 00:00 0 ",
+                "7f0000000000-7f0040000000 rw-p 00000000 00:00 0 ");
+
+        assertThat(JavaHeapPrefaulter.findHeapRanges(mappings))
+                .containsExactly(new AddressRange(0x80000000L, 0xb0000000L));
+    }
+}
