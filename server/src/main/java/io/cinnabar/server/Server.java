@@ -93,6 +93,7 @@ public final class Server implements AutoCloseable {
             closeActions.remove(closeStorage);
             closeActions.addLast(replica::close);
             threads.startTimer(replica::tick);
+            threads.setExpectedCopyBytes(replica::getExpectedCopyBytes);
             monitor = new ReplicaMonitor(
                     replica, transport, replicaId, configuration.cluster().getReplicaCount());
             transport.start(replica.getPeerListener(monitor::receiveMessage));

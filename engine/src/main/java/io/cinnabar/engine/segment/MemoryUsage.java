@@ -7,8 +7,10 @@ package io.cinnabar.engine.segment;
  * @param detailsBytes the lengths of all details, resident or not
  * @param nonResidentBytes the details prefixes that a {@link DetailsLoader} may still be asked for
  * @param allocatedBytes native memory, including spare capacity and what snapshots retain
+ * @param copiedBytes the copies of heads that snapshots retain
  */
-public record MemoryUsage(long mutableBytes, long detailsBytes, long nonResidentBytes, long allocatedBytes) {
+public record MemoryUsage(
+        long mutableBytes, long detailsBytes, long nonResidentBytes, long allocatedBytes, long copiedBytes) {
     public long getStateBytes() {
         return mutableBytes + detailsBytes;
     }

@@ -19,6 +19,7 @@ public final class SegmentMemory {
     private final Runnable deallocator;
     private final AtomicInteger userCount = new AtomicInteger();
     private final LongAdder allocatedBytes = new LongAdder();
+    private final LongAdder copiedBytes = new LongAdder();
     private final LongAdder mutableBytes = new LongAdder();
     private final LongAdder detailsBytes = new LongAdder();
     private final LongAdder nonResidentBytes = new LongAdder();
@@ -56,7 +57,12 @@ public final class SegmentMemory {
     }
 
     public MemoryUsage getUsage() {
-        return new MemoryUsage(mutableBytes.sum(), detailsBytes.sum(), nonResidentBytes.sum(), allocatedBytes.sum());
+        return new MemoryUsage(
+                mutableBytes.sum(),
+                detailsBytes.sum(),
+                nonResidentBytes.sum(),
+                allocatedBytes.sum(),
+                copiedBytes.sum());
     }
 
     int getPartCount() {
@@ -78,6 +84,10 @@ public final class SegmentMemory {
 
     void addNonResidentBytes(long delta) {
         nonResidentBytes.add(delta);
+    }
+
+    void addCopiedBytes(long delta) {
+        copiedBytes.add(delta);
     }
 
     long allocate(long key, long capacity) {

@@ -27,6 +27,7 @@ public final class SegmentVersion implements SegmentState {
         this.detailsLengths = new int[allDetails.size()];
         this.cachedHash = segment.getCachedHash();
         segment.writeHead(null, address);
+        memory.addCopiedBytes(length);
         for (int index = 0; index < detailsLengths.length; index++) {
             detailsLengths[index] = allDetails.get(index).getLength();
         }
@@ -80,6 +81,7 @@ public final class SegmentVersion implements SegmentState {
     public void release() {
         if (--referenceCount == 0) {
             memory.free(key, address, length);
+            memory.addCopiedBytes(-length);
             allDetails.forEach(Details::release);
         }
     }

@@ -196,6 +196,11 @@ public final class Replica implements RequestHandler, AutoCloseable {
         return logTime;
     }
 
+    /** Returns how much more memory the next or the current snapshot is likely to need. */
+    public long getExpectedCopyBytes() {
+        return state.getExpectedCopyBytes();
+    }
+
     /** Refuses new requests, and runs {@code listener} once the others are answered and another replica leads. */
     public void drain(Runnable listener) {
         core.execute(() -> drainListener = listener);

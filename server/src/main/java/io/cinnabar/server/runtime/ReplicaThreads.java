@@ -10,6 +10,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /** The real threads behind {@link ReplicaExecutors}. */
@@ -27,6 +28,7 @@ public final class ReplicaThreads implements AutoCloseable {
     private final List<SerialExecutor> serialExecutors = new ArrayList<>();
     private final ThreadPoolExecutor background;
     private final ReplicaExecutors executors;
+    private volatile LongSupplier expectedCopyBytes = () -> 0;
     private volatile boolean isClosed;
 
     public ReplicaThreads(int workerCount, Thread.UncaughtExceptionHandler failureHandler) {
@@ -52,6 +54,11 @@ public final class ReplicaThreads implements AutoCloseable {
 
     public ReplicaExecutors getExecutors() {
         return executors;
+    }
+
+    /** Keeps that many more bytes prefaulted, for the burst of copies that follows a snapshot. */
+    public void setExpectedCopyBytes(LongSupplier supplier) {
+        expectedCopyBytes = supplier;
     }
 
     /** Runs {@code tick} every few milliseconds until closed. */
@@ -80,7 +87,8 @@ public final class ReplicaThreads implements AutoCloseable {
     private void prefaultState() {
         NativeHeap heap = NativeHeap.SHARED;
         while (!isClosed) {
-            if (!heap.prefault(Math.min(heap.getFootprintBytes() / 8, MAX_RESERVE_BYTES))) {
+            long growthBytes = Math.min(heap.getFootprintBytes() / 8, MAX_RESERVE_BYTES);
+            if (!heap.prefault(growthBytes + expectedCopyBytes.getAsLong())) {
                 LockSupport.parkNanos(PREFAULT_INTERVAL_NANOS);
             }
         }
