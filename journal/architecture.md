@@ -1,6 +1,6 @@
 # Decisions that shape every module
 
-These were made before any measurement, from the arithmetic in `research.md`.
+These were made before any measurement, from [the research](research.md).
 
 ## The segment is a departure, and its parts are the unit of conflict
 

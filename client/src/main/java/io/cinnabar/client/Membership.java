@@ -101,7 +101,7 @@ final class Membership {
         return best;
     }
 
-    /** Returns a failure that waiting will not cure, such as a refused token, if every endpoint has failed. */
+    /** Returns a failure that is not transient, such as a refused token, if every endpoint has failed. */
     @Nullable
     Failure findPermanentFailure() {
         Failure permanent = null;

@@ -200,7 +200,7 @@ final class RaftContext {
 
     void becomeFollower(long campaignDelayMillis) {
         if (role instanceof Leader) {
-            LOGGER.info("Replica {} is no longer the leader, term={}", replicaId, metadata.getTerm());
+            LOGGER.info("replicaId={} is no longer the leader, term={}", replicaId, metadata.getTerm());
         }
         role = new Follower(this, campaignDelayMillis);
     }
@@ -237,7 +237,7 @@ final class RaftContext {
 
     void becomeLeader(LogClock clock) {
         LOGGER.info(
-                "Replica {} is the leader, term={} lastIndex={}", replicaId, metadata.getTerm(), log.getLastIndex());
+                "replicaId={} is the leader, term={} lastIndex={}", replicaId, metadata.getTerm(), log.getLastIndex());
         leaderlessElectionCount = 0;
         guard.confirm();
         role = new Leader(this, clock);

@@ -27,7 +27,7 @@ public record RaftSettings(
         int maxCacheBytes) {
     private static final int MIB = 1024 * 1024;
 
-    public static final RaftSettings DEFAULTS =
+    public static final RaftSettings DEFAULT =
             new RaftSettings(50, 500, 200, 200, 100, MIB, 8 * MIB, 16 * MIB, 8 * MIB, 64 * MIB);
 
     public RaftSettings {

@@ -167,7 +167,7 @@ final class RestartGuard {
         isConfirmed = true;
         if (metadata.getDiskState() != DiskState.INTACT) {
             LOGGER.info(
-                    "Replica {} has caught up and trusts its disk again, term={}",
+                    "replicaId={} has caught up and trusts its disk again, term={}",
                     context.replicaId,
                     metadata.getTerm());
             restoreCounter();
@@ -202,7 +202,7 @@ final class RestartGuard {
     }
 
     private void setStale(DiskState diskState, String reason) {
-        LOGGER.warn("Replica {} does not trust its disk until it has caught up: {}", context.replicaId, reason);
+        LOGGER.warn("replicaId={} does not trust its disk until it has caught up: {}", context.replicaId, reason);
         metadata.setDiskState(diskState);
     }
 

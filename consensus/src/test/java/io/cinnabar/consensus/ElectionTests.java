@@ -32,7 +32,7 @@ class ElectionTests {
     })
     void failoverTakesOneElection(int replicaCount, int delayMillis, boolean isDisconnected, int maxGapMillis) {
         for (int seed = 0; seed < 50; seed++) {
-            TestCluster cluster = new TestCluster(replicaCount, seed, RaftSettings.DEFAULTS);
+            TestCluster cluster = new TestCluster(replicaCount, seed, RaftSettings.DEFAULT);
             cluster.delayMillis = delayMillis;
             cluster.jitterMillis = 2;
             cluster.replicas.forEach(replica -> replica.syncMillis = 5);
@@ -103,7 +103,7 @@ class ElectionTests {
 
     @Test
     void leaderWhoseDiskStallsTransfersLeadership() {
-        TestCluster cluster = new TestCluster(3, 1, RaftSettings.DEFAULTS.withMemoryScale(1_000));
+        TestCluster cluster = new TestCluster(3, 1, RaftSettings.DEFAULT.withMemoryScale(1_000));
         TestReplica leader = cluster.waitUntilStable();
         leader.syncMillis = Integer.MAX_VALUE;
 

@@ -30,7 +30,7 @@ final class RandomFaultRun {
         random = new SplittableRandom(seed);
         int replicaCount = List.of(1, 3, 3, 3, 5, 5, 5, 7).get(random.nextInt(8));
         minoritySize = replicaCount / 2;
-        cluster = new TestCluster(replicaCount, seed, RaftSettings.DEFAULTS.withMemoryScale(200 << random.nextInt(8)));
+        cluster = new TestCluster(replicaCount, seed, RaftSettings.DEFAULT.withMemoryScale(200 << random.nextInt(8)));
         cluster.delayMillis = 1 + random.nextInt(10);
         cluster.jitterMillis = random.nextInt(20);
         cluster.duplicationRate = 0.05;

@@ -11,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReplicationTests {
-    private static final RaftSettings SMALL = RaftSettings.DEFAULTS.withMemoryScale(10_000);
+    private static final RaftSettings SMALL = RaftSettings.DEFAULT.withMemoryScale(10_000);
     private static final byte[] PAYLOAD = new byte[1_000];
 
     @Test

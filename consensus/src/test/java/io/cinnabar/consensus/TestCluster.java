@@ -47,7 +47,7 @@ final class TestCluster {
     private long proposalCount;
 
     TestCluster(int replicaCount) {
-        this(replicaCount, 1, RaftSettings.DEFAULTS);
+        this(replicaCount, 1, RaftSettings.DEFAULT);
     }
 
     TestCluster(int replicaCount, long seed, RaftSettings settings) {

@@ -1,7 +1,7 @@
 package io.cinnabar.peers;
 
 import io.cinnabar.benchmark.system.Session;
-import io.cinnabar.benchmark.system.SystemUnderTest;
+import io.cinnabar.benchmark.system.SystemUnderTests;
 import io.cinnabar.localcluster.ReplicaProcess;
 import io.cinnabar.peers.client.BatchConnection;
 import io.cinnabar.peers.client.BatchingSession;
@@ -17,7 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** A peer as the benchmark sees it: only its leader answers, through one connection for each session. */
-public abstract class PeerSystem implements SystemUnderTest {
+public abstract class PeerSystem implements SystemUnderTests {
     private final PeerCluster cluster;
     private final BatchingSettings batching;
     private final ExecutorService executor = Executors.newCachedThreadPool(

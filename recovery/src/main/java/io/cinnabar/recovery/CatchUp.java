@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 final class CatchUp implements Transfer.Listener {
-    private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(CatchUp.class);
 
     /** After this many consecutive failed transfers, a possible replay is preferred whatever it costs. */
     private static final int MAX_TRANSFER_FAILURES = 2;
@@ -214,7 +214,7 @@ final class CatchUp implements Transfer.Listener {
 
     @Override
     public void onTransferFailed(String reason, @Nullable RuntimeException cause) {
-        LOG.warn("The state transfer failed and will be planned again: {}", reason);
+        LOGGER.warn("the state transfer failed and will be planned again: {}", reason);
         transferFailureCount += transfer != null && transfer.isDisputed() ? MAX_TRANSFER_FAILURES : 1;
         // A hash mismatch may come from a wrong prefix in the local checkpoint as well as from a peer.
         isCheckpointTrusted &= !(cause instanceof DamagedSegmentException) && !isRepairDeferred;
@@ -259,8 +259,8 @@ final class CatchUp implements Transfer.Listener {
             return;
         }
         // A record's first toString takes 50 ms, so the gap is logged by its fields.
-        LOG.info(
-                "Catching up by route={} from commitIndex={}: replayBytes={} missedLogBytes={} transferBytes={}",
+        LOGGER.info(
+                "catching up by route={} from commitIndex={}: replayBytes={} missedLogBytes={} transferBytes={}",
                 route,
                 host.getCommitIndex(),
                 gap.getReplayBytes(),

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * catch up. Confined to the core thread, except {@link #receive}. Call {@link #poll} after each batch of core tasks.
  */
 public final class Recovery implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
 
     /** Details that would load in this long at the paced rate are not paced. */
     private static final int UNPACED_DETAILS_SECONDS = 4;
@@ -117,8 +117,8 @@ public final class Recovery implements AutoCloseable {
                 Message message = MessageCodec.decode(frame);
                 context.core().execute(() -> handleMessage(peerId, message));
             }
-        } catch (MalformedMessageException exception) {
-            LOG.warn("Dropped a message from replica {}: {}", peerId, exception.getMessage());
+        } catch (MalformedMessageException e) {
+            LOGGER.warn("dropped a message from peerId={}: {}", peerId, e.getMessage());
         }
     }
 
@@ -147,8 +147,8 @@ public final class Recovery implements AutoCloseable {
             if (requesterId != context.replicaId() && requesterId >= 1 && requesterId <= context.replicaCount()) {
                 snapshotLeases.open(requesterId, marker.sessionId());
             }
-        } catch (MalformedMessageException exception) {
-            LOG.warn("Ignored the snapshot marker at index={}: {}", entry.index(), exception.getMessage());
+        } catch (MalformedMessageException e) {
+            LOGGER.warn("ignored the snapshot marker at index={}: {}", entry.index(), e.getMessage());
         }
     }
 

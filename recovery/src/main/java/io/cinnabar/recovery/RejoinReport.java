@@ -9,7 +9,7 @@ import org.slf4j.LoggerFactory;
 
 /** What the current or latest rejoin did. A rejoin may consist of several plans. Confined to the core thread. */
 final class RejoinReport {
-    private static final Logger LOG = LoggerFactory.getLogger(RejoinReport.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(RejoinReport.class);
 
     private final SourceSet sources;
     private final Timeline timeline;
@@ -54,8 +54,8 @@ final class RejoinReport {
 
     void finish() {
         isOpen = false;
-        LOG.info(
-                "Rejoined: route={} bytesByReplica={} changedBytes={} millis: {}",
+        LOGGER.info(
+                "rejoined: route={} bytesByReplica={} changedBytes={} millis: {}",
                 getRouteName(),
                 sources.getReceivedBytesByReplica(),
                 changedBytes,

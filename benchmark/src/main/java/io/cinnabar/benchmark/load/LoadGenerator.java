@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
-/** One thread for each of a workload's sellers and, once reads are wanted, as many for those. Not thread-safe. */
+/** One thread for each of a workload's sellers and, once reads are enabled, as many for those. Not thread-safe. */
 public final class LoadGenerator implements AutoCloseable {
     private static final int MAX_PRELOAD_IN_FLIGHT_COUNT = 8192;
     private static final int MAX_PRELOAD_IN_FLIGHT_BYTES = 4 << 20;

@@ -3,7 +3,7 @@ package io.cinnabar.benchmark.rejoin;
 import io.cinnabar.benchmark.metrics.EpochClock;
 import io.cinnabar.benchmark.metrics.Series;
 import io.cinnabar.benchmark.system.ClusterObserver;
-import io.cinnabar.benchmark.system.SystemUnderTest;
+import io.cinnabar.benchmark.system.SystemUnderTests;
 import io.cinnabar.benchmark.workload.Workload;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import java.time.Duration;
@@ -21,7 +21,7 @@ public final class RejoinMeter implements AutoCloseable {
     private static final Duration PROBE_WARM_UP = Duration.ofSeconds(1);
     private static final Duration EVALUATION_PERIOD = Duration.ofMillis(500);
 
-    private final SystemUnderTest system;
+    private final SystemUnderTests system;
     private final ClusterObserver observer;
     private final Workload workload;
     private final int replicaId;
@@ -30,7 +30,7 @@ public final class RejoinMeter implements AutoCloseable {
     private @Nullable ReadProber prober;
     private long normalProbeP99Nanos;
 
-    public RejoinMeter(SystemUnderTest system, Workload workload, Series series, int replicaId, Duration window) {
+    public RejoinMeter(SystemUnderTests system, Workload workload, Series series, int replicaId, Duration window) {
         this.system = system;
         this.observer = new ClusterObserver(system);
         this.workload = workload;

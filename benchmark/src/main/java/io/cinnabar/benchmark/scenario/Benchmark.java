@@ -6,7 +6,7 @@ import io.cinnabar.benchmark.report.LoadSummary;
 import io.cinnabar.benchmark.report.Report;
 import io.cinnabar.benchmark.report.ShardResult;
 import io.cinnabar.benchmark.system.SystemProvider;
-import io.cinnabar.benchmark.system.SystemUnderTest;
+import io.cinnabar.benchmark.system.SystemUnderTests;
 import io.cinnabar.benchmark.verify.DigestVerifier;
 import io.cinnabar.benchmark.verify.StateVerifier;
 import io.cinnabar.benchmark.workload.Violations;
@@ -28,7 +28,7 @@ public final class Benchmark {
 
     /** Runs {@code scenario} on the system that {@code settings} name. */
     public static Report run(BenchmarkSettings settings, Scenario scenario, Consumer<String> progress) {
-        try (SystemUnderTest system =
+        try (SystemUnderTests system =
                         SystemProvider.findByName(settings.system().name()).open(settings.system());
                 BenchmarkRun run = new BenchmarkRun(settings, system, scenario.needsSessionPerReplica(), progress)) {
             run.preload();
@@ -96,7 +96,7 @@ public final class Benchmark {
     }
 
     /** Waits until the holds of a stopped workload have expired, and returns how many bookings it has verified. */
-    static long verifyWorkload(SystemUnderTest system, Workload workload) {
+    static long verifyWorkload(SystemUnderTests system, Workload workload) {
         EpochClock.sleep(EXPIRY_DELAY);
         return new StateVerifier(workload, () -> system.openSession(0)).verifyState();
     }

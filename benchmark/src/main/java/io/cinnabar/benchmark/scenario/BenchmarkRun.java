@@ -9,7 +9,7 @@ import io.cinnabar.benchmark.metrics.Window;
 import io.cinnabar.benchmark.system.BulkRequests;
 import io.cinnabar.benchmark.system.ClusterObserver;
 import io.cinnabar.benchmark.system.Session;
-import io.cinnabar.benchmark.system.SystemUnderTest;
+import io.cinnabar.benchmark.system.SystemUnderTests;
 import io.cinnabar.benchmark.workload.Workload;
 import io.cinnabar.localcluster.ReplicaProcess;
 import io.cinnabar.protocol.inventory.Command;
@@ -25,7 +25,7 @@ public final class BenchmarkRun implements AutoCloseable {
     private static final Duration PUBLICATION_DELAY = Duration.ofMillis(150);
 
     private final BenchmarkSettings settings;
-    private final SystemUnderTest system;
+    private final SystemUnderTests system;
     private final Consumer<String> progress;
     private final ClusterObserver observer;
     private final Workload workload;
@@ -38,7 +38,7 @@ public final class BenchmarkRun implements AutoCloseable {
     /** Starts an idle generator. {@code progress} receives a line about each step. */
     public BenchmarkRun(
             BenchmarkSettings settings,
-            SystemUnderTest system,
+            SystemUnderTests system,
             boolean hasSessionPerReplica,
             Consumer<String> progress) {
         this.settings = settings;
@@ -91,7 +91,7 @@ public final class BenchmarkRun implements AutoCloseable {
         return settings;
     }
 
-    public SystemUnderTest getSystem() {
+    public SystemUnderTests getSystem() {
         return system;
     }
 

@@ -2,17 +2,17 @@ package io.cinnabar.benchmark.scenario;
 
 import io.cinnabar.benchmark.metrics.EpochClock;
 import io.cinnabar.benchmark.report.Report;
-import io.cinnabar.benchmark.system.SystemUnderTest;
+import io.cinnabar.benchmark.system.SystemUnderTests;
 import java.time.Duration;
 
 /** The cores that the generator and the local replicas have used since this meter was created. */
 final class CpuMeter {
-    private final SystemUnderTest system;
+    private final SystemUnderTests system;
     private final long startNanos = EpochClock.getNanos();
     private final long generatorStartNanos = getGeneratorCpuNanos();
     private final long replicaStartNanos;
 
-    CpuMeter(SystemUnderTest system) {
+    CpuMeter(SystemUnderTests system) {
         this.system = system;
         this.replicaStartNanos = getReplicaCpuNanos();
     }

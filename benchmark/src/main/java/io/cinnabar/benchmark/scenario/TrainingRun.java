@@ -4,7 +4,7 @@ import io.cinnabar.benchmark.metrics.EpochClock;
 import io.cinnabar.benchmark.rejoin.RejoinMeter;
 import io.cinnabar.benchmark.system.CinnabarProvider;
 import io.cinnabar.benchmark.system.SystemSettings;
-import io.cinnabar.benchmark.system.SystemUnderTest;
+import io.cinnabar.benchmark.system.SystemUnderTests;
 import io.cinnabar.benchmark.workload.GeneratedTimetable;
 import io.cinnabar.benchmark.workload.WorkloadSettings;
 import io.cinnabar.localcluster.LocalCluster;
@@ -72,7 +72,7 @@ public final class TrainingRun implements AutoCloseable {
             startReplica(replicaId, RouteChoice.AUTO);
         }
         BenchmarkSettings settings = createSettings(sizeDivisor);
-        try (SystemUnderTest system = new CinnabarProvider().open(settings.system());
+        try (SystemUnderTests system = new CinnabarProvider().open(settings.system());
                 BenchmarkRun run = new BenchmarkRun(settings, system, false, _ -> {})) {
             run.preload();
             run.getObserver().sendToLeader(AdminRequest.CHECKPOINT);

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Cinnabar, driven through its public client with that client's default settings. */
-public final class CinnabarSystem implements SystemUnderTest {
+public final class CinnabarSystem implements SystemUnderTests {
     private final Path clientPropertiesFile;
     private final @Nullable LocalCluster cluster;
     private final ClientSettings settings;

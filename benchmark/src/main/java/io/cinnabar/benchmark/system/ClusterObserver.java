@@ -23,9 +23,9 @@ public final class ClusterObserver {
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
-    private final SystemUnderTest system;
+    private final SystemUnderTests system;
 
-    public ClusterObserver(SystemUnderTest system) {
+    public ClusterObserver(SystemUnderTests system) {
         this.system = system;
     }
 

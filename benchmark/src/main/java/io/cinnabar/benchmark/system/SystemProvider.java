@@ -9,7 +9,7 @@ public interface SystemProvider {
     String getName();
 
     /** Starts a new cluster, or connects to a running one, without waiting until it serves. */
-    SystemUnderTest open(SystemSettings settings);
+    SystemUnderTests open(SystemSettings settings);
 
     static SystemProvider findByName(String name) {
         List<SystemProvider> providers = ServiceLoader.load(SystemProvider.class).stream()

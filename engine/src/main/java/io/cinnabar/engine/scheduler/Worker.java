@@ -60,10 +60,10 @@ abstract class Worker {
                 stepCount++;
             }
             flush();
-        } catch (RuntimeException exception) {
+        } catch (RuntimeException e) {
             // The details loader may be closed right after the engine, whose outcome no longer matters.
             if (!memory.isClosed()) {
-                throw exception;
+                throw e;
             }
             return;
         } finally {

@@ -28,11 +28,11 @@ final class DigestTask implements Runnable {
         long[] keys = snapshot.getKeys();
         try {
             addKeys(keys, Math.min(keys.length, nextKeyIndex + KEYS_PER_TASK));
-        } catch (SnapshotReleasedException exception) {
+        } catch (SnapshotReleasedException e) {
             if (snapshot.isClosed()) {
                 return;
             }
-            throw exception;
+            throw e;
         }
         if (nextKeyIndex < keys.length) {
             registry.getBackground().execute(this);

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /** A cluster session, which follows a new leader by itself. A session that has closed is replaced. */
 final class AeronConnection implements BatchConnection, EgressListener {
-    private static final Logger LOG = LoggerFactory.getLogger(AeronConnection.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(AeronConnection.class);
     private static final long KEEP_ALIVE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Aeron aeron;
@@ -60,7 +60,7 @@ final class AeronConnection implements BatchConnection, EgressListener {
             }
             return session.pollEgress();
         } catch (AeronException e) {
-            LOG.warn("Replacing the cluster session: {}", e.getMessage());
+            LOGGER.warn("replacing the cluster session: {}", e.getMessage());
             closeSession();
             return 0;
         }

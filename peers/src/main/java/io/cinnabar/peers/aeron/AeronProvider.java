@@ -3,7 +3,7 @@ package io.cinnabar.peers.aeron;
 import io.aeron.driver.MediaDriver;
 import io.cinnabar.benchmark.system.SystemProvider;
 import io.cinnabar.benchmark.system.SystemSettings;
-import io.cinnabar.benchmark.system.SystemUnderTest;
+import io.cinnabar.benchmark.system.SystemUnderTests;
 import io.cinnabar.peers.PeerCluster;
 import io.cinnabar.peers.PeerSystem;
 import io.cinnabar.peers.client.BatchConnection;
@@ -23,7 +23,7 @@ public final class AeronProvider implements SystemProvider {
     }
 
     @Override
-    public SystemUnderTest open(SystemSettings settings) {
+    public SystemUnderTests open(SystemSettings settings) {
         PeerCluster cluster = new PeerCluster(settings, AeronReplica.class, JAVA_OPTIONS);
         MediaDriver driver = MediaDriver.launch(AeronSettings.createDriverContext(
                 cluster.getSharedMemoryDirectory().resolve("client")));

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /** The process of one Aeron Cluster replica: media driver, archive, consensus module and service. */
 public final class AeronReplica {
-    private static final Logger LOG = LoggerFactory.getLogger(AeronReplica.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(AeronReplica.class);
 
     private AeronReplica() {}
 
@@ -77,7 +77,7 @@ public final class AeronReplica {
     }
 
     static void logError(Throwable error) {
-        LOG.warn("Aeron reports an error", error);
+        LOGGER.warn("Aeron reports an error", error);
     }
 
     private static void handleTermination() {

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * meanwhile, and {@link ClusterBackup} copies that. Left alone, the replica would replay the log from its first entry.
  */
 final class BackupRestore {
-    private static final Logger LOG = LoggerFactory.getLogger(BackupRestore.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(BackupRestore.class);
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
@@ -28,7 +28,7 @@ final class BackupRestore {
     /** Fills the archive and the cluster directory. The replica's media driver and archive must be running. */
     static void restoreFromCluster(AeronSettings settings) {
         takeSnapshot(settings);
-        LOG.info("Copying the snapshot");
+        LOGGER.info("copying the snapshot");
         ClusterBackup.Context context = createBackupContext(settings);
         try (ClusterBackup _ = ClusterBackup.launch(context)) {
             EpochClock.waitUntil(
@@ -37,7 +37,7 @@ final class BackupRestore {
                     POLL_INTERVAL,
                     () -> ClusterBackup.State.get(context.stateCounter()) == ClusterBackup.State.BACKING_UP);
         }
-        LOG.info("Copied the snapshot");
+        LOGGER.info("copied the snapshot");
     }
 
     private static void takeSnapshot(AeronSettings settings) {

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /** Aeron Cluster's state machine. Its indexes are log positions. A snapshot stops it, as the library requires. */
 final class InventoryService implements ClusteredService {
-    private static final Logger LOG = LoggerFactory.getLogger(InventoryService.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(InventoryService.class);
     private static final int SNAPSHOT_BUFFER_BYTES = 256 * 1024;
 
     private final ReplicatedInventory inventory;
@@ -58,7 +58,7 @@ final class InventoryService implements ClusteredService {
             ReplicaLifecycle.haltProcess(e);
         }
         checkpointIndex = cluster.logPosition();
-        LOG.info("Loaded the snapshot at position={}", checkpointIndex);
+        LOGGER.info("loaded the snapshot at position={}", checkpointIndex);
     }
 
     @Override
@@ -78,7 +78,7 @@ final class InventoryService implements ClusteredService {
 
     @Override
     public void onTakeSnapshot(ExclusivePublication publication) {
-        LOG.info("Taking a snapshot at position={}", cluster.logPosition());
+        LOGGER.info("taking a snapshot at position={}", cluster.logPosition());
         try (DataOutputStream output = new DataOutputStream(new BufferedOutputStream(
                 new SnapshotOutputStream(publication, cluster.idleStrategy()), SNAPSHOT_BUFFER_BYTES))) {
             inventory.openSnapshot().writeAndClose(output);
@@ -86,12 +86,12 @@ final class InventoryService implements ClusteredService {
             ReplicaLifecycle.haltProcess(e);
         }
         checkpointIndex = cluster.logPosition();
-        LOG.info("Took the snapshot of byteCount={}", publication.position());
+        LOGGER.info("took the snapshot of byteCount={}", publication.position());
     }
 
     @Override
     public void onRoleChange(Cluster.Role newRole) {
-        LOG.info("Now has role={}", newRole);
+        LOGGER.info("now has role={}", newRole);
     }
 
     @Override

@@ -5,7 +5,7 @@ import com.alipay.sofa.jraft.rpc.RpcClient;
 import com.alipay.sofa.jraft.util.RpcFactoryHelper;
 import io.cinnabar.benchmark.system.SystemProvider;
 import io.cinnabar.benchmark.system.SystemSettings;
-import io.cinnabar.benchmark.system.SystemUnderTest;
+import io.cinnabar.benchmark.system.SystemUnderTests;
 import io.cinnabar.peers.PeerCluster;
 import io.cinnabar.peers.PeerSystem;
 import io.cinnabar.peers.client.BatchConnection;
@@ -26,7 +26,7 @@ public final class JraftProvider implements SystemProvider {
     }
 
     @Override
-    public SystemUnderTest open(SystemSettings settings) {
+    public SystemUnderTests open(SystemSettings settings) {
         BoltTransport.configureProcess();
         PeerCluster cluster = new PeerCluster(settings, JraftReplica.class, JAVA_OPTIONS);
         return new PeerSystem(cluster, settings.isBatchingEnabled() ? BATCHING : BatchingSettings.DISABLED) {

@@ -7,7 +7,7 @@ import org.slf4j.LoggerFactory;
 
 /** Ends a replica process when it fails or when the benchmark has ended. */
 public final class ReplicaLifecycle {
-    private static final Logger LOG = LoggerFactory.getLogger(ReplicaLifecycle.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLifecycle.class);
 
     private ReplicaLifecycle() {}
 
@@ -26,7 +26,7 @@ public final class ReplicaLifecycle {
     }
 
     public static void haltProcess(Throwable cause) {
-        LOG.error("The replica stops", cause);
+        LOGGER.error("the replica stops", cause);
         Runtime.getRuntime().halt(1);
     }
 }

@@ -92,10 +92,10 @@ final class LocalLogReader {
                 List<LogEntry> entries =
                         log.read(firstIndex, lastIndex, maxBytes).decode();
                 context.core().execute(() -> finishRead(entries, lastIndex, maxBytes));
-            } catch (DamagedFileException exception) {
+            } catch (DamagedFileException e) {
                 context.core().execute(() -> {
                     if (!isClosed) {
-                        damageHandler.accept(exception);
+                        damageHandler.accept(e);
                     }
                 });
             }

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * the core thread; responses are verified and consumed on background threads.
  */
 public final class FetchScheduler {
-    private static final Logger LOG = LoggerFactory.getLogger(FetchScheduler.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(FetchScheduler.class);
 
     /** A request times out at this multiple of the fastest source's response time. */
     private static final int TIMEOUT_FACTOR = 4;
@@ -137,9 +137,9 @@ public final class FetchScheduler {
                     fetchCompletion.run();
                 }
             };
-        } catch (MalformedMessageException exception) {
+        } catch (MalformedMessageException e) {
             completion = () -> {
-                LOG.warn("Invalid response from replica {}: {}", request.source.getPeerId(), exception.getMessage());
+                LOGGER.warn("invalid response from peerId={}: {}", request.source.getPeerId(), e.getMessage());
                 request.source.recordFailure(
                         context.getNanos(), context.settings().requestTimeoutNanos());
                 request.job.isAnswered = false;

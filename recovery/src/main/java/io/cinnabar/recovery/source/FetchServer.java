@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * Confined to the core thread; responses are built and sent on background threads.
  */
 public final class FetchServer {
-    private static final Logger LOG = LoggerFactory.getLogger(FetchServer.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(FetchServer.class);
 
     private final RecoveryContext context;
     private final Log log;
@@ -104,8 +104,8 @@ public final class FetchServer {
     }
 
     private void finishServing() {
-        LOG.info(
-                "Served recovering peers: bytes={} pacedMillis={} minBytesPerSecond={}",
+        LOGGER.info(
+                "served recovering peers: bytes={} pacedMillis={} minBytesPerSecond={}",
                 pacer.getSentBytes(),
                 pacedNanos / 1_000_000,
                 (long) minBytesPerSecond);
@@ -164,8 +164,8 @@ public final class FetchServer {
             EncodedEntries entries = log.read(query.firstIndex(), lastIndex, query.maxBytes());
             body.writeBytes(entries.bytes());
             return !entries.isEmpty();
-        } catch (DamagedFileException exception) {
-            LOG.warn("Cannot serve {}: {}", query, exception.getMessage());
+        } catch (DamagedFileException e) {
+            LOGGER.warn("cannot serve {}: {}", query, e.getMessage());
             return false;
         }
     }
@@ -174,13 +174,13 @@ public final class FetchServer {
         try {
             SnapshotEncoder.encode(snapshot, query, body);
             return true;
-        } catch (SnapshotReleasedException | MalformedMessageException exception) {
-            LOG.debug("Refused a query of the snapshot at index={}", query.snapshotIndex(), exception);
+        } catch (SnapshotReleasedException | MalformedMessageException e) {
+            LOGGER.debug("refused a query of the snapshot at index={}", query.snapshotIndex(), e);
             return false;
-        } catch (DamagedFileException | DamagedSegmentException exception) {
+        } catch (DamagedFileException | DamagedSegmentException e) {
             context.core().execute(() -> {
                 if (!snapshot.isClosed()) {
-                    stateDamageHandler.accept(exception);
+                    stateDamageHandler.accept(e);
                 }
             });
             return false;

@@ -108,8 +108,8 @@ public final class SnapshotEncoder {
             } else {
                 snapshot.copyDetails(query.key(), query.part(), query.offset(), query.length(), target);
             }
-        } catch (IndexOutOfBoundsException exception) {
-            throw new MalformedMessageException(query + " is outside the segment: " + exception.getMessage());
+        } catch (IndexOutOfBoundsException e) {
+            throw new MalformedMessageException(query + " is outside the segment: " + e.getMessage());
         }
     }
 }

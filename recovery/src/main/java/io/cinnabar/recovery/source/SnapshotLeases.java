@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /** The snapshots that this replica holds for recovering peers, at most one for each. Confined to the core thread. */
 public final class SnapshotLeases {
-    private static final Logger LOG = LoggerFactory.getLogger(SnapshotLeases.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotLeases.class);
 
     private final RecoveryContext context;
     private final Supplier<@Nullable Snapshot> snapshotOpener;
@@ -160,8 +160,8 @@ public final class SnapshotLeases {
                     && retainedBytes <= context.settings().maxSnapshotRetainedBytes()) {
                 return false;
             }
-            LOG.info(
-                    "Ended the snapshot lease of replica {}: idleMillis={} retainedBytes={}",
+            LOGGER.info(
+                    "ended the snapshot lease of peerId={}: idleMillis={} retainedBytes={}",
                     peerId,
                     idleNanos / 1_000_000,
                     retainedBytes);

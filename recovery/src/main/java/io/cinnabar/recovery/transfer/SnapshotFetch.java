@@ -48,8 +48,8 @@ abstract class SnapshotFetch implements Fetch {
                 session.recordProgress();
                 completion.run();
             };
-        } catch (DamagedSegmentException | StorageException exception) {
-            return () -> session.fail(exception);
+        } catch (DamagedSegmentException | StorageException e) {
+            return () -> session.fail(e);
         }
     }
 }

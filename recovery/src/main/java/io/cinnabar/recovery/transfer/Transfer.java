@@ -241,8 +241,8 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
                     isSaving = false;
                     saveNanos = context.getNanos();
                 });
-            } catch (StorageException exception) {
-                context.core().execute(() -> fail(exception));
+            } catch (StorageException e) {
+                context.core().execute(() -> fail(e));
             }
         });
     }
@@ -259,8 +259,8 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
                     endWithFailure("the checkpoint store has moved on", null);
                 }
             });
-        } catch (StorageException exception) {
-            context.core().execute(() -> fail(exception));
+        } catch (StorageException e) {
+            context.core().execute(() -> fail(e));
         }
     }
 

@@ -28,7 +28,7 @@ public record ReplicaSettings(
             long checkpointLogBytes,
             long logRetentionBytes) {
         return new ReplicaSettings(
-                RaftSettings.DEFAULTS,
+                RaftSettings.DEFAULT,
                 LogSettings.forRetention(logRetentionBytes),
                 StoreSettings.DEFAULT,
                 EngineSettings.DEFAULT.withScheduler(scheduler, workerCount),

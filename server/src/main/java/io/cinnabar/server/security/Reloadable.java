@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /** A value parsed from small text files. One thread reloads it; any thread reads it. */
 final class Reloadable<T> {
-    private static final Logger LOG = LoggerFactory.getLogger(Reloadable.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(Reloadable.class);
 
     /** Receives the content of each file. */
     interface Parser<T> {
@@ -42,13 +42,13 @@ final class Reloadable<T> {
             if (!texts.equals(loadedTexts)) {
                 value = parseTexts(files, parser, texts);
                 loadedTexts = texts;
-                LOG.info("reloaded files={}", files);
+                LOGGER.info("reloaded files={}", files);
             }
             lastError = "";
         } catch (IOException failure) {
             if (!lastError.equals(failure.toString())) {
                 lastError = failure.toString();
-                LOG.error("keeping the previous credentials: {}", lastError);
+                LOGGER.error("keeping the previous credentials: {}", lastError);
             }
         }
     }

@@ -59,7 +59,7 @@ final class TestProfile {
 
     MachineProfile build() {
         ReplicaSettings settings = new ReplicaSettings(
-                RaftSettings.DEFAULTS.withMemoryScale(2 * KIB),
+                RaftSettings.DEFAULT.withMemoryScale(2 * KIB),
                 new LogSettings(16 * KIB, 16 * KIB, retentionBytes),
                 StoreSettings.TINY,
                 EngineSettings.TINY.withScheduler(scheduler, workerCount).withWindow(1024 * KIB, 1024 * KIB, 1024),

@@ -37,7 +37,7 @@ public record MachineProfile(
         int maxFileBytes = Integer.highestOneBit(Math.clamp(retentionBytes / 4, 8 * KIB, 512 * KIB));
         RequestSettings requests = RequestSettings.DEFAULT;
         ReplicaSettings settings = new ReplicaSettings(
-                RaftSettings.DEFAULTS.withMemoryScale((int) context.drawLogUniform(512, 8 * KIB)),
+                RaftSettings.DEFAULT.withMemoryScale((int) context.drawLogUniform(512, 8 * KIB)),
                 new LogSettings(Math.min(maxFileBytes, (8 * KIB) << random.nextInt(3)), maxFileBytes, retentionBytes),
                 StoreSettings.TINY,
                 EngineSettings.TINY

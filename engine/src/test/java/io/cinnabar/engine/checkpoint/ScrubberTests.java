@@ -11,7 +11,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class ScrubberTest {
+class ScrubberTests {
     private static final History HISTORY = new History(200, 3);
 
     private final MemoryFileSystem fileSystem = new MemoryFileSystem(1);

@@ -25,7 +25,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-class AfterSaleTest extends InventoryTestBase {
+class AfterSaleTests extends InventoryTestBase {
     @Test
     void cancellingLinesKeepsTheOthersAndTheirNumbers() {
         BookingReference reference = buy(requestBest(TRAIN_A, 1), requestBest(TRAIN_B, 2), requestBest(TRAIN_B, 3))

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class CheckpointLoaderTest {
+class CheckpointLoaderTests {
     private static final int STORED_INDEX = 200;
     private static final History HISTORY = new History(260, 2);
 

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-class CheckpointerTest {
+class CheckpointerTests {
     private static final int ENTRY_COUNT = 120;
     private static final History HISTORY = new History(ENTRY_COUNT, 1);
 

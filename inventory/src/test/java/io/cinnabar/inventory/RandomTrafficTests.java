@@ -27,7 +27,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class RandomTrafficTest {
+class RandomTrafficTests {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void sweepsChangeNoReplyAndSeatMapsMatchManifests(long seed) {

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-final class SegmentAccessTest {
+final class SegmentAccessTests {
     private static final long KEY = 42;
     private static final int PART = ChaoticMachine.DETAILS_PART;
 

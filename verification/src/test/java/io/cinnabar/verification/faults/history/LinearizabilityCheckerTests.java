@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class LinearizabilityCheckerTest {
+class LinearizabilityCheckerTests {
     private static final DepartureId OUTBOUND = new DepartureId("1", LocalDate.of(2030, 1, 1));
     private static final DepartureId INBOUND = new DepartureId("2", LocalDate.of(2030, 1, 1));
     private static final List<LineRequest> ROUND_TRIP = Stream.of(OUTBOUND, INBOUND)

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class SalesAuditTest {
+class SalesAuditTests {
     private static final DepartureId DEPARTURE = new DepartureId("1", LocalDate.of(2030, 1, 1));
     private static final Seat SEAT = new Seat(0, 0);
     private static final byte[] DETAILS = {1};

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Shows on real threads, by blocking one of them, that work really overlaps. */
 @Timeout(value = TaskRunner.Threaded.TIMEOUT_SECONDS, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-final class ConcurrencyTest {
+final class ConcurrencyTests {
     private static final int WORKER_COUNT = 4;
     private static final long BLOCKING_TAG = 100;
 

@@ -24,7 +24,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Compares every reply of the state machine with that of the naive model. {@code -Dmodel.seeds=N} runs more seeds. */
-class ModelAgreementTest {
+class ModelAgreementTests {
     private static final int SEED_COUNT = Integer.getInteger("model.seeds", 80);
     private static final int STEP_COUNT = 2000;
 

@@ -26,7 +26,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-class OperateTest extends InventoryTestBase {
+class OperateTests extends InventoryTestBase {
     @Test
     void loadingAgainChangesNothing() {
         DepartureDefinition definition = new DepartureDefinition(TRAIN_A, STOPS, COACHES);

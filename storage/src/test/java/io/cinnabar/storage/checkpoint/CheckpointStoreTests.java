@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class CheckpointStoreTest {
+class CheckpointStoreTests {
     private final SplittableRandom random = new SplittableRandom(1);
     private final MemoryFileSystem fileSystem = new MemoryFileSystem(1);
     private final CheckpointStore store = openStore(fileSystem);

@@ -23,7 +23,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class QueryTest extends InventoryTestBase {
+class QueryTests extends InventoryTestBase {
     @Test
     void availabilityAnswersEachRangeSeparately() {
         buy(requestSeats(TRAIN_A, 0, 2, new Seat(0, 0), new Seat(2, 1)));

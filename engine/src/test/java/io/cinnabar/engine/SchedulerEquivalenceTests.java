@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Every scheduler must give the replies, reads and snapshots of sequential execution, while segments are installed on
  * demand, sweeps remove segments and several snapshots are open.
  */
-final class SchedulerEquivalenceTest {
+final class SchedulerEquivalenceTests {
     @ParameterizedTest
     @EnumSource
     void matchesSequentialExecutionInSeededInterleavings(SchedulerKind kind) {

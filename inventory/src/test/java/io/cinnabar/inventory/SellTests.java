@@ -28,7 +28,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class SellTest extends InventoryTestBase {
+class SellTests extends InventoryTestBase {
     @Test
     void purchasedHoldKeepsSeatsAndDetailsAfterExpiryTime() {
         Receipt hold = hold(requestSeat(TRAIN_A, 1, 2), requestBest(TRAIN_B, 2));

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A cluster that runs the inventory state machine. Replica ids start at 1. Thread-safe. */
-public interface SystemUnderTest extends AutoCloseable {
+public interface SystemUnderTests extends AutoCloseable {
     int getReplicaCount();
 
     /** Opens a session with about {@code connectionCount} connections, or as few as it needs, that retries requests. */

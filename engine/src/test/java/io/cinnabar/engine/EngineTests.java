@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-final class EngineTest {
+final class EngineTests {
     private static final StateImage IMAGE = createImage();
     private static final int PART = ChaoticMachine.DETAILS_PART;
 

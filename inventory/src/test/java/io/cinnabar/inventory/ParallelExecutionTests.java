@@ -43,7 +43,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Inventory traffic on real worker threads. The test's thread is the engine's core executor. */
-class ParallelExecutionTest {
+class ParallelExecutionTests {
     private static final int WORKER_COUNT = 4;
     private static final long TIMEOUT_SECONDS = 30;
 

@@ -1,7 +1,7 @@
 package io.cinnabar.storage.checkpoint;
 
 import static io.cinnabar.storage.checkpoint.CheckpointStore.MANIFEST_NAME;
-import static io.cinnabar.storage.checkpoint.CheckpointStoreTest.openStore;
+import static io.cinnabar.storage.checkpoint.CheckpointStoreTests.openStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-class CheckpointFaultTest {
+class CheckpointFaultTests {
     private final SplittableRandom random = new SplittableRandom(2);
     private final MemoryFileSystem fileSystem = new MemoryFileSystem(2);
     private ModelState stored = ModelState.EMPTY;

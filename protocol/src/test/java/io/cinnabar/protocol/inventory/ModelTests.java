@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class ModelTest {
+class ModelTests {
     private static final DepartureId DEPARTURE = new DepartureId("97-64", LocalDate.of(2026, 2, 16));
     private static final BookingId ID = new BookingId(-1, 2);
     private static final List<Stop> STOPS = List.of(new Stop("A", "A"), new Stop("B", ""));

@@ -15,7 +15,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-class DeduplicatingStateMachineTest {
+class DeduplicatingStateMachineTests {
     private static final long SEGMENT_KEY = 7;
     private static final int CAPACITY_BYTES = 64 * 1024;
 

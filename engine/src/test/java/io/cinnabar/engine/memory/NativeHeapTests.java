@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.agrona.UnsafeApi;
 import org.junit.jupiter.api.Test;
 
-class NativeHeapTest {
+class NativeHeapTests {
     private static final int MEBIBYTE = 1 << 20;
 
     private final NativeHeap heap = new NativeHeap();
