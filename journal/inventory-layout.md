@@ -11,7 +11,7 @@ was built and measured.
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Occupancy | One row of seat bits per leg. A range is an OR of rows, 64 seats at a time, and adjacent seats are shifts and ANDs. | A leg mask per seat: a count reads every seat, and 128 stops need two words each. |
-| Holds | In the same matrix as sales, plus a list per coach sorted by expiry. Expired holds are a prefix; a read clears them in a private copy. | A matrix of sales only: every read would scan all live holds. A heap: a purchase could not find its entry. |
+| Holds | In the same matrix as sales, plus a list per coach sorted by expiry. Expired holds are a prefix; a read masks them out. | A matrix of sales only: every read would scan all live holds. A heap: a purchase could not find its entry. |
 | Bookings | A hash index over an append-only record area, rebuilt when an eighth is garbage (`RecordTable`, shared with stored results). | A sorted array gives the manifest its order for free, but an insertion grows with the bookings. The manifest instead selects the lowest ids on each page, in one pass. |
 | Several departures | Symmetric shares, each with a copy of the details. | A home segment, as first designed: retiring the first train of a journey would lose the details of the rest, and a manifest would have to read other segments. The copies cost 15% more details in the standard workload. |
 | Details on holds | None, so one 8-byte field is either the expiry or the details location, and a purchase rewrites its record in place. | |

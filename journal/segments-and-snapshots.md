@@ -23,7 +23,7 @@ Otherwise a command could write a segment that a slow reader is still copying.
 
 ## Layout
 
-Each part is its own `malloc` block with its length and capacity in front, and grows by an eighth. One block per segment
+Each part is its own block, and grows by an eighth (first from `malloc`; see [execution-cost.md](execution-cost.md)). One block per segment
 would save cache misses, but resizing one part would move the others under commands that run at the same time. The
 dispatcher keeps its per-segment state in arrays by dense id, so it does not share cache lines with workers.
 
