@@ -16,8 +16,8 @@ dependency, which the installation resolves. Moving a busy segment between worke
 a plan pins the hot segments by count, and any other segment moves for free whenever it has nothing in flight: to the
 worker of its command's other keys, or else to the shortest queue.
 
-**Late.** Each part remembers its last operation. A finishing worker keeps one successor and offers the others for
-stealing.
+**Late.** Each part remembers its last operation. In the first version, a finishing worker kept one successor and
+offered the others for stealing.
 
 Both use one worker per 256 requests in flight. That threshold is an estimate, and the CPU time that it saves at low
 load has not been measured.
@@ -50,8 +50,32 @@ account.
 its dispatcher, which shares a thread with consensus, costs a third as much: late's was busy 88% of the time, so a
 faster state machine would not help it. Early's workers were equally busy to within two percentage points in every run.
 
-Not measured yet: other worker counts; uniform, hot-train, multi-train and moving traffic; and the gain of touching a
-group of 16 requests ahead of their execution (`AccessStream`).
+### After prefetching
+
+Both parallel schedulers now prefetch groups ([execution-cost.md](execution-cost.md)). Late takes half of a ready queue
+at a time and queues all successors, instead of keeping one. The rates for each kind of traffic are in
+`docs/performance.md`.
+
+| Condition, 8 workers | Early | Late |
+|---|---|---|
+| Zipf 0.99 with cores free: million commands/s; dispatcher | 2.56; 194 ns | 1.94; 407 ns |
+| The same with no core free | 0.64 | 1.95 |
+| Zipf paced at 200,000/s: workers' CPU time per command | 5.3 µs | 4.9 µs |
+| Zipf paced at 800,000/s | 4.9 µs | 5.4 µs |
+| Hot train paced at 800,000/s | 5.0 µs | 7.0 µs |
+| 80% multi-train, saturated (sequential: 4.2 µs) | 10.7 to 11.8 µs | 6.5 µs |
+
+**Early stays the default, narrowly.** It is faster on standard traffic when its workers have cores, which is the case
+of replay, uses less CPU time at high paced rates, and loads the consensus thread half as much. Late is far less
+sensitive to preemption and to chains across segments: in early, each link of such a chain is a message to another
+worker. Early has a cliff on multi-train traffic. The comparison should be repeated on an idle machine.
+
+**Overlap within one departure loses.** The longest dependency chain of a log bounds its parallelism. By part instead of
+by segment, that bound rises only 1.4 times (35 to 48 for the standard workload, 14 to 20 for the hot train), because
+there are four result parts and four booking parts. The best case is a single departure of 32 coaches with only named
+seats, where it is 1.84. There early, on one worker, ran 0.54 million commands/s at 1.6 µs each. Late, which overlaps
+coaches, ran 0.38 on 2 workers and 0.29 on 8 (load average 85): the tables' cache lines move between cores on every
+command. So early does not split a segment.
 
 ## Wrong guesses and failures
 
@@ -62,5 +86,5 @@ group of 16 requests ahead of their execution (`AccessStream`).
 - The late scheduler first woke one worker per submission. Two ready commands on disjoint parts of one segment went to
   the same queue and nobody came to steal the second, so the overlap test hung. It now wakes one worker per operation.
 - Early does not split one segment's parts over workers. A command declares a result part, a booking part and coaches,
-  each chosen independently, so nearly every command on a split segment would need several workers. This was decided
-  by that argument, not by a measurement. Late is the choice when one departure alone exceeds a worker.
+  each chosen independently, so nearly every command on a split segment would need several workers. The guess that late
+  would win when one departure alone exceeds a worker was wrong; see above.
