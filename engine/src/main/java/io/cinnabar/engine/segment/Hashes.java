@@ -1,6 +1,7 @@
 package io.cinnabar.engine.segment;
 
 import com.dynatrace.hash4j.hashing.ByteAccess;
+import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import org.agrona.UnsafeApi;
@@ -18,6 +19,11 @@ final class Hashes {
 
     static long hashMemory(long address, int length) {
         return HASHER.hashBytesToLong(NATIVE_ACCESS, address, length, NATIVE_ACCESS);
+    }
+
+    /** Returns a stream whose result is the {@link #hashBytes} of all the bytes put into it. */
+    static HashStream64 createStream() {
+        return HASHER.hashStream();
     }
 
     static long hashPair(long first, long second) {

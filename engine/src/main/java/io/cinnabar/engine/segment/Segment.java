@@ -4,6 +4,7 @@ import io.cinnabar.engine.memory.NativeHeap;
 import io.cinnabar.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.BufferUtil;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
@@ -66,17 +67,40 @@ public final class Segment implements SegmentState {
     @Override
     public long getHash(ByteWriter scratch) {
         if (getCachedHash() == SegmentHead.ABSENT_HASH) {
-            scratch.truncate(0);
-            copyHead(scratch);
-            PartDirectory.setHash(directory, SegmentHead.computeHash(scratch.getArray(), 0, scratch.getLength()));
+            PartDirectory.setHash(directory, SegmentHead.computeHash(this, SegmentHead.STORED_DETAILS_HASHES, scratch));
         }
         return getCachedHash();
     }
 
     @Override
-    public void copyHead(ByteWriter target) {
-        int offset = target.reserve(getHeadLength());
-        writeHead(target.getArray(), BufferUtil.ARRAY_BASE_OFFSET + offset);
+    public int getHeadLength() {
+        return Math.toIntExact(SegmentHead.getPartsOffset(getPartMask(), getDetailsMask()) + getMutableBytes());
+    }
+
+    @Override
+    public void copyHead(int headOffset, int byteCount, ByteWriter target) {
+        int headLength = getHeadLength();
+        Objects.checkFromIndexSize(headOffset, byteCount, headLength);
+        if (byteCount == headLength) {
+            int targetOffset = target.reserve(byteCount);
+            writeHead(target.getArray(), BufferUtil.ARRAY_BASE_OFFSET + targetOffset);
+            return;
+        }
+        int endOffset = headOffset + byteCount;
+        byte[] header = new byte[SegmentHead.getPartsOffset(getPartMask(), getDetailsMask())];
+        writeHeader(header, BufferUtil.ARRAY_BASE_OFFSET);
+        if (headOffset < header.length) {
+            target.writeBytes(header, headOffset, Math.min(endOffset, header.length) - headOffset);
+        }
+        for (int part = 0, partOffset = header.length; partOffset < endOffset; partOffset += getPartLength(part++)) {
+            int startOffset = Math.max(headOffset, partOffset);
+            int length = Math.min(endOffset, partOffset + getPartLength(part)) - startOffset;
+            if (length > 0) {
+                int targetOffset = target.reserve(length);
+                SegmentMemory.copyOut(
+                        getPartAddress(part) + startOffset - partOffset, target.getArray(), targetOffset, length);
+            }
+        }
     }
 
     @Override
@@ -176,10 +200,6 @@ public final class Segment implements SegmentState {
         PartDirectory.setHash(directory, hash);
     }
 
-    int getHeadLength() {
-        return Math.toIntExact(SegmentHead.getPartsOffset(getPartMask(), getDetailsMask()) + getMutableBytes());
-    }
-
     long getMutableBytes() {
         long byteCount = 0;
         for (int part = 0; part < memory.getPartCount(); part++) {
@@ -190,6 +210,18 @@ public final class Segment implements SegmentState {
 
     /** Writes {@link #getHeadLength} bytes to an array, or to native memory if {@code base} is null. */
     void writeHead(byte @Nullable [] base, long offset) {
+        long position = writeHeader(base, offset);
+        for (int part = 0; part < memory.getPartCount(); part++) {
+            int length = getPartLength(part);
+            if (length > 0) {
+                UnsafeApi.copyMemory(null, getPartAddress(part), base, position, length);
+                position += length;
+            }
+        }
+    }
+
+    /** Writes the head up to the bytes of its parts, and returns where that ends. */
+    private long writeHeader(byte @Nullable [] base, long offset) {
         long partMask = getPartMask();
         long detailsMask = getDetailsMask();
         UnsafeApi.putByte(base, offset, SegmentHead.FORMAT_VERSION);
@@ -204,14 +236,10 @@ public final class Segment implements SegmentState {
                 position += SegmentHead.DESCRIPTOR_BYTES;
             }
         }
-        long partPosition = offset + SegmentHead.getPartsOffset(partMask, detailsMask);
         for (long mask = partMask; mask != 0; mask &= mask - 1, position += Integer.BYTES) {
-            int part = Long.numberOfTrailingZeros(mask);
-            int length = getPartLength(part);
-            UnsafeApi.putInt(base, position, length);
-            UnsafeApi.copyMemory(null, getPartAddress(part), base, partPosition, length);
-            partPosition += length;
+            UnsafeApi.putInt(base, position, getPartLength(Long.numberOfTrailingZeros(mask)));
         }
+        return position;
     }
 
     /** Leaves an empty segment that may only be read. */

@@ -1,5 +1,7 @@
 package io.cinnabar.engine.segment;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +22,9 @@ public final class SegmentHead {
     /** Stands for the hash of an empty segment. No head has it. */
     public static final long ABSENT_HASH = 0;
 
+    /** Replaces no details hash in {@link #computeHash(SegmentState, long[], ByteWriter)}. */
+    public static final long[] STORED_DETAILS_HASHES = {};
+
     static final byte FORMAT_VERSION = 1;
     static final int PART_MASK_OFFSET = 1;
     static final int DETAILS_MASK_OFFSET = 9;
@@ -28,11 +33,35 @@ public final class SegmentHead {
     static final int DESCRIPTOR_HASH_OFFSET = 12;
     static final int DESCRIPTOR_BYTES = 20;
 
+    /** A busy segment's stored results make its head a hundred megabytes, too much for a buffer of every thread. */
+    private static final int HASH_CHUNK_BYTES = 256 << 10;
+
     private SegmentHead() {}
 
     /** Returns the segment's hash, which covers its details through their descriptors. */
     public static long computeHash(byte[] array, int offset, int length) {
         return avoidAbsentHash(Hashes.hashBytes(array, offset, length));
+    }
+
+    /** Hashes the head of a non-empty state, as if its first descriptors had {@code detailsHashes}. */
+    public static long computeHash(SegmentState state, long[] detailsHashes, ByteWriter scratch) {
+        int length = state.getHeadLength();
+        scratch.truncate(0);
+        state.copyHead(0, Math.min(length, HASH_CHUNK_BYTES), scratch);
+        for (int index = 0; index < detailsHashes.length; index++) {
+            int offset = DESCRIPTORS_OFFSET + index * DESCRIPTOR_BYTES + DESCRIPTOR_HASH_OFFSET;
+            Bytes.putLong(scratch.getArray(), offset, detailsHashes[index]);
+        }
+        if (length <= HASH_CHUNK_BYTES) {
+            return computeHash(scratch.getArray(), 0, length);
+        }
+        HashStream64 stream = Hashes.createStream().putBytes(scratch.getArray(), 0, HASH_CHUNK_BYTES);
+        for (int offset = HASH_CHUNK_BYTES; offset < length; offset += scratch.getLength()) {
+            scratch.truncate(0);
+            state.copyHead(offset, Math.min(length - offset, HASH_CHUNK_BYTES), scratch);
+            stream.putBytes(scratch.getArray(), 0, scratch.getLength());
+        }
+        return avoidAbsentHash(stream.getAsLong());
     }
 
     /** Returns {@code digest} with one more segment. The order is irrelevant, and the empty state's digest is 0. */
@@ -60,12 +89,6 @@ public final class SegmentHead {
                     Bytes.getLong(array, position + DESCRIPTOR_HASH_OFFSET)));
         }
         return descriptors;
-    }
-
-    /** Overwrites the hash of the descriptor at {@code descriptorIndex}. */
-    public static void setDetailsHash(byte[] array, int offset, int descriptorIndex, long hash) {
-        Bytes.putLong(
-                array, offset + DESCRIPTORS_OFFSET + descriptorIndex * DESCRIPTOR_BYTES + DESCRIPTOR_HASH_OFFSET, hash);
     }
 
     static long avoidAbsentHash(long hash) {

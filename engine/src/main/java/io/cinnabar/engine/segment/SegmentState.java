@@ -7,10 +7,13 @@ import java.util.List;
 public sealed interface SegmentState permits Segment, SegmentVersion {
     boolean isEmpty();
 
-    /** Appends the head. The state must not be empty. */
-    void copyHead(ByteWriter target);
+    /** The state must not be empty, here and in the other methods on the head. */
+    int getHeadLength();
 
-    /** Returns the hash of the head, which is cached until the next write. The state must not be empty. */
+    /** Appends a byte range of the head. */
+    void copyHead(int headOffset, int byteCount, ByteWriter target);
+
+    /** Returns the hash of the head, which is cached until the next write. */
     long getHash(ByteWriter scratch);
 
     /** Returns the length of the part's details, or 0 if it has none. */

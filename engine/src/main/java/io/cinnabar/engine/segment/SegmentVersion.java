@@ -2,6 +2,7 @@ package io.cinnabar.engine.segment;
 
 import io.cinnabar.protocol.ByteWriter;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A past state of a non-empty segment: a native copy of its head, and references to its details. Snapshots share it.
@@ -33,6 +34,7 @@ public final class SegmentVersion implements SegmentState {
         }
     }
 
+    @Override
     public int getHeadLength() {
         return length;
     }
@@ -51,9 +53,10 @@ public final class SegmentVersion implements SegmentState {
     }
 
     @Override
-    public void copyHead(ByteWriter target) {
-        int offset = target.reserve(length);
-        SegmentMemory.copyOut(address, target.getArray(), offset, length);
+    public void copyHead(int headOffset, int byteCount, ByteWriter target) {
+        Objects.checkFromIndexSize(headOffset, byteCount, length);
+        int targetOffset = target.reserve(byteCount);
+        SegmentMemory.copyOut(address + headOffset, target.getArray(), targetOffset, byteCount);
     }
 
     @Override

@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,7 +87,21 @@ public final class Snapshot implements AutoCloseable {
     /** Appends the segment's head. Returns false, having appended nothing, for an empty segment. */
     public boolean copyHead(long key, ByteWriter target) {
         return readSegment(key, false, state -> {
-            state.copyHead(target);
+            state.copyHead(0, state.getHeadLength(), target);
+            return true;
+        });
+    }
+
+    /** Returns the length of the segment's head, or 0 for an empty segment. */
+    public int getHeadLength(long key) {
+        return readSegment(key, 0, SegmentState::getHeadLength);
+    }
+
+    /** Appends a byte range of the segment's head. */
+    public void copyHead(long key, int headOffset, int length, ByteWriter target) {
+        Objects.checkFromIndexSize(headOffset, length, getHeadLength(key));
+        readSegment(key, false, state -> {
+            state.copyHead(headOffset, length, target);
             return true;
         });
     }
@@ -101,28 +116,14 @@ public final class Snapshot implements AutoCloseable {
         if (mode == HashMode.CACHED) {
             return getHash(key);
         }
-        ByteWriter head = SCRATCH.get();
-        head.truncate(0);
-        if (!copyHead(key, head)) {
-            return SegmentHead.ABSENT_HASH;
-        }
-        if (mode == HashMode.FULL) {
-            var descriptors = SegmentHead.parseDescriptors(head.getArray(), 0, head.getLength());
-            readDetails(key, allDetails -> {
-                for (int index = 0; index < allDetails.size(); index++) {
-                    long hash = allDetails
-                            .get(index)
-                            .computeHash(descriptors.get(index).length());
-                    SegmentHead.setDetailsHash(head.getArray(), 0, index, hash);
-                }
-            });
-        }
-        return SegmentHead.computeHash(head.getArray(), 0, head.getLength());
+        long[] detailsHashes = mode == HashMode.FULL ? computeDetailsHashes(key) : SegmentHead.STORED_DETAILS_HASHES;
+        return readSegment(
+                key, SegmentHead.ABSENT_HASH, state -> SegmentHead.computeHash(state, detailsHashes, SCRATCH.get()));
     }
 
     /** Appends a byte range of the part's details. Blocks on the local disk if the range is not resident. */
     public void copyDetails(long key, int part, int detailsOffset, int length, ByteWriter target) {
-        Objects.checkFromIndexSize(detailsOffset, length, readSegment(key, 0, state -> state.getDetailsLength(part)));
+        Objects.checkFromIndexSize(detailsOffset, length, getDetailsLength(key, part));
         readDetails(key, allDetails -> {
             for (Details details : allDetails) {
                 if (details.getPart() == part) {
@@ -197,6 +198,20 @@ public final class Snapshot implements AutoCloseable {
         for (int id = SegmentTable.ABSENT_ID + 1; id < segmentsById.length; id++) {
             releaseId(id);
         }
+    }
+
+    private int getDetailsLength(long key, int part) {
+        return readSegment(key, 0, state -> state.getDetailsLength(part));
+    }
+
+    private long[] computeDetailsHashes(long key) {
+        LongArrayList hashes = new LongArrayList();
+        readDetails(key, allDetails -> {
+            for (Details details : allDetails) {
+                hashes.addLong(details.computeHash(getDetailsLength(key, details.getPart())));
+            }
+        });
+        return hashes.toLongArray();
     }
 
     private void releaseAndRemove() {

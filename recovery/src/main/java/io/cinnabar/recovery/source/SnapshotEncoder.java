@@ -15,7 +15,6 @@ import io.cinnabar.recovery.message.Query.SnapshotQuery;
 import io.cinnabar.recovery.message.Query.StoredSegment;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 
 /** Answers queries from a ready snapshot. It knows nothing of peers or leases, so any consumer of state can use it. */
 public final class SnapshotEncoder {
@@ -68,14 +67,19 @@ public final class SnapshotEncoder {
             target.writeEnum(SegmentKind.UNCHANGED);
             return true;
         }
-        int segmentOffset = target.getLength();
-        int headOffset = target.writeEnum(SegmentKind.INLINE).writeInt(0).getLength();
-        if (!snapshot.copyHead(key, target)) {
-            target.truncate(segmentOffset);
+        int headLength = snapshot.getHeadLength(key);
+        if (headLength == 0) {
             target.writeEnum(SegmentKind.ABSENT);
             return true;
         }
-        int headLength = target.getLength() - headOffset;
+        if (headLength > maxInlineBytes) {
+            encodeLargeSegment(snapshot, key, headLength, target);
+            return true;
+        }
+        int segmentOffset = target.getLength();
+        int headOffset =
+                target.writeEnum(SegmentKind.INLINE).writeInt(headLength).getLength();
+        snapshot.copyHead(key, target);
         List<DetailsDescriptor> descriptors = SegmentHead.parseDescriptors(target.getArray(), headOffset, headLength);
         long segmentBytes = headLength;
         for (DetailsDescriptor descriptor : descriptors) {
@@ -84,11 +88,11 @@ public final class SnapshotEncoder {
         if (segmentBytes > availableBytes) {
             target.truncate(segmentOffset);
             if (segmentBytes > maxInlineBytes) {
-                target.writeEnum(SegmentKind.LARGE).writeInt(headLength).writeLong(snapshot.getHash(key));
+                encodeLargeSegment(snapshot, key, headLength, target);
             }
             return segmentBytes > maxInlineBytes;
         }
-        Bytes.putInt(target.getArray(), headOffset - Integer.BYTES, headLength);
+
         for (DetailsDescriptor descriptor : descriptors) {
             int prefixLength = stored.getPrefixLength(descriptor);
             if (prefixLength < descriptor.length()) {
@@ -98,13 +102,14 @@ public final class SnapshotEncoder {
         return true;
     }
 
+    private static void encodeLargeSegment(Snapshot snapshot, long key, int headLength, ByteWriter target) {
+        target.writeEnum(SegmentKind.LARGE).writeInt(headLength).writeLong(snapshot.getHash(key));
+    }
+
     private static void encodeRange(Snapshot snapshot, RangeQuery query, ByteWriter target) {
         try {
             if (query.part() == RangeQuery.HEAD) {
-                ByteWriter head = new ByteWriter();
-                snapshot.copyHead(query.key(), head);
-                Objects.checkFromIndexSize(query.offset(), query.length(), head.getLength());
-                target.writeBytes(head.getArray(), query.offset(), query.length());
+                snapshot.copyHead(query.key(), query.offset(), query.length(), target);
             } else {
                 snapshot.copyDetails(query.key(), query.part(), query.offset(), query.length(), target);
             }
