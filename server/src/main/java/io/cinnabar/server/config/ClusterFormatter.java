@@ -39,7 +39,7 @@ public final class ClusterFormatter {
             requireAbsent(resolveReplicaDirectory(directory, replicaId));
         }
         requireAbsent(directory.resolve(CredentialIssuer.CLIENT_PROPERTIES));
-        Files.createDirectories(directory);
+
         CredentialIssuer.format(directory, cluster, forceTls);
         for (int replicaId = 1; replicaId <= cluster.getReplicaCount(); replicaId++) {
             FileSystem dataDirectory = new DiskFileSystem(
@@ -67,7 +67,7 @@ public final class ClusterFormatter {
     static void writeConfiguration(Path replicaDirectory, ClusterConfiguration cluster, int replicaId)
             throws IOException {
 
-        Files.writeString(replicaDirectory.resolve(CONFIGURATION_FILE), """
+        PrivateFiles.writeFile(replicaDirectory.resolve(CONFIGURATION_FILE), """
                 # Every option of `cinnabar start` can be set here, without its leading dashes.
                 cluster-id=%s
                 replica-id=%d

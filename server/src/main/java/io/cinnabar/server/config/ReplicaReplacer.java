@@ -5,7 +5,6 @@ import io.cinnabar.server.security.ServerSecurity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.stream.Stream;
@@ -28,12 +27,11 @@ public final class ReplicaReplacer {
                     .formatted(address, clusterDirectory));
         }
         ClusterFormatter.requireAbsent(outputDirectory);
-        Files.createDirectories(outputDirectory);
+
         if (issuer.hasAuthority()) {
-            Path securityDirectory =
-                    Files.createDirectory(outputDirectory.resolve(ClusterFormatter.SECURITY_DIRECTORY));
+            Path securityDirectory = outputDirectory.resolve(ClusterFormatter.SECURITY_DIRECTORY);
             for (Path file : findFiles(issuer.issueCertificate(replicaId), ".*")) {
-                Files.copy(file, securityDirectory.resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
+                PrivateFiles.writeFile(securityDirectory.resolve(file.getFileName()), Files.readString(file));
             }
         }
         ClusterFormatter.writeConfiguration(outputDirectory, cluster, replicaId);
@@ -41,7 +39,7 @@ public final class ReplicaReplacer {
             String content = Files.readString(file);
             if (content.contains(cluster.clusterId().toString())) {
                 String addresses = Matcher.quoteReplacement(cluster.formatAddresses());
-                Files.writeString(file, content.replaceAll("(?m)^(addresses|replicas)=.*$", "$1=" + addresses));
+                PrivateFiles.writeFile(file, content.replaceAll("(?m)^(addresses|replicas)=.*$", "$1=" + addresses));
             }
         }
     }

@@ -3,6 +3,7 @@ package io.cinnabar.server.security;
 import io.cinnabar.client.ClientSettings;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.server.config.PrivateFiles;
 import io.cinnabar.server.config.ReplicaAddress;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -54,7 +55,7 @@ public final class CredentialIssuer {
                 || !configuration.addresses().stream().map(ReplicaAddress::host).allMatch(ServerSecurity::isLoopback)) {
             issuer.enableTls();
         } else {
-            SecurityFiles.writeFile(clusterDirectory.resolve(CLIENT_PROPERTIES), issuer.formatClientProperties());
+            PrivateFiles.writeFile(clusterDirectory.resolve(CLIENT_PROPERTIES), issuer.formatClientProperties());
         }
     }
 
@@ -99,8 +100,8 @@ public final class CredentialIssuer {
         try {
             Credential authority =
                     CertificateAuthority.generate(configuration.clusterId()).credential();
-            SecurityFiles.writeFile(authorityFile, authority.encode());
-            SecurityFiles.writeFile(
+            PrivateFiles.writeFile(authorityFile, authority.encode());
+            PrivateFiles.writeFile(
                     clusterDirectory.resolve(SecurityFiles.CA_CERTIFICATE), authority.encodeCertificate());
         } catch (GeneralSecurityException failure) {
             throw new IOException("cannot generate the CA: " + failure.getMessage(), failure);
@@ -123,9 +124,9 @@ public final class CredentialIssuer {
             Credential authority = Credential.parse(Files.readString(authorityFile));
             Credential replica = new CertificateAuthority(authority)
                     .issueCertificate(Credential.createReplicaSubject(configuration.clusterId(), replicaId), host);
-            SecurityFiles.writeFile(directory.resolve(SecurityFiles.CA_CERTIFICATE), authority.encodeCertificate());
-            SecurityFiles.writeFile(directory.resolve(SecurityFiles.TOKENS), TokenEntry.formatFile(listTokens()));
-            SecurityFiles.writeFile(directory.resolve(SecurityFiles.REPLICA_CREDENTIAL), replica.encode());
+            PrivateFiles.writeFile(directory.resolve(SecurityFiles.CA_CERTIFICATE), authority.encodeCertificate());
+            PrivateFiles.writeFile(directory.resolve(SecurityFiles.TOKENS), TokenEntry.formatFile(listTokens()));
+            PrivateFiles.writeFile(directory.resolve(SecurityFiles.REPLICA_CREDENTIAL), replica.encode());
         } catch (GeneralSecurityException failure) {
             throw new IOException("cannot sign with %s: %s".formatted(authorityFile, failure.getMessage()), failure);
         }
@@ -147,7 +148,7 @@ public final class CredentialIssuer {
         String token = Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
         entries.add(new TokenEntry(name, role, TokenEntry.hashToken(token)));
         Path file = resolveClientProperties(name);
-        SecurityFiles.writeFile(
+        PrivateFiles.writeFile(
                 file,
                 formatClientProperties()
                         + "certificate-authority=%s\ntoken=%s\n".formatted(SecurityFiles.CA_CERTIFICATE, token));
@@ -179,9 +180,9 @@ public final class CredentialIssuer {
     private void writeTokens(List<TokenEntry> entries) throws IOException {
         String content = TokenEntry.formatFile(entries);
         for (int replicaId = 1; replicaId <= configuration.getReplicaCount(); replicaId++) {
-            SecurityFiles.writeFile(
+            PrivateFiles.writeFile(
                     resolveSecurityDirectory(clusterDirectory, replicaId).resolve(SecurityFiles.TOKENS), content);
         }
-        SecurityFiles.writeFile(authorityDirectory.resolve(SecurityFiles.TOKENS), content);
+        PrivateFiles.writeFile(authorityDirectory.resolve(SecurityFiles.TOKENS), content);
     }
 }

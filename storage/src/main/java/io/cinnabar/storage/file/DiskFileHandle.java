@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +34,9 @@ final class DiskFileHandle implements FileHandle {
     DiskFileHandle(Path path, boolean isNew) {
         this.path = path;
         try {
-            bufferedChannel =
-                    isNew ? FileChannel.open(path, CREATE_NEW, READ, WRITE) : FileChannel.open(path, READ, WRITE);
+            bufferedChannel = isNew
+                    ? FileChannel.open(path, Set.of(CREATE_NEW, READ, WRITE), DiskFileSystem.FILE_MODE)
+                    : FileChannel.open(path, READ, WRITE);
         } catch (IOException e) {
             throw createFailure("open", path, e);
         }

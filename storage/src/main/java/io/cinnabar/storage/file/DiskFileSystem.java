@@ -1,5 +1,9 @@
 package io.cinnabar.storage.file;
 
+import static java.nio.file.attribute.PosixFilePermission.OWNER_EXECUTE;
+import static java.nio.file.attribute.PosixFilePermission.OWNER_READ;
+import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
+
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -8,17 +12,24 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
-/** A real directory. */
+/** A real directory. What it creates is accessible only to its owner, since the files hold passengers' details. */
 public final class DiskFileSystem implements FileSystem {
     // Closing any descriptor of a file drops the process's POSIX lock, so a locked file must not be opened again.
     private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
+
+    static final FileAttribute<?> FILE_MODE = PosixFilePermissions.asFileAttribute(EnumSet.of(OWNER_READ, OWNER_WRITE));
+    private static final FileAttribute<?> DIRECTORY_MODE =
+            PosixFilePermissions.asFileAttribute(EnumSet.of(OWNER_READ, OWNER_WRITE, OWNER_EXECUTE));
 
     private final Path directory;
 
@@ -122,7 +133,8 @@ public final class DiskFileSystem implements FileSystem {
             if (LOCKED_PATHS.add(path)) {
                 boolean isLocked = false;
                 try {
-                    FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                    FileChannel channel = FileChannel.open(
+                            path, Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE), FILE_MODE);
                     isLocked = channel.tryLock() != null;
                     if (isLocked) {
                         return () -> releaseLock(path, channel);
@@ -174,7 +186,7 @@ public final class DiskFileSystem implements FileSystem {
         Path parent = path.getParent();
         if (parent != null && !Files.isDirectory(path)) {
             createDirectory(parent);
-            Files.createDirectories(path);
+            Files.createDirectories(path, DIRECTORY_MODE);
             forceDirectory(parent);
         }
     }

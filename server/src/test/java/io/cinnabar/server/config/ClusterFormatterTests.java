@@ -1,0 +1,37 @@
+package io.cinnabar.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterFormatterTests {
+    @TempDir
+    Path root;
+
+    @Test
+    void otherUsersCanReadNoDataOrCredential() throws IOException {
+        Path cluster = root.resolve("cluster");
+        ClusterFormatter.format(cluster, List.of(new ReplicaAddress("127.0.0.1", 7100)), true);
+        ReplicaReplacer.replace(cluster, 1, new ReplicaAddress("127.0.0.1", 7200), cluster.resolve("successor"));
+
+        try (Stream<Path> walk = Files.walk(cluster)) {
+            List<Path> paths = walk.toList();
+            assertThat(paths)
+                    .contains(
+                            cluster.resolve("replica-1/data/metadata"),
+                            cluster.resolve("successor/security/replica.pem"));
+            for (Path path : paths) {
+                assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                        .as("the mode of %s", path)
+                        .isEqualTo(Files.isDirectory(path) ? "rwx------" : "rw-------");
+            }
+        }
+    }
+}
