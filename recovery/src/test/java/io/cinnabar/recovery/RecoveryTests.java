@@ -7,10 +7,12 @@ import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.file.MemoryFileSystem.RestoreMode;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryTests {
@@ -49,6 +51,18 @@ class RecoveryTests {
         subject.start();
         cluster.verifyConvergence();
         assertThat(subject.recovery.getStatus().getBytesReceived()).isZero();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listMutationSeeds")
+    void wrongSnapshotBytesUnderAValidChecksumOnlyDelayTheTransfer(int seed) {
+        missEntries(seed, RouteChoice.TRANSFER, 100);
+        subject.disk.erase();
+        SnapshotResponseMutator mutator = new SnapshotResponseMutator(seed, 6);
+        cluster.messageFilter = mutator;
+        subject.start();
+        cluster.verifyConvergence();
+        assertThat(mutator.getRemainingCount()).isLessThan(6);
     }
 
     @Test
@@ -268,6 +282,10 @@ class RecoveryTests {
     }
 
     /** Builds a cluster of five whose last replica has a checkpoint and some log, and is down. */
+    static IntStream listMutationSeeds() {
+        return IntStream.range(0, Integer.getInteger("fuzz.seeds", 20));
+    }
+
     private void missEntries(long seed, RouteChoice route, int entryCount) {
         cluster = new TestCluster(seed, 5, route);
         cluster.commitCommands(1000);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 
 /**
  * Replicas with real storage, engines and recovery, on simulated time and in seeded task order. Consensus is replaced
@@ -32,6 +33,7 @@ final class TestCluster implements AutoCloseable {
     boolean hasLeader = true;
     int commandIntervalMillis;
     double faultProbability;
+    UnaryOperator<byte[]> messageFilter = UnaryOperator.identity();
     long nowMillis;
 
     private final List<TestReplica> replicas = new ArrayList<>();
@@ -91,7 +93,7 @@ final class TestCluster implements AutoCloseable {
     void send(int senderId, int receiverId, byte[] message) {
         int copyCount = isFault() ? 0 : isFault() ? 2 : 1;
         for (int copy = 0; copy < copyCount; copy++) {
-            byte[] content = message.clone();
+            byte[] content = messageFilter.apply(message.clone());
             if (isFault()) {
                 content[random.nextInt(content.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
             }

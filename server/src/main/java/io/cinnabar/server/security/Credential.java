@@ -59,7 +59,7 @@ record Credential(PrivateKey key, X509Certificate certificate) {
     private static byte[] decodePem(String pem, String label) throws InvalidKeySpecException {
         String header = "-----BEGIN " + label + "-----";
         int start = pem.indexOf(header);
-        int end = pem.indexOf("-----END " + label + "-----", start);
+        int end = pem.indexOf("-----END " + label + "-----", start + header.length());
         if (start < 0 || end < 0) {
             throw new InvalidKeySpecException("expected a PEM block with label='%s'".formatted(label));
         }

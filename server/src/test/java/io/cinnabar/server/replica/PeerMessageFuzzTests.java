@@ -1,0 +1,70 @@
+package io.cinnabar.server.replica;
+
+import static io.cinnabar.server.fuzz.Fuzzer.fuzzParser;
+import static io.cinnabar.server.fuzz.Samples.encodeValue;
+
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.admin.StateDigest;
+import io.cinnabar.server.fuzz.Samples;
+import io.cinnabar.storage.EntryType;
+import io.cinnabar.storage.metadata.DirectoryIdentity;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class PeerMessageFuzzTests {
+    private static final ReplicaEnvironment ENVIRONMENT = new ReplicaEnvironment(
+            new DirectoryIdentity(new UUID(1, 2), 1, 3), null, null, null, null, () -> 0, () -> 0, 0, 1);
+
+    // Decoding uses none of the components, and the tasks for them are only counted.
+    private int decodedCount;
+    private final PeerMessageRouter router = new PeerMessageRouter(
+            task -> decodedCount++,
+            null,
+            null,
+            new ProposalRouter(ENVIRONMENT, RequestSettings.DEFAULT, null, null, new LatencyMonitor()),
+            null,
+            peerId -> {},
+            (peerId, reader) -> {});
+
+    @Test
+    void mutatedProposalIsDecodedOrDropped() {
+        fuzzMessage(
+                PeerMessageType.PROPOSAL,
+                writer -> writer.writeLong(1)
+                        .writeLong(2)
+                        .writeLong(3)
+                        .writeEnum(EntryType.COMMANDS)
+                        .writeSizedBytes(Samples.encodeCommandBatch()));
+    }
+
+    @Test
+    void mutatedPayloadIsDecodedOrDropped() {
+        fuzzMessage(PeerMessageType.PAYLOAD, writer -> writer.writeBytes(Samples.encodeCommandBatch()));
+        fuzzMessage(PeerMessageType.PAYLOAD_REQUEST, writer -> writer.writeLong(1));
+    }
+
+    @Test
+    void mutatedDigestsAreDecodedOrDropped() {
+        fuzzMessage(PeerMessageType.DIGESTS, writer -> writer.writeList(List.of(Samples.DIGEST), StateDigest::encode));
+    }
+
+    private void fuzzMessage(PeerMessageType type, Consumer<ByteWriter> encoder) {
+        fuzzParser(
+                encodeValue(encoder),
+                body -> {
+                    int previousCount = decodedCount;
+                    router.onControlMessage(
+                            2, new ByteWriter().writeEnum(type).writeBytes(body).finish());
+                    if (decodedCount == previousCount) {
+                        throw new DroppedException();
+                    }
+                },
+                DroppedException.class);
+    }
+
+    private static final class DroppedException extends Exception {
+        private static final long serialVersionUID = 1;
+    }
+}
