@@ -7,6 +7,7 @@ set -euo pipefail
 seconds=${1:-10}
 urls=("${@:2}")
 ((${#urls[@]} > 0)) || urls=(http://127.0.0.1:{7102,7105,7108,7111,7114})
+ulimit -n "$(ulimit -Hn)"
 train_count=2000
 authorization="Authorization: Bearer ${CINNABAR_TOKEN:-}"
 
@@ -21,7 +22,7 @@ done
 
 {
   for url in "${urls[@]}"; do
-    wrk --threads "${WRK_THREADS:-2}" --connections "${WRK_CONNECTIONS:-256}" --duration "${seconds}s" --timeout 10s \
+    wrk --threads "${WRK_THREADS:-4}" --connections "${WRK_CONNECTIONS:-1024}" --duration "${seconds}s" --timeout 10s \
       --header "$authorization" --script "$(dirname "$0")/requests.lua" "$url" -- "$train_count" "$(date +%s%N)" &
   done
   wait

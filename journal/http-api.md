@@ -1,0 +1,59 @@
+# The HTTP API and monitoring
+
+All timings are from 32 shared cores at a load average of 30 to 100, so only large differences mean anything.
+
+## Request path
+
+A replica's costs are per batch, but HTTP brings one request at a time. Each event loop merges what it reads in one
+iteration into a batch of commands and a batch of reads, with no timer. The alternative was a `CinnabarClient` inside the
+replica, which needs no new code but adds a socket hop and its own retries, and these hide whether an attempt was applied.
+It was not built.
+
+A connection has one request in progress. Turning off `autoRead` is not enough for that: Netty's decoder turns a whole
+read into request objects, and asks for another read if a read produced none. `PausableRequestDecoder` stops both.
+
+## Idempotency keys
+
+The request id is SHA-256 of the token and the key, and the default booking id is the same value. A random default would
+have made every retry a different payload, and so a 422. The log already orders a concurrent retry after the first
+attempt, so the draft's 409 needs no replicated "in progress" state; a local set provides it on one replica.
+
+Results are stored per departure, so a key that is reused on other departures is not detected. A global key table would
+make every command declare a second segment. The manual states the limit instead.
+
+## Memory
+
+Bodies over 4 KiB reserve their declared length from 32 MiB before they are read. The budget is small because parsed JSON
+can be over ten times its text. For the same reason a coach has no `seat_count` shorthand, which the first draft had: 50
+bytes would have become 256 strings. With 3,000 connections each sending 251 kB at once, 133 were parsed and 2,867 got
+503, the reserved bytes peaked at 33.4 MB, and the resident size grew by 170 MB.
+
+## Small against large inputs
+
+| Operation, large input | Before | After | Cause |
+|---|---|---|---|
+| Search of 64 ranges by station name | 17.3 ms | 3.7 ms | Every look-up normalized all 128 stop names. They are now folded once. |
+| Hold of 32 lines | 13.8 ms | 6.1 ms | The same. |
+| Exchange of 32 lines | 18.3 ms | 7.6 ms | The same. |
+| Booking by id on 8 departures | 12.8 ms | 3.6 ms | Following a stale reference also reloaded all 8 definitions. |
+
+Before and after are one run each (medians of 15), in which the unchanged operations mostly differed by up to a quarter. Bulk
+load and blocking 8,192 seats are now the slowest, at 40 and 28 ns per byte, and were left alone.
+
+## Throughput
+
+The first warm runs, with one `wrk` thread and 256 connections per replica, gave 129,000 to 173,000 requests/s. The guess
+was JSON. A profile did not support it: Jackson was a third of the event loops' Java samples, those were under half of
+their CPU time, and the loops were only 20 to 35% busy. Identical runs ranged from 62,000 to 187,000 with the competing
+load. Four threads and 1,024 connections gave 173,000 to 227,000. No server code was tuned for it, and the rate on an
+idle machine is unknown.
+
+## Dashboard and metrics
+
+The browser could have asked every replica, but that needs CORS and a route from the browser to each. It would also miss
+the start of a recovery, because the HTTP port opens late on purpose. Reports travel over the peer connections instead,
+from a class that loads no library, so the map showed a real transfer from its first segment.
+
+Reports hold cumulative bucket counts, and the page subtracts them. That keeps windows out of the server, and gives a true
+p99 of the cluster, which percentiles of each replica cannot. The Prometheus client's histogram takes one update per
+request; `LatencyHistogram` takes one per batch, and the library only formats it.
