@@ -8,9 +8,10 @@ import java.util.stream.IntStream;
 
 /** Finds free ports on the loopback address. */
 public final class LoopbackPorts {
-    // Below Linux's ephemeral range, so that no outgoing connection takes the port of a replica that is down.
+    // Below the ephemeral range, even where that is widened, so that no outgoing connection takes the port of a replica
+    // that is down.
     private static final int MIN_PORT = 10_000;
-    private static final int MAX_PORT = 32_000;
+    private static final int MAX_PORT = 16_000;
     private static final int MAX_ATTEMPT_COUNT = 100;
 
     private LoopbackPorts() {}
