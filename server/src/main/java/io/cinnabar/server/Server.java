@@ -92,7 +92,7 @@ public final class Server implements AutoCloseable {
             replica = Replica.start(environment, configuration.settings(), storage, ReplicaObserver.NONE);
             closeActions.remove(closeStorage);
             closeActions.addLast(replica::close);
-            threads.startTimer(replica::tick);
+            threads.startTimer(replica::tick, replica::isIdle);
             threads.setExpectedCopyBytes(replica::getExpectedCopyBytes);
             monitor = new ReplicaMonitor(
                     replica, transport, replicaId, configuration.cluster().getReplicaCount());

@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class Replica implements RequestHandler, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
     private static final byte[] NO_PAYLOAD = new byte[0];
+    private static final long IDLE_AFTER_MILLIS = 1000;
 
     private final ReplicaEnvironment environment;
     private final ReplicaSettings settings;
@@ -50,6 +51,8 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private final long startMillis;
     private final AtomicBoolean isTickQueued = new AtomicBoolean();
     private volatile long logTime;
+    private volatile boolean isIdle;
+    private long lastCommandLogTime;
     private int repairCount;
     private @Nullable Runnable drainListener;
 
@@ -147,6 +150,11 @@ public final class Replica implements RequestHandler, AutoCloseable {
         }
     }
 
+    /** Returns whether only heartbeats depend on {@link #tick}, so that it may be called less often. */
+    public boolean isIdle() {
+        return isIdle;
+    }
+
     @Override
     public void submit(RequestBatch batch) {
         requests.submit(batch);
@@ -232,6 +240,13 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 markers.proposeDueMarkers(recovery.isPeerRecovering());
             }
         }
+        isIdle = logTime - lastCommandLogTime > IDLE_AFTER_MILLIS
+                && isServing()
+                && raft.getLeaderId() != Raft.NO_REPLICA
+                && requests.getOutstandingBytes() == 0
+                && !state.isCheckpointing()
+                && !recovery.isPeerRecovering()
+                && state.getEngine().getMemoryUsage().nonResidentBytes() == 0;
         if (drainListener != null
                 && !leadership.transferLeadership(Raft.NO_REPLICA)
                 && requests.getOutstandingBytes() == 0) {
@@ -345,6 +360,9 @@ public final class Replica implements RequestHandler, AutoCloseable {
         public void dispatch(LogEntry entry) {
             observer.onEntryDispatched(entry);
             logTime = entry.logTime();
+            if (entry.type() == EntryType.COMMANDS) {
+                lastCommandLogTime = logTime;
+            }
             state.getEngine().dispatch(entry, commands.claimEntry(entry, environment.nanoClock()));
             raftEffects.getPayloadResolver().onDispatched(entry);
             markers.onDispatched(entry);

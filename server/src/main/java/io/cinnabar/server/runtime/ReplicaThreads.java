@@ -10,14 +10,16 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /** The real threads behind {@link ReplicaExecutors}. */
 public final class ReplicaThreads implements AutoCloseable {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    private static final long IDLE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
-    private static final long PREFAULT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long PREFAULT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long MAX_RESERVE_BYTES = 96L << 20;
 
     /** Background tasks block on the disk, so a small machine needs more threads than cores. */
@@ -61,13 +63,13 @@ public final class ReplicaThreads implements AutoCloseable {
         expectedCopyBytes = supplier;
     }
 
-    /** Runs {@code tick} every few milliseconds until closed. */
-    public void startTimer(Runnable tick) {
+    /** Runs {@code tick} every few milliseconds until closed, and less often while {@code isIdle}. */
+    public void startTimer(Runnable tick, BooleanSupplier isIdle) {
         createFactory("timer-")
                 .newThread(() -> {
                     while (!isClosed) {
                         tick.run();
-                        LockSupport.parkNanos(TICK_NANOS);
+                        LockSupport.parkNanos(isIdle.getAsBoolean() ? IDLE_TICK_NANOS : TICK_NANOS);
                     }
                 })
                 .start();

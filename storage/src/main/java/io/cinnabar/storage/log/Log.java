@@ -131,8 +131,9 @@ public final class Log implements AutoCloseable {
      *     peer needs any
      */
     public void discardBefore(long checkpointIndex, long retainIndex) {
-        files.setDiscardLimits(checkpointIndex, retainIndex);
-        spareFileProvider.schedule();
+        if (files.setDiscardLimits(checkpointIndex, retainIndex)) {
+            spareFileProvider.schedule();
+        }
     }
 
     /**

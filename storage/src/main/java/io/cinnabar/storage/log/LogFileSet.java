@@ -24,6 +24,7 @@ final class LogFileSet implements AutoCloseable {
     private final Deque<LogFile> replacedFiles = new ArrayDeque<>();
 
     private long firstIndex;
+    private long examinedReadableIndex;
     private long checkpointIndex;
     private long retainIndex = Long.MAX_VALUE;
     private volatile long lastReadableIndex;
@@ -103,9 +104,15 @@ final class LogFileSet implements AutoCloseable {
         return sumFileBytes(usedFiles) + sumFileBytes(spareFiles) + sumFileBytes(replacedFiles);
     }
 
-    synchronized void setDiscardLimits(long newCheckpointIndex, long newRetainIndex) {
+    /** Returns whether the limits or the log have changed since the previous call. */
+    synchronized boolean setDiscardLimits(long newCheckpointIndex, long newRetainIndex) {
+        boolean isChanged = newCheckpointIndex != checkpointIndex
+                || newRetainIndex != retainIndex
+                || lastReadableIndex != examinedReadableIndex;
+        examinedReadableIndex = lastReadableIndex;
         checkpointIndex = newCheckpointIndex;
         retainIndex = newRetainIndex;
+        return isChanged;
     }
 
     synchronized void limitCheckpointIndex(long index) {
