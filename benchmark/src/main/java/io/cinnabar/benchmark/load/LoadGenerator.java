@@ -16,6 +16,9 @@ import java.util.stream.Stream;
 
 /** One thread for each of a workload's sellers and, once reads are enabled, as many for those. Not thread-safe. */
 public final class LoadGenerator implements AutoCloseable {
+    /** What the Java client accepts by default. */
+    private static final int CLIENT_IN_FLIGHT_COUNT = 1 << 17;
+
     private static final int MAX_PRELOAD_IN_FLIGHT_COUNT = 8192;
     private static final int MAX_PRELOAD_IN_FLIGHT_BYTES = 4 << 20;
     private static final int MAX_IN_FLIGHT_DETAILS_BYTES = 128 << 20;
@@ -55,6 +58,11 @@ public final class LoadGenerator implements AutoCloseable {
 
     /** Offers this shard's share of {@code clusterRate} commands a second from now on. */
     public void setCommandRate(double clusterRate) {
+        setRate(commandThreads, clusterRate, limitInFlightCount(CLIENT_IN_FLIGHT_COUNT, MAX_IN_FLIGHT_DETAILS_BYTES));
+    }
+
+    /** Is {@link #setCommandRate}, but does not fall behind at the client's limit, so the client refuses the excess. */
+    public void setOverloadRate(double clusterRate) {
         setRate(
                 commandThreads,
                 clusterRate,
@@ -70,7 +78,7 @@ public final class LoadGenerator implements AutoCloseable {
             readThreads.add(new LoadThread(
                     "reads-" + index, new AvailabilitySource(sessionFactory.apply(index), timeline, workload, random)));
         }
-        setRate(readThreads, clusterRate, RequestSource.MAX_IN_FLIGHT_COUNT);
+        setRate(readThreads, clusterRate, CLIENT_IN_FLIGHT_COUNT);
     }
 
     /** Stops sending, and waits until every request has a result or has failed. */

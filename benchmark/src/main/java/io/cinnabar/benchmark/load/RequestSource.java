@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param <R> the result of a request
  */
 abstract class RequestSource<C, R> {
-    static final int MAX_IN_FLIGHT_COUNT = 1 << 17;
+    static final int MAX_IN_FLIGHT_COUNT = 1 << 18;
 
     private final Session session;
     private final IntervalRecorder recorder;

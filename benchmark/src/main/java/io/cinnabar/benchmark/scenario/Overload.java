@@ -79,6 +79,7 @@ public record Overload(RateSearch saturationSearch, double factor, Duration dura
     private Window offerRate(BenchmarkRun run, double rate) {
         run.log("Offering %,.0f commands/s", rate);
         run.setRate(rate);
+        run.getGenerator().setOverloadRate(rate);
         long startNanos = EpochClock.getNanos() + RAMP_DURATION.toNanos();
         return run.waitForWindow(startNanos, startNanos + duration.toNanos());
     }
