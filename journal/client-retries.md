@@ -8,7 +8,7 @@ failure must say truthfully whether the command may have been applied.
 ## Decisions
 
 - **The frame is the unit of retry.** Callers encode into a shared buffer under a lock; the I/O thread takes whatever has
-  accumulated. Timers, attempts and history are per frame, and a client has one timer.
+  accumulated (later paced by a timer: see `request-path.md`). Timers, attempts and history are per frame, and a client has one timer.
 - **No cap on frames in flight to force larger batches.** Considered, not built: group commit releases responses in
   bursts, so the free slots would go to the next few single commands and the rest would wait a whole round trip.
 - **"Unknown" is a counter.** A send adds one and a definite refusal subtracts one. A flag would stay set when a

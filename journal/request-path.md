@@ -1,0 +1,117 @@
+# The request path under load
+
+The first full-size `throughput` run found 193,000 commands/s, with the cluster using 13 cores at that rate.
+
+Machines: "one machine" is a quiet 32-vCPU virtual machine. "Separate machines" are five 8-vCPU replicas and three
+generators, with TLS and a round trip of 2 to 3 ms through tunnels; their processors differed by up to 40%, and some lost
+half a core to other tenants. Experiments used 100 to 400 MB of state and steps of 6 to 14 s, **one run each** unless
+stated. The large differences below are real; those under about 20% are not established.
+
+## Where the time went
+
+A follower at 200,000/s on separate machines, before any change (CPU, and thread wake-ups a second):
+
+| Threads | CPU | Wake-ups |
+|---|---|---|
+| workers | 116 to 141% | 8,500 |
+| core | 25% | 4,700 |
+| client I/O | 26% | 4,200 |
+| peer I/O (leader: 39%) | 15% | 2,400 |
+| log | 14% | 2,800 |
+
+Outside the workers, the cost followed the wake-ups and not the commands: it was the same at 600,000/s. A wake-up with
+its system calls costs about 50 µs of CPU on these machines, and a command about 0.3 µs on any of those threads. So the
+path is cheap per command, and the ceiling is execution, at 3.3 to 4.5 µs on each of five replicas.
+
+## Batching
+
+- **Client:** a frame left whenever the I/O thread was free, 10,000 times a second for each client. Now, while requests
+  overlap, a timer drains the queue every eighth of the latency. At 200,000/s the generator fell from 1.7 to 0.9 cores
+  (with 2 threads instead of 3), and a replica's client I/O from 26% to 10%.
+- **Replica:** two payloads in flight for each origin gave 3,000 entries and 2,100 syncs a second on each replica of one
+  machine. A rule of "at once if nothing is outstanding, otherwise after an interval" replaced it, for proposals, the
+  leader's appends and read rounds. It needs no timer, and unlike a depth of 1 it still pipelines a long round trip.
+
+| One machine; intervals of origin, leader | 200,000/s: p50, cluster cores | 600,000/s: p50, p99 |
+|---|---|---|
+| None, and no client timer | 2.7 ms, 14.5 | 15.6, 79 ms |
+| 1 ms, 1 ms | 4.0 ms, 11.5 | 7.2, 221 ms (one stall) |
+| 0.3 ms, 2 ms | 3.4 ms, 11.0 | 6.3, 15 ms |
+
+The first two rows also had the compiler flags of the section below. A fixed interval buys throughput with latency, so
+the interval is now a quarter of the commit latency, up to 2 ms. At 50,000/s on one 8-core machine that costs 0.16 ms of
+p50 against no batching (3.07 and 2.91 ms).
+
+## The leader's link
+
+It binds on separate machines. Plain TCP from one machine to four reached 536 MB/s, and the slowest stream 68 MB/s. The
+leader sends 420 bytes for each command, and stopped at 255 MB/s: 600,000/s had p99 44 ms, and 900,000/s collapsed.
+
+Options: a relay tree adds a hop and makes followers depend on each other. Instead the origin sends a payload of 12 KiB or
+more to every replica, and the leader's append carries 16 bytes. The substitution is below Raft, which sees only a network
+that may delay or lose a message. A follower that lacks a payload after 10 ms asks the leader for it; that happened to under
+1% of the payloads below saturation. The leader then sent 94 MB/s at 700,000/s and 174 MB/s at about 1.1 million/s. Small
+payloads stay on the old path, where four messages would cost more than they save. The relay tree was not built.
+
+## First touch of memory
+
+Most stalls above 100 ms were page faults: a virtual machine touches new memory at about 250 MB/s on one thread.
+
+- **Java heap.** Young collections took 2 to 7 ms, but 130 to 780 ms when they copied into new pages.
+  `-XX:+AlwaysPreTouch` delays a restart, and made growth worse, because the whole increment is then touched in the pause.
+  A background `madvise(MADV_POPULATE_WRITE)` of a 768 MiB heap that does not grow voluntarily lowered the longest pause
+  from 377 to 93 ms.
+- **Wrong guess:** `MaxTenuringThreshold=1`, to stop copying cached entries. A lagging replica then promoted its 64 MiB
+  cache in every collection, grew its heap, paused for 300 ms and lagged more. With a threshold of 3 and larger survivor
+  spaces the same replica's longest pause was 54 ms instead of 350.
+- **Snapshot copies.** At 800,000/s the first two checkpoints stalled commands for 780 to 880 ms, and the third, which
+  reused their memory, for 130. Keeping half of the heads' size prefaulted brought the second to 250 ms. The first stayed
+  at 790 ms: it comes 2 s after the rate quadruples, and also deoptimizes the workers' code.
+
+## Deoptimization: tried, and kept off
+
+The first checkpoint, read and expiry each take a branch that C2 has pruned, and all workers fall back to profiled code:
+JFR shows `unstable_if` in `RequestContext.announceWrite` at the start of a 350 ms stall. With
+`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`, the first checkpoint still stalled (146 and 428 ms, against 83
+without), and two workers executed 401,000 and 429,000 commands/s against 438,000 and 443,000.
+
+## Choosing a replica
+
+The client took the replica with the fewest requests in flight, so a slow replica kept a share of the traffic and decided
+p99. It now takes the lowest recent latency, raised by the requests in flight and by the age of the oldest one, and measures
+an unused replica again each second. Under light load that is the leader, which saves a round trip. On separate machines,
+together with the prefaulted heap, p50 at 200,000/s went from 8.8 to 6.7 ms, and p99 at 1 million/s from 650 to 60 ms in a
+step without a checkpoint. On one machine the choice alone gains little: p50 3.07 against 3.15 ms.
+
+## Overload
+
+At first, 1.2 million/s offered gave 370,000/s. Refused frames were sent again at once (a generator sent 300 MB/s for
+14 MB/s of results), and 40 MiB of admitted commands outlasted the clients' attempt timeout, so many ran twice.
+
+- A replica admits 3 MiB, and from one connection only as much as is free.
+- After a refusal the client limits its bytes in flight to what was admitted. A floor of 16 KiB with 6% growth for each round
+  trip left one of three generators at 40% of its share; it is now 128 KiB and 25%.
+- A replica that is 500 ms behind refuses, but still answers what it has admitted, since a retry would run twice.
+
+With all three, 3 million/s offered gave 1.12 million/s. The generators' shares of that were 50, 31 and 19%.
+
+Not built: flow control from execution back to the leader. Under lasting overload the fastest replica sets the pace and a
+slower one falls behind, until it catches up by a transfer.
+
+## Idle
+
+An idle replica used 15 to 18% of a core: each 4 ms tick woke the timer, the core thread and a background thread that looked
+for log files to delete. The tick is now 25 ms while idle, and the files are examined only after a change.
+
+## The search
+
+Two stalls at the first rate capped the whole search, which is how 193,000/s came about. The doubling now ends only when
+results fall short of the offered rate.
+
+## What remains
+
+- A commit takes 1.2 to 1.4 ms on one machine, of which the sync is 0.35. The rest, and another 1 to 1.5 ms between the
+  generator and the core thread, is about 20 thread hand-offs. Polling threads would remove most of that, at the price of
+  four busy cores for each replica; that was not tried.
+- The steady state allocates a few copies of each payload on the Java heap, and is not free of allocation.
+- Checkpoints decide p99 near saturation. Stored results grow with the rate, and a busy departure's are copied at once.
