@@ -8,6 +8,7 @@ import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.EngineExecutors;
 import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.ForwardingStateMachine;
 import io.cinnabar.engine.SchedulerKind;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.SweepEntry;
@@ -53,25 +54,12 @@ class ParallelExecutionTests {
             .toList();
 
     /** Runs {@code hook} after a hold has executed, while it still has its parts. */
-    private record HookedStateMachine(StateMachine delegate, Runnable hook) implements StateMachine {
-        @Override
-        public int getPartCount() {
-            return delegate.getPartCount();
-        }
+    private static final class HookedStateMachine extends ForwardingStateMachine {
+        private final Runnable hook;
 
-        @Override
-        public long getDetailsPartMask() {
-            return delegate.getDetailsPartMask();
-        }
-
-        @Override
-        public void validate(byte[] array, int offset, boolean isCommand) {
-            delegate.validate(array, offset, isCommand);
-        }
-
-        @Override
-        public boolean isAdministrative(byte[] array, int offset) {
-            return delegate.isAdministrative(array, offset);
+        HookedStateMachine(StateMachine delegate, Runnable hook) {
+            super(delegate);
+            this.hook = hook;
         }
 
         @Override
@@ -80,16 +68,6 @@ class ParallelExecutionTests {
             if (!isAdministrative(array, offset)) {
                 hook.run();
             }
-        }
-
-        @Override
-        public void executeRead(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
-            delegate.executeRead(array, offset, context, result);
-        }
-
-        @Override
-        public void sweep(ExecutionContext context) {
-            delegate.sweep(context);
         }
     }
 

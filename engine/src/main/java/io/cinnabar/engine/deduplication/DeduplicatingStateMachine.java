@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.cinnabar.engine.AccessHints;
 import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.ForwardingStateMachine;
 import io.cinnabar.engine.PartBuffer;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.table.RecordTable;
@@ -19,7 +20,7 @@ import io.cinnabar.protocol.ResultCode;
  * <p>A stored payload is: u48 deadline, i32 fingerprint of the command's keys and body, result. A result may have up to
  * {@link #MAX_RESULT_LENGTH} bytes.
  */
-public final class DeduplicatingStateMachine implements StateMachine {
+public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     private static final int FINGERPRINT_OFFSET = 6;
     private static final int RESULT_OFFSET = 10;
     private static final long DEADLINE_MASK = (1L << 48) - 1;
@@ -27,7 +28,6 @@ public final class DeduplicatingStateMachine implements StateMachine {
 
     public static final int MAX_RESULT_LENGTH = RecordTable.MAX_PAYLOAD_LENGTH - RESULT_OFFSET;
 
-    private final StateMachine delegate;
     private final int partCapacityBytes;
     private final RecordTable results = new RecordTable((buffer, record) -> getDeadline(buffer, record) + 1);
 
@@ -37,28 +37,8 @@ public final class DeduplicatingStateMachine implements StateMachine {
 
     /** All replicas must use the same {@code partCapacityBytes}: it decides which commands are refused. */
     DeduplicatingStateMachine(StateMachine delegate, int partCapacityBytes) {
-        this.delegate = delegate;
+        super(delegate);
         this.partCapacityBytes = partCapacityBytes;
-    }
-
-    @Override
-    public int getPartCount() {
-        return delegate.getPartCount();
-    }
-
-    @Override
-    public long getDetailsPartMask() {
-        return delegate.getDetailsPartMask();
-    }
-
-    @Override
-    public void validate(byte[] array, int offset, boolean isCommand) {
-        delegate.validate(array, offset, isCommand);
-    }
-
-    @Override
-    public boolean isAdministrative(byte[] array, int offset) {
-        return delegate.isAdministrative(array, offset);
     }
 
     @Override

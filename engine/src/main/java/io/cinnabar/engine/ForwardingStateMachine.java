@@ -1,0 +1,52 @@
+package io.cinnabar.engine;
+
+import io.cinnabar.protocol.ByteWriter;
+
+/** The base of a decorator: passes every call to another state machine. */
+public abstract class ForwardingStateMachine implements StateMachine {
+    protected final StateMachine delegate;
+
+    protected ForwardingStateMachine(StateMachine delegate) {
+        this.delegate = delegate;
+    }
+
+    @Override
+    public int getPartCount() {
+        return delegate.getPartCount();
+    }
+
+    @Override
+    public long getDetailsPartMask() {
+        return delegate.getDetailsPartMask();
+    }
+
+    @Override
+    public void validate(byte[] array, int offset, boolean isCommand) {
+        delegate.validate(array, offset, isCommand);
+    }
+
+    @Override
+    public boolean isAdministrative(byte[] array, int offset) {
+        return delegate.isAdministrative(array, offset);
+    }
+
+    @Override
+    public void listAccesses(byte[] array, int offset, int keyIndex, boolean isCommand, AccessHints hints) {
+        delegate.listAccesses(array, offset, keyIndex, isCommand, hints);
+    }
+
+    @Override
+    public void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
+        delegate.executeCommand(array, offset, context, result);
+    }
+
+    @Override
+    public void executeRead(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
+        delegate.executeRead(array, offset, context, result);
+    }
+
+    @Override
+    public void sweep(ExecutionContext context) {
+        delegate.sweep(context);
+    }
+}
