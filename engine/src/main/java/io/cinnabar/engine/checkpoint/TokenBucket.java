@@ -1,7 +1,7 @@
 package io.cinnabar.engine.checkpoint;
 
 /** Paces steps whose size is known only afterwards: a step may start while there is no debt. Not thread-safe. */
-final class TokenBucket {
+public final class TokenBucket {
     /** Limits the burst after an idle period or a late tick. */
     private static final double MAX_CREDIT_SECONDS = 0.01;
 
@@ -11,18 +11,18 @@ final class TokenBucket {
     private long lastRefillNanos;
     private boolean isStarted;
 
-    void refill(long nowNanos, long bytesPerSecond) {
+    public void refill(long nowNanos, double bytesPerSecond) {
         double elapsedSeconds = isStarted ? (nowNanos - lastRefillNanos) / NANOS_PER_SECOND : 0;
         balanceBytes = Math.min(balanceBytes + elapsedSeconds * bytesPerSecond, MAX_CREDIT_SECONDS * bytesPerSecond);
         lastRefillNanos = nowNanos;
         isStarted = true;
     }
 
-    boolean hasCredit() {
+    public boolean hasCredit() {
         return balanceBytes >= 0;
     }
 
-    void charge(long byteCount) {
+    public void charge(long byteCount) {
         balanceBytes -= (double) byteCount;
     }
 }

@@ -1,5 +1,6 @@
 package io.cinnabar.recovery.source;
 
+import io.cinnabar.engine.checkpoint.TokenBucket;
 import io.cinnabar.recovery.RecoverySettings;
 
 /**
@@ -25,15 +26,11 @@ final class Pacer {
     private static final double DECREASE_FACTOR = 0.8;
     private static final double INCREASE_FACTOR = 1.2;
 
-    /** Longer than the tick interval, or tokens would be lost between ticks. */
-    private static final double BURST_SECONDS = 0.01;
-
+    private final TokenBucket bucket = new TokenBucket();
     private final double minBytesPerSecond;
     private final double maxBytesPerSecond;
     private double bytesPerSecond;
-    private double availableBytes = 1;
     private long sentBytes;
-    private long refillNanos;
     private long adjustmentNanos;
     private boolean isUsedSinceAdjustment;
 
@@ -41,20 +38,18 @@ final class Pacer {
         minBytesPerSecond = (double) settings.minSourceBytesPerSecond();
         maxBytesPerSecond = (double) settings.maxSourceBytesPerSecond();
         bytesPerSecond = maxBytesPerSecond;
-        refillNanos = nowNanos;
+        bucket.refill(nowNanos, bytesPerSecond);
         adjustmentNanos = nowNanos;
     }
 
     void tick(long nowNanos, double latencyRatio) {
-        double refillBytes = bytesPerSecond * (double) (nowNanos - refillNanos) / 1e9;
-        availableBytes = Math.min(availableBytes + refillBytes, Math.max(1, bytesPerSecond * BURST_SECONDS));
-        refillNanos = nowNanos;
+        bucket.refill(nowNanos, bytesPerSecond);
         if (nowNanos - adjustmentNanos >= ADJUSTMENT_INTERVAL_NANOS) {
             // Latency that rises while nothing is sent has another cause.
             double targetRate = isUsedSinceAdjustment ? getTargetRate(latencyRatio) : maxBytesPerSecond;
             bytesPerSecond = Math.clamp(targetRate, bytesPerSecond * DECREASE_FACTOR, bytesPerSecond * INCREASE_FACTOR);
             adjustmentNanos = nowNanos;
-            isUsedSinceAdjustment = availableBytes <= 0;
+            isUsedSinceAdjustment = !bucket.hasCredit();
         }
     }
 
@@ -63,12 +58,12 @@ final class Pacer {
     }
 
     boolean isSendAllowed() {
-        return availableBytes > 0;
+        return bucket.hasCredit();
     }
 
     /** Charges a response after it is built, when its size is known, so the balance may become negative. */
     void recordSent(long byteCount) {
-        availableBytes -= (double) byteCount;
+        bucket.charge(byteCount);
         sentBytes += byteCount;
         isUsedSinceAdjustment = true;
     }
