@@ -1,7 +1,10 @@
 package io.cinnabar.cli.server;
 
 import io.cinnabar.server.backup.BackupHeader;
+import io.cinnabar.server.backup.BackupReader;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.UUID;
@@ -15,6 +18,13 @@ record BackupSummary(UUID clusterId, String logTime, long position, String diges
                 header.point().position(),
                 HexFormat.of().toHexDigits(header.digest()),
                 header.stateBytes());
+    }
+
+    /** Checks every byte of {@code file}, with a progress bar. */
+    static BackupSummary verifyFile(Path file) throws IOException {
+        try (ByteProgressBar progress = new ByteProgressBar("Verify")) {
+            return new BackupSummary(BackupReader.verify(file, progress));
+        }
     }
 
     void print(PrintWriter out) {

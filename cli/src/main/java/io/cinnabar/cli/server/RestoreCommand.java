@@ -1,6 +1,5 @@
 package io.cinnabar.cli.server;
 
-import io.cinnabar.server.backup.BackupHeader;
 import io.cinnabar.server.backup.BackupReader;
 import io.cinnabar.storage.file.FileSystem;
 import java.io.IOException;
@@ -16,11 +15,7 @@ public final class RestoreCommand extends FormatCommand {
 
     @Override
     public Integer call() throws IOException {
-        BackupHeader header;
-        try (ByteProgressBar progress = new ByteProgressBar("Verify")) {
-            header = BackupReader.verify(file, progress);
-        }
-        new BackupSummary(header).print(spec.commandLine().getOut());
+        BackupSummary.verifyFile(file).print(spec.commandLine().getOut());
         return super.call();
     }
 

@@ -1,7 +1,5 @@
 package io.cinnabar.cli.server;
 
-import io.cinnabar.server.backup.BackupHeader;
-import io.cinnabar.server.backup.BackupReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -22,11 +20,7 @@ public final class VerifyBackupCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        BackupHeader header;
-        try (ByteProgressBar progress = new ByteProgressBar("Verify")) {
-            header = BackupReader.verify(file, progress);
-        }
-        new BackupSummary(header).print(spec.commandLine().getOut());
+        BackupSummary.verifyFile(file).print(spec.commandLine().getOut());
         return ExitCode.OK;
     }
 }

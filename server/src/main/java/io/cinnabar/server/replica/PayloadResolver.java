@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps large payloads off the leader's link. Their origins send them to every replica, so the leader's append requests
@@ -58,6 +59,14 @@ final class PayloadResolver {
     void addPayload(byte[] payload) {
         cache.add(payload);
         deliverResolvedRequests();
+    }
+
+    /** Answers a follower that lacks a payload, unless {@code entry} is null because it has left Raft's cache. */
+    void sendPayload(int peerId, @Nullable LogEntry entry) {
+        if (entry != null && entry.type() == EntryType.COMMANDS) {
+            ByteWriter message = new ByteWriter(1 + entry.payload().length).writeEnum(PeerMessageType.PAYLOAD);
+            transport.sendControl(peerId, message.writeBytes(entry.payload()).finish());
+        }
     }
 
     void onDispatched(LogEntry entry) {

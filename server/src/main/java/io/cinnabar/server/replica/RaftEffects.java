@@ -6,7 +6,6 @@ import io.cinnabar.consensus.RaftMessage.AppendRequest;
 import io.cinnabar.consensus.RaftMessageCodec;
 import io.cinnabar.consensus.RaftOutput;
 import io.cinnabar.protocol.ByteWriter;
-import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -53,15 +52,8 @@ final class RaftEffects implements RaftOutput {
         return payloads;
     }
 
-    /** Answers a follower that lacks a payload. An entry that has left the cache is not answered. */
     void sendPayload(int peerId, long index) {
-        LogEntry entry = raft.getEntry(index);
-        if (entry != null && entry.type() == EntryType.COMMANDS) {
-            ByteWriter message = new ByteWriter(1 + entry.payload().length).writeEnum(PeerMessageType.PAYLOAD);
-            environment
-                    .transport()
-                    .sendControl(peerId, message.writeBytes(entry.payload()).finish());
-        }
+        payloads.sendPayload(peerId, raft.getEntry(index));
     }
 
     void receive(int peerId, RaftMessage message) {
