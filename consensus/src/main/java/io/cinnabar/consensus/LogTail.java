@@ -49,12 +49,10 @@ final class LogTail {
     LogTail(RestartState state, RaftOutput output) {
         this.output = output;
         reset(state.baseIndex(), state.baseTerm(), state.baseLogTime());
-        if (state.isBaseInLog()) {
-            isResetPending = false;
-            state.tail().forEach(this::append);
-            writtenIndex = lastIndex;
-            syncedIndex = lastIndex;
-        }
+        isResetPending = false;
+        state.tail().forEach(this::append);
+        writtenIndex = lastIndex;
+        syncedIndex = lastIndex;
     }
 
     long getBaseIndex() {

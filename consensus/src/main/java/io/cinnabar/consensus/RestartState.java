@@ -10,8 +10,6 @@ import java.util.List;
  * @param isCopy whether the metadata file is not the file that was written
  * @param isDamaged whether synced data is corrupt or missing
  * @param baseIndex the last entry known to be committed: the checkpoint's or the one that the log records, if higher
- * @param isBaseInLog whether the log holds, or starts directly after, an entry with {@code baseIndex} and {@code
- *     baseTerm}. False after a crash between a checkpoint's commit and the log write: the log is then reset.
  * @param tail the log's entries above {@code baseIndex}
  */
 public record RestartState(
@@ -21,5 +19,5 @@ public record RestartState(
         long baseIndex,
         long baseTerm,
         long baseLogTime,
-        boolean isBaseInLog,
+
         List<LogEntry> tail) {}

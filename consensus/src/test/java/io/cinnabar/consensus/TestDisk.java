@@ -87,11 +87,11 @@ final class TestDisk {
                         == (base.index() == logBaseIndex
                                 ? logBaseTerm
                                 : getEntry(base.index()).term());
-        List<LogEntry> tail = isBaseInLog
-                ? List.copyOf(entries.subList((int) (base.index() - logBaseIndex), entries.size()))
-                : List.of();
-        return new RestartState(
-                metadata, isCopy, isDamaged, base.index(), base.term(), base.logTime(), isBaseInLog, tail);
+        if (!isBaseInLog) {
+            resetLog(base.index(), base.term()); // As storage does.
+        }
+        List<LogEntry> tail = List.copyOf(entries.subList((int) (base.index() - logBaseIndex), entries.size()));
+        return new RestartState(metadata, isCopy, isDamaged, base.index(), base.term(), base.logTime(), tail);
     }
 
     static LogPoint toPoint(LogEntry entry) {

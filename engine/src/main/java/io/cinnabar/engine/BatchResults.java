@@ -9,15 +9,12 @@ public interface BatchResults {
     /** Returns how many bytes {@link #copyTo} appends for the range. */
     int getEncodedLength(int firstIndex, int count);
 
-    /** Appends each result of the range as {@code [i32 length][bytes]}. A skipped read has length 0. */
+    /**
+     * Appends each result of the range as {@code [i32 length][bytes]}. A read has length 0 if it was skipped because the
+     * batch had reached {@link EngineSettings#maxReadResultBytes}, which a batch's only read never is.
+     */
     void copyTo(int firstIndex, int count, ByteWriter target);
 
     /** Returns a copy of one result, without its length. */
     byte[] getResult(int index);
-
-    /**
-     * Returns whether a read of the range was skipped because the batch had reached
-     * {@link EngineSettings#maxReadResultBytes}. Commands are never skipped, and neither is a batch's only read.
-     */
-    boolean hasSkipped(int firstIndex, int count);
 }

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,8 +140,7 @@ final class EngineTests {
         runner.runAll();
 
         BatchResults results = delivered.getFirst();
-        assertThat(results.hasSkipped(0, 512)).isFalse();
-        assertThat(results.hasSkipped(512, 1)).isTrue();
+        assertThat(IntStream.range(0, 512)).allMatch(index -> results.getResult(index).length > 0);
         assertThat(results.getEncodedLength(512, 1488)).isEqualTo(1488 * Integer.BYTES);
     }
 

@@ -63,7 +63,7 @@ public final class LocalState {
         }
 
         private LocalState start(LogPoint point, long[] keys, CheckpointLoader loader, LongConsumer demandListener) {
-            Engine engine = context.host().replaceEngine(point);
+            Engine engine = context.host().replaceEngine();
             SegmentInstaller installer = engine.start(
                     point,
                     keys,

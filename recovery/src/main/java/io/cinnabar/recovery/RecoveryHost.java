@@ -66,8 +66,8 @@ public interface RecoveryHost {
      */
     void dispatch(LogEntry entry);
 
-    /** Abandons the current engine, if any, and returns a new one, which recovery starts at {@code point}. */
-    Engine replaceEngine(LogPoint point);
+    /** Abandons the current engine, if any, and returns a new one, which recovery starts. */
+    Engine replaceEngine();
 
     /** Reports that the local log, checkpoint or state is damaged. Recovery then repairs it from the peers. */
     void reportDamage(RuntimeException damage);

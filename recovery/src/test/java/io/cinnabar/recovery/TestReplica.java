@@ -265,7 +265,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     }
 
     @Override
-    public Engine replaceEngine(LogPoint point) {
+    public Engine replaceEngine() {
         checkpointer.cancel();
         if (engine != null) {
             engine.close();

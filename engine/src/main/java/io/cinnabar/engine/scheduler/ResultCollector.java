@@ -95,12 +95,6 @@ final class ResultCollector implements BatchResults {
         return Arrays.copyOfRange(encoded.getArray(), Integer.BYTES, encoded.getLength());
     }
 
-    @Override
-    public boolean hasSkipped(int firstIndex, int rangeCount) {
-        return Arrays.stream(locate(firstIndex, rangeCount), firstIndex, firstIndex + rangeCount)
-                .anyMatch(location -> location == SKIPPED);
-    }
-
     private byte[] getArray(long location) {
         return Objects.requireNonNull(buffers[(int) (location >>> Integer.SIZE)])
                 .getArray();

@@ -7,6 +7,7 @@ import io.cinnabar.engine.segment.DetailsDescriptor;
 import io.cinnabar.engine.segment.SegmentHead;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointReader;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.storage.file.MemoryFileSystem.RestoreMode;
@@ -72,10 +73,13 @@ class CheckpointLoaderTests {
     @Test
     void filesOfTheLoadedCheckpointStayUntilLoadingIsComplete() {
         try (SimulatedReplica replica = SimulatedReplica.start(fileSystem, 1)) {
-            replica.store.discard();
+            try (Checkpoint base = replica.store.acquire()) {
+                assertThat(replica.store.createWriter(base).commit(base.getPoint(), 0))
+                        .isTrue(); // Keeps no segment.
+            }
             assertThat(replica.computeDigest()).isEqualTo(HISTORY.getDigest(STORED_INDEX));
             replica.runTicks(5);
-            assertThat(fileSystem.listFiles()).isEmpty();
+            assertThat(fileSystem.listFiles()).noneMatch(CheckpointStore::isDataFile);
         }
     }
 

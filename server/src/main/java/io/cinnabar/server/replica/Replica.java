@@ -376,7 +376,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         }
 
         @Override
-        public Engine replaceEngine(LogPoint point) {
+        public Engine replaceEngine() {
             requests.setRefusal(Refusal.RECOVERING);
             return state.replaceEngine();
         }

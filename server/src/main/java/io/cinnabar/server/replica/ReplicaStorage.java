@@ -74,7 +74,6 @@ public record ReplicaStorage(DataDirectory directory, CheckpointStore checkpoint
                 log.committedIndex(),
                 log.committedTerm(),
                 log.committedLogTime(),
-                true, // Log.open resets a log that lacks the checkpoint's entry.
                 log.tail());
     }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The index of a stored checkpoint. Immutable and thread-safe; no method does I/O. A {@link CheckpointReader} reads the
- * bytes. The files stay on disk until every reference is closed, whatever the store commits or discards meanwhile.
+ * bytes. The files stay on disk until every reference is closed, whatever the store commits meanwhile.
  *
  * <p>A segment is addressed by its index in ascending signed key order.
  */
@@ -72,11 +72,6 @@ public final class Checkpoint implements AutoCloseable {
 
     public int getHeadLength(int segmentIndex) {
         return manifest.heads().getHighInt(segmentIndex, Manifest.EXTENT_LENGTH_AND_CHECKSUM);
-    }
-
-    /** Returns the mask of the segment's parts that have details. */
-    public long getDetailsPartMask(int segmentIndex) {
-        return manifest.getPartMask(segmentIndex);
     }
 
     /** Returns null if the part has no details. */

@@ -33,12 +33,12 @@ public final class CheckpointStore implements AutoCloseable {
     private final Object manifestLock = new Object();
 
     // Guarded by this.
-    private final List<CheckpointWriter> writers = new ArrayList<>();
+
     private Checkpoint current;
     private @Nullable Checkpoint progress;
     private @Nullable DamagedFileException damage;
 
-    /** The files of a damaged checkpoint, which are kept until it is discarded or replaced. */
+    /** The files of a damaged checkpoint, which are kept until it is replaced. */
     private List<DataFile> quarantinedFiles = List.of();
 
     private CheckpointStore(FileSystem fileSystem, StoreSettings settings, DataFiles dataFiles) {
@@ -74,7 +74,7 @@ public final class CheckpointStore implements AutoCloseable {
         return DataFile.parseId(name) >= 0;
     }
 
-    /** Returns why the stored checkpoint was unusable when opened, until it is discarded or replaced. */
+    /** Returns why the stored checkpoint was unusable when opened, until it is replaced. */
     public synchronized @Nullable DamagedFileException getDamage() {
         return damage;
     }
@@ -99,34 +99,12 @@ public final class CheckpointStore implements AutoCloseable {
 
     /** Starts a checkpoint that shares bytes with {@code base}, and holds its own reference to it. */
     public CheckpointWriter createWriter(Checkpoint base) {
-        CheckpointWriter writer = new CheckpointWriter(this, base, dataFiles);
-        synchronized (this) {
-            writers.removeIf(CheckpointWriter::isEnded);
-            writers.add(writer);
-        }
-        return writer;
+        return new CheckpointWriter(this, base, dataFiles);
     }
 
     /** Returns the size of all data files, including those that only readers and writers still use. */
     public long getDiskBytes() {
         return dataFiles.getTotalBytes();
-    }
-
-    /**
-     * Durably makes the store empty and aborts its writers, with blocking I/O. The caller must first have recorded that
-     * the replica lacks its state, because the store then looks like a new one.
-     */
-    public void discard() {
-        synchronized (manifestLock) {
-            fileSystem.delete(PROGRESS_NAME);
-            fileSystem.delete(MANIFEST_NAME);
-            fileSystem.delete(SUSPECT_NAME);
-            fileSystem.syncDirectory();
-            synchronized (this) {
-                writers.forEach(CheckpointWriter::abort);
-                setCurrent(createEmpty());
-            }
-        }
     }
 
     /**

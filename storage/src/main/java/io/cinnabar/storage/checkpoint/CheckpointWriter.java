@@ -120,7 +120,7 @@ public final class CheckpointWriter {
     /**
      * Durably makes this the store's checkpoint. Blocks on I/O. Every batch must be closed.
      *
-     * @return false if {@link #abort} or {@link CheckpointStore#discard} came first, or the store has a later point
+     * @return false if {@link #abort} came first, or the store has a later point
      * @throws StorageException if this or any earlier call failed
      */
     public boolean commit(LogPoint point, long digest) {

@@ -46,14 +46,6 @@ public final class Log implements AutoCloseable {
         return new LogLoader(fileSystem, settings, checkpoint).load();
     }
 
-    /** Deletes a closed log, such as one whose replay found damage. The next {@link #open} reports it as missing. */
-    public static void delete(FileSystem fileSystem) {
-        for (int fileNumber : LogFile.listNumbers(fileSystem).reversed()) {
-            fileSystem.delete(LogFile.getName(fileNumber));
-        }
-        fileSystem.syncDirectory();
-    }
-
     /**
      * Asynchronously removes a torn or damaged tail, and then writes what is appended.
      *
@@ -68,7 +60,7 @@ public final class Log implements AutoCloseable {
 
     /**
      * Queues consecutive entries. If the first is at or below the last index, the conflicting suffix is removed first,
-     * and a crash may keep only the removal. The caller bounds the queue with {@link #getQueuedBytes}.
+     * and a crash may keep only the removal. The caller bounds the unsynced bytes.
      *
      * @param sequence increases with every append and reset
      * @param commitIndex the commit index that is valid for the log including {@code entries}

@@ -106,16 +106,16 @@ class CheckpointFaultTests {
     }
 
     @Test
-    void missingDataFileOpensAsDamagedUntilDiscarded() {
+    void missingDataFileOpensAsDamagedUntilReplaced() {
         String name = fileSystem.listFiles().getFirst();
         fileSystem.delete(name);
         assertThat(openStore(fileSystem).getDamage()).hasMessageContaining(name);
         CheckpointStore store = openStore(fileSystem);
         assertThat(store.getDamage()).isNotNull();
         assertThat(store.getPoint()).isEqualTo(LogPoint.ORIGIN);
-        store.discard();
+        stored.store(store);
         fileSystem.losePower();
-        ModelState.EMPTY.assertStoredIn(openStore(fileSystem));
+        stored.assertStoredIn(openStore(fileSystem));
     }
 
     @Test

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -48,14 +49,14 @@ class CheckpointStoreTests {
     }
 
     @Test
-    void readerStaysValidAcrossCommitsAndDiscard() {
+    void readerStaysValidAcrossCommits() {
         first.store(store);
         try (Checkpoint checkpoint = store.acquire()) {
             second.store(store);
-            store.discard();
+            new ModelState(second.index() + 1, new TreeMap<>()).store(store);
             first.assertEqualTo(checkpoint);
         }
-        assertThat(fileSystem.listFiles()).isEmpty();
+        assertThat(fileSystem.listFiles()).noneMatch(CheckpointStore::isDataFile);
         assertThat(fileSystem.getOpenHandleCount()).isZero();
     }
 
@@ -123,15 +124,6 @@ class CheckpointStoreTests {
         assertThat(writer.commit(second.getPoint(), 0)).isFalse();
         assertThat(fileSystem.listFiles()).isEqualTo(expectedFiles);
         first.assertStoredIn(store);
-    }
-
-    @Test
-    void discardRefusesWriterThatBuildsOnTheDiscardedCheckpoint() {
-        first.store(store);
-        CheckpointWriter writer = transferAll(second);
-        store.discard();
-        assertThat(writer.commit(second.getPoint(), 0)).isFalse();
-        assertThat(fileSystem.listFiles()).isEmpty();
     }
 
     @Test

@@ -144,7 +144,8 @@ class LogDamageTests {
 
     @Test
     void deletedLogIsReportedAndContinuesFromTheCheckpoint() {
-        Log.delete(fileSystem);
+        LogFile.listNumbers(fileSystem).forEach(fileNumber -> fileSystem.delete(LogFile.getName(fileNumber)));
+        fileSystem.syncDirectory();
 
         OpenedLog opened = fixture.openAndStart(createPoint(30, 1));
         fixture.appendEach(createEntries(31, 32, 1, 10));

@@ -6,7 +6,6 @@ import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.storage.EntryType;
-import io.cinnabar.storage.log.Log;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import io.cinnabar.verification.simulation.cluster.SimulatedNetwork;
 import io.cinnabar.verification.simulation.fault.Divergence;
@@ -174,7 +173,9 @@ class RepairScenarioTests {
             scenario.waitUntil(() -> victim.getStatus().checkpointIndex() > 0);
             victim.kill();
             Corruption.flipBitIn(victim, "checkpoint", purchase.details());
-            Log.delete(victim.getDisk());
+            victim.getDisk().listFiles().stream()
+                    .filter(name -> name.startsWith("log"))
+                    .forEach(victim.getDisk()::delete);
             victim.start();
             scenario.runMillis(1000);
             scenario.startAll();

@@ -29,7 +29,7 @@ public final class Attempt implements RequestBatch.Callback {
     private final long startIndex;
     private final List<byte[]> results = new ArrayList<>();
     private Runnable answerListener = () -> {};
-    private @Nullable Refusal refusal;
+
     private boolean isAnswered;
 
     private Attempt(
@@ -73,11 +73,6 @@ public final class Attempt implements RequestBatch.Callback {
         return isAnswered;
     }
 
-    /** Returns why the attempt has no results. A replica that is down counts as {@link Refusal#NO_LEADER}. */
-    public @Nullable Refusal getRefusal() {
-        return refusal;
-    }
-
     public boolean hasResults() {
         return !results.isEmpty();
     }
@@ -109,7 +104,7 @@ public final class Attempt implements RequestBatch.Callback {
 
     @Override
     public void onRefused(Refusal cause) {
-        refusal = cause;
+
         commands.forEach(command -> command.recordRefusal(cause));
         finish();
     }

@@ -17,7 +17,6 @@ public final class ReplicaChecker implements ReplicaObserver {
     private final int replicaId;
     private final MemoryFileSystem disk;
     private final Runnable distrustListener;
-    private long dispatchedIndex;
     private long matchingDigestIndex;
     private boolean wasCorrupted;
     private boolean mayBeDiverged;
@@ -31,11 +30,6 @@ public final class ReplicaChecker implements ReplicaObserver {
         this.distrustListener = distrustListener;
         this.context = context;
         this.replicaId = replicaId;
-    }
-
-    /** Returns the entry that the current process passed to its engine last. */
-    public long getDispatchedIndex() {
-        return dispatchedIndex;
     }
 
     /** Returns the index of the current process's latest digest that equals the oracle's. */
@@ -63,7 +57,6 @@ public final class ReplicaChecker implements ReplicaObserver {
 
     @Override
     public void onEntryDispatched(LogEntry entry) {
-        dispatchedIndex = entry.index();
         context.oracle().checkEntry(replicaId, entry);
     }
 
@@ -118,7 +111,6 @@ public final class ReplicaChecker implements ReplicaObserver {
     }
 
     void onProcessEnded() {
-        dispatchedIndex = 0;
         matchingDigestIndex = 0;
         countedRecoveryMillis = -1;
         repairCount = 0;
