@@ -11,7 +11,7 @@ public final class TokenBucket {
     private long lastRefillNanos;
     private boolean isStarted;
 
-    public void refill(long nowNanos, double bytesPerSecond) {
+    public void refill(long nowNanos, long bytesPerSecond) {
         double elapsedSeconds = isStarted ? (nowNanos - lastRefillNanos) / NANOS_PER_SECOND : 0;
         balanceBytes = Math.min(balanceBytes + elapsedSeconds * bytesPerSecond, MAX_CREDIT_SECONDS * bytesPerSecond);
         lastRefillNanos = nowNanos;

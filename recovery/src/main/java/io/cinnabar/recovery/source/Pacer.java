@@ -38,12 +38,12 @@ final class Pacer {
         minBytesPerSecond = (double) settings.minSourceBytesPerSecond();
         maxBytesPerSecond = (double) settings.maxSourceBytesPerSecond();
         bytesPerSecond = maxBytesPerSecond;
-        bucket.refill(nowNanos, bytesPerSecond);
+        bucket.refill(nowNanos, (long) bytesPerSecond);
         adjustmentNanos = nowNanos;
     }
 
     void tick(long nowNanos, double latencyRatio) {
-        bucket.refill(nowNanos, bytesPerSecond);
+        bucket.refill(nowNanos, (long) bytesPerSecond);
         if (nowNanos - adjustmentNanos >= ADJUSTMENT_INTERVAL_NANOS) {
             // Latency that rises while nothing is sent has another cause.
             double targetRate = isUsedSinceAdjustment ? getTargetRate(latencyRatio) : maxBytesPerSecond;
