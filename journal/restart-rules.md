@@ -81,3 +81,20 @@ ignoring a refusal. Only scripted tests caught five more: an old read round, a s
 earlier incarnation's acknowledgement, no restart epoch, and an ignored copy flag. Two survived, and now have tests:
 committing an earlier term's entry by counting, and counting a truncated entry's sync for its replacement. Random faults
 rarely reach these schedules, so the scripted tests are not redundant.
+
+## A restore in place within one counter interval went unnoticed
+
+`LostDataIT` failed once on real processes: a replica that had been restored by overwriting its files reported an intact
+disk and was elected. The copy, the purchase and the kill had all happened within one 200 ms counter interval, so the
+copy held the current metadata file. Overwriting it kept inode and birth time, no peer had seen a higher counter, and only
+the log was rolled back. The purchase survived that run only because a healed connection had delivered it to another
+replica. Earlier runs had passed because a counter write fell into the interval.
+
+A shorter interval narrows the window but cannot close it. The inode's change time does, since no program can set it. A
+file cannot contain its own change time, and a second file with that content would make a crash between the two writes
+look like a restore, which would block a majority after a power loss. So the time is in the name of an empty file beside
+the inode that it belongs to, and a file without a seal is intact. The cost is one creation and one deletion for each
+metadata write, under the same directory sync. The test was not changed.
+
+The simulator had not found it because its fault model counted this restore as a block-level rollback, which it injects
+only where that is decidable. It now injects it like any other restore.

@@ -120,7 +120,11 @@ public final class DiskFileSystem implements FileSystem {
             long inode = (Long) Files.getAttribute(path, "unix:ino");
             FileTime birthTime =
                     Files.readAttributes(path, BasicFileAttributes.class).creationTime();
-            return new FileIdentity(inode, hasBirthTimes() ? birthTime.to(TimeUnit.NANOSECONDS) : 0);
+            FileTime changeTime = (FileTime) Files.getAttribute(path, "unix:ctime");
+            return new FileIdentity(
+                    inode,
+                    hasBirthTimes() ? birthTime.to(TimeUnit.NANOSECONDS) : 0,
+                    changeTime.to(TimeUnit.NANOSECONDS));
         } catch (IOException e) {
             throw createFailure("stat", path, e);
         }

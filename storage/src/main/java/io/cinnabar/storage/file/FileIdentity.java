@@ -1,4 +1,8 @@
 package io.cinnabar.storage.file;
 
-/** Tells a file from a copy of it. A rename keeps the identity. */
-public record FileIdentity(long inode, long birthTimeNanos) {}
+/**
+ * Tells a file from a copy of it.
+ *
+ * @param changeTimeNanos the inode's change time, which no program can set; unlike the rest, a write or rename alters it
+ */
+public record FileIdentity(long inode, long birthTimeNanos, long changeTimeNanos) {}

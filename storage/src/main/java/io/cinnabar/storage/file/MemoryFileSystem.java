@@ -160,7 +160,7 @@ public final class MemoryFileSystem implements FileSystem {
             MemoryFile existing = files.get(entry.getKey());
             FileIdentity identity = mode == RestoreMode.ROLL_BACK_BLOCKS
                     ? entry.getValue().identity()
-                    : existing == null ? createIdentity() : existing.getIdentity();
+                    : existing == null ? createIdentity() : advanceChangeTime(existing.getIdentity());
             files.put(entry.getKey(), new MemoryFile(identity, entry.getValue().content()));
         }
         makeLinksDurable();
@@ -289,7 +289,12 @@ public final class MemoryFileSystem implements FileSystem {
 
     private FileIdentity createIdentity() {
         // The random birth time keeps identities distinct from those of an image of another file system.
-        return new FileIdentity(++createdFileCount, random.nextLong());
+        return new FileIdentity(++createdFileCount, random.nextLong(), 0);
+    }
+
+    /** Only a restore advances the change time here, since only files that are written once have theirs examined. */
+    private static FileIdentity advanceChangeTime(FileIdentity identity) {
+        return new FileIdentity(identity.inode(), identity.birthTimeNanos(), identity.changeTimeNanos() + 1);
     }
 
     private MemoryFile getFile(String name) {

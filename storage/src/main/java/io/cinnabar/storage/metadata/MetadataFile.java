@@ -6,19 +6,26 @@ import io.cinnabar.storage.file.FileHandle;
 import io.cinnabar.storage.file.FileIdentity;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.metadata.StoredMetadata.Condition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One small, opaque value that is replaced atomically. Every write creates a new file that records its own identity,
- * so a restored backup shows as a copy even if it overwrote the file in place. Calls block and must not overlap.
+ * One small, opaque value that is replaced atomically. Calls block and must not overlap.
+ *
+ * <p>A restored backup shows as a copy. Every write creates a new file that records its own inode and birth time, which
+ * reveals a restore of any earlier file. A restore that overwrites the current file with its own bytes, and rolls back
+ * the log beside it, alters only the change time. A file cannot contain that, so the name of an empty seal file does.
  */
 public final class MetadataFile {
     static final String NAME = "metadata";
 
     private static final String TEMPORARY_NAME = "metadata.tmp";
+    private static final String SEAL_PREFIX = "metadata.seal-";
     private static final ChecksummedContent FORMAT = new ChecksummedContent(0x4154_454d, 1);
     private static final int IDENTITY_BYTES = 2 * Long.BYTES;
 
     private final FileSystem fileSystem;
+    private @Nullable List<String> sealNames;
 
     public MetadataFile(FileSystem fileSystem) {
         this.fileSystem = fileSystem;
@@ -35,7 +42,8 @@ public final class MetadataFile {
         long inode = reader.readLong();
         long birthTimeNanos = reader.readLong();
         FileIdentity identity = fileSystem.getIdentity(NAME);
-        boolean isOriginal = identity.inode() == inode && identity.birthTimeNanos() == birthTimeNanos;
+        boolean isOriginal =
+                identity.inode() == inode && identity.birthTimeNanos() == birthTimeNanos && !isSealBroken(identity);
         return new StoredMetadata(
                 isOriginal ? Condition.INTACT : Condition.COPY, reader.readBytes(reader.getRemaining()));
     }
@@ -52,7 +60,33 @@ public final class MetadataFile {
             file.write(0, bytes, 0, bytes.length);
             file.sync();
         }
+        List<String> oldSealNames = sealNames == null ? listSeals(SEAL_PREFIX) : sealNames;
         fileSystem.rename(TEMPORARY_NAME, NAME);
+        String sealName = formatSealName(fileSystem.getIdentity(NAME));
+        fileSystem.create(sealName).close();
         fileSystem.syncDirectory();
+        oldSealNames.stream().filter(name -> !name.equals(sealName)).forEach(fileSystem::delete);
+        sealNames = List.of(sealName);
+    }
+
+    /** A crash before the seal was durable leaves a file without one, which is intact. */
+    private boolean isSealBroken(FileIdentity identity) {
+        List<String> names = listSeals(formatSealPrefix(identity));
+        return !names.isEmpty() && !names.contains(formatSealName(identity));
+    }
+
+    private List<String> listSeals(String prefix) {
+        return fileSystem.listFiles().stream()
+                .filter(name -> name.startsWith(prefix))
+                .toList();
+    }
+
+    private static String formatSealPrefix(FileIdentity identity) {
+        return SEAL_PREFIX + Long.toHexString(identity.inode()) + "-" + Long.toHexString(identity.birthTimeNanos())
+                + "-";
+    }
+
+    private static String formatSealName(FileIdentity identity) {
+        return formatSealPrefix(identity) + Long.toHexString(identity.changeTimeNanos());
     }
 }

@@ -70,7 +70,10 @@ class FileSystemTests {
 
         fileSystem.rename("a", "b");
 
-        assertThat(fileSystem.getIdentity("b")).isEqualTo(identity);
+        assertThat(fileSystem.getIdentity("b"))
+                .usingRecursiveComparison()
+                .ignoringFields("changeTimeNanos")
+                .isEqualTo(identity);
         assertThat(fileSystem.readFile("b")).containsExactly(2);
         assertThatThrownBy(() -> fileSystem.open("a")).hasMessageContaining(fileSystem.getPath("a"));
         fileSystem.delete("b");

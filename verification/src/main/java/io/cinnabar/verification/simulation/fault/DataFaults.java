@@ -1,6 +1,5 @@
 package io.cinnabar.verification.simulation.fault;
 
-import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.storage.file.MemoryFileSystem.Image;
 import io.cinnabar.storage.file.MemoryFileSystem.RestoreMode;
 import io.cinnabar.verification.simulation.check.Counter;
@@ -113,11 +112,7 @@ final class DataFaults {
             return;
         }
         Image image = context.drawElement(images);
-        boolean isHidden = switch (mode) {
-            case REPLACE_DIRECTORY -> false;
-            case OVERWRITE_IN_PLACE -> !isMetadataReplacedSince(image, machine.getDisk());
-            case ROLL_BACK_BLOCKS -> true;
-        };
+        boolean isHidden = mode == RestoreMode.ROLL_BACK_BLOCKS;
         if (isHidden && !isHiddenAllowed) {
             return;
         }
@@ -165,12 +160,5 @@ final class DataFaults {
 
     private Victim getVictim(SimulatedMachine machine) {
         return victimsById.computeIfAbsent(machine.getId(), _ -> new Victim());
-    }
-
-    private static boolean isMetadataReplacedSince(Image image, MemoryFileSystem disk) {
-        MemoryFileSystem.FileImage metadata = image.files().get(METADATA_FILE);
-        return metadata != null
-                && !(disk.exists(METADATA_FILE)
-                        && disk.getIdentity(METADATA_FILE).equals(metadata.identity()));
     }
 }
