@@ -75,12 +75,15 @@ final class SnapshotCursor {
     }
 
     private int copyHead(long key) {
-        buffer.truncate(0);
-        if (!job.snapshot().copyHead(key, buffer)) {
+        int length = job.snapshot().getHeadLength(key);
+        if (length == 0) {
             return 0;
         }
-        byte[] head = buffer.getArray();
-        int length = buffer.getLength();
+        // If every cursor kept room for the largest head that it has met, they could fill the heap.
+        ByteWriter target = length > stepBytes ? new ByteWriter(length) : buffer;
+        target.truncate(0);
+        job.snapshot().copyHead(key, target);
+        byte[] head = target.getArray();
         long hash = SegmentHead.computeHash(head, 0, length);
         digest = SegmentHead.addToDigest(digest, key, hash);
         List<DetailsVersion> versions = Descriptors.toVersions(SegmentHead.parseDescriptors(head, 0, length));

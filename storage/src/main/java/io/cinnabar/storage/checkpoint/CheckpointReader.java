@@ -136,6 +136,10 @@ public final class CheckpointReader {
                 }
                 consumer.accept(positions[first], buffer, offset, length);
             }
+            // If every reader kept room for the largest head that it has met, they could fill the heap.
+            if (buffer.length > ioBytes) {
+                buffer = new byte[0];
+            }
         }
     }
 
