@@ -11,16 +11,18 @@ import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.RewritePlan;
 import io.cinnabar.storage.checkpoint.StoreSettings;
 import io.cinnabar.storage.file.DiskFileSystem;
-import java.lang.ref.Reference;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LargeHeadTests {
     private static final int HEAD_BYTES = 8 << 20;
+
+    private final List<Object> retainedObjects = new ArrayList<>();
 
     @Test
     void cursorAndReaderKeepNoBufferOfALargeHead(@TempDir Path directory) {
@@ -64,10 +66,10 @@ class LargeHeadTests {
     }
 
     /** Returns the heap that becomes free when the object is dropped. */
-    private static long measureRetainedBytes(Supplier<Object> factory) {
-        AtomicReference<Object> holder = new AtomicReference<>(factory.get());
+    private long measureRetainedBytes(Supplier<Object> factory) {
+        retainedObjects.add(factory.get());
         long usedBytes = measureUsedBytes();
-        Reference.reachabilityFence(holder.getAndSet(null));
+        retainedObjects.clear();
         return usedBytes - measureUsedBytes();
     }
 

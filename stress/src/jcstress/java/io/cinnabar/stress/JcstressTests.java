@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** Runs every jcstress test, each on two cores. {@code -Djcstress.tests=REGEX -Djcstress.millis=N} runs some longer. */
 @Tag("full")
-class JcstressTest {
+class JcstressTests {
     @Test
     void noRaceHasAForbiddenOutcome() throws IOException, InterruptedException {
         Path directory = Files.createDirectories(Path.of("target", "jcstress"));
