@@ -4,7 +4,6 @@ import io.cinnabar.benchmark.demo.Demo;
 import io.cinnabar.benchmark.demo.DemoSize;
 import io.cinnabar.benchmark.demo.DevelopmentCluster;
 import io.cinnabar.cli.support.DevelopmentClusterLink;
-import io.cinnabar.cli.timetable.FeedOptions;
 import io.cinnabar.localcluster.LocalClusterOptions;
 import io.cinnabar.localcluster.ReplicaProcess;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
@@ -46,23 +45,16 @@ public final class DevCommand implements Callable<Integer> {
     @Option(names = "--empty", description = "Load no timetable.")
     boolean isEmpty;
 
-    @Option(
-            names = "--gtfs",
-            paramLabel = "FEED",
-            description = "A GTFS directory or zip, instead of a generated timetable.")
-    @Nullable
-    Path feedPath;
-
     @Mixin
-    FeedOptions feedOptions;
+    TimetableOptions timetableOptions;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         PrintWriter out = spec.commandLine().getOut();
         DemoSize size = DemoSize.chooseForThisMachine();
-        List<DepartureDefinition> timetable = feedPath != null
-                ? feedOptions.readDepartures(feedPath, spec.commandLine().getErr())
-                : isEmpty ? List.of() : Demo.generateTimetable(size);
+        List<DepartureDefinition> timetable = timetableOptions
+                .readFeed(spec.commandLine().getErr())
+                .orElseGet(() -> isEmpty ? List.of() : Demo.generateTimetable(size));
         LocalClusterOptions options = LocalClusterOptions.ofReplicaCount(replicaCount)
                 .withBasePort(basePort)
                 .withDirectory(directory)
