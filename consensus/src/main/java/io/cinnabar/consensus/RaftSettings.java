@@ -27,8 +27,17 @@ public record RaftSettings(
         int maxCacheBytes) {
     private static final int MIB = 1024 * 1024;
 
-    public static final RaftSettings DEFAULT =
-            new RaftSettings(50, 500, 200, 200, 100, MIB, 8 * MIB, 16 * MIB, 8 * MIB, 64 * MIB);
+    public static final RaftSettings DEFAULT = new RaftSettings(
+            /* heartbeatMillis= */ 50,
+            /* electionTimeoutMillis= */ 500,
+            /* graceMillis= */ 200,
+            /* counterMillis= */ 200,
+            /* timeEntryMillis= */ 100,
+            /* maxMessageBytes= */ MIB,
+            /* maxInFlightBytes= */ 8 * MIB,
+            /* maxPendingBytes= */ 16 * MIB,
+            /* cacheBytes= */ 8 * MIB,
+            /* maxCacheBytes= */ 64 * MIB);
 
     public RaftSettings {
         if (heartbeatMillis < 2 || electionTimeoutMillis < 2 * heartbeatMillis) {

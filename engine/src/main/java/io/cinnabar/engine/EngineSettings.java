@@ -24,12 +24,28 @@ public record EngineSettings(
         int maxReadResultBytes) {
     public static final int MAX_WORKER_COUNT = 127;
 
-    public static final EngineSettings DEFAULT =
-            new EngineSettings(SchedulerKind.EARLY, 8, 4096, 500, 256, 4L << 20, 128L << 20, 1 << 16, 8 << 20);
+    public static final EngineSettings DEFAULT = new EngineSettings(
+            /* scheduler= */ SchedulerKind.EARLY,
+            /* workerCount= */ 8,
+            /* quantum= */ 4096,
+            /* spinCount= */ 500,
+            /* requestsPerWorker= */ 256,
+            /* windowBytes= */ 4L << 20,
+            /* loadingWindowBytes= */ 128L << 20,
+            /* maxBatchCount= */ 1 << 16,
+            /* maxReadResultBytes= */ 8 << 20);
 
     /** For simulations: small allocations, every worker in use, and an interleaving point after each step. */
-    public static final EngineSettings TINY =
-            new EngineSettings(SchedulerKind.EARLY, 3, 1, 0, 1, 16L << 10, 256L << 10, 256, 1 << 20);
+    public static final EngineSettings TINY = new EngineSettings(
+            /* scheduler= */ SchedulerKind.EARLY,
+            /* workerCount= */ 3,
+            /* quantum= */ 1,
+            /* spinCount= */ 0,
+            /* requestsPerWorker= */ 1,
+            /* windowBytes= */ 16L << 10,
+            /* loadingWindowBytes= */ 256L << 10,
+            /* maxBatchCount= */ 256,
+            /* maxReadResultBytes= */ 1 << 20);
 
     public EngineSettings {
         requireRange("workerCount", workerCount, 1, MAX_WORKER_COUNT);

@@ -27,11 +27,29 @@ public record CheckpointSettings(
         long scrubBytesPerSecond,
         Duration scrubInterval) {
     public static final CheckpointSettings DEFAULT = new CheckpointSettings(
-            1 << 20, 128 << 20, Duration.ZERO, Duration.ofSeconds(30), 20, 2, 8, 4, 16 << 20, Duration.ofMinutes(10));
+            /* stepBytes= */ 1 << 20,
+            /* writeBytesPerSecond= */ 128 << 20,
+            /* startDelay= */ Duration.ZERO,
+            /* maxDuration= */ Duration.ofSeconds(30),
+            /* maxRetainedPercent= */ 20,
+            /* urgentWriteTaskCount= */ 2,
+            /* headTaskCount= */ 8,
+            /* detailsTaskCount= */ 4,
+            /* scrubBytesPerSecond= */ 16 << 20,
+            /* scrubInterval= */ Duration.ofMinutes(10));
 
     /** For simulations and tests, in which a state of a few kilobytes must still take several steps. */
     public static final CheckpointSettings TINY = new CheckpointSettings(
-            2048, 1 << 20, Duration.ZERO, Duration.ofMillis(200), 15, 2, 3, 2, 256 << 10, Duration.ofSeconds(1));
+            /* stepBytes= */ 2048,
+            /* writeBytesPerSecond= */ 1 << 20,
+            /* startDelay= */ Duration.ZERO,
+            /* maxDuration= */ Duration.ofMillis(200),
+            /* maxRetainedPercent= */ 15,
+            /* urgentWriteTaskCount= */ 2,
+            /* headTaskCount= */ 3,
+            /* detailsTaskCount= */ 2,
+            /* scrubBytesPerSecond= */ 256 << 10,
+            /* scrubInterval= */ Duration.ofSeconds(1));
 
     /** The difference between the start delays of replicas with consecutive ids, as a fraction of maxDuration. */
     private static final int STAGGER_DIVISOR = 100;

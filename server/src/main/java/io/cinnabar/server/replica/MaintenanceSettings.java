@@ -15,8 +15,12 @@ public record MaintenanceSettings(
         long maxCheckpointMillis,
         long sweepMillis,
         long minFreeBytes) {
-    public static final MaintenanceSettings DEFAULT =
-            new MaintenanceSettings(512L << 20, 20_000, 60_000, 30_000, 256L << 20);
+    public static final MaintenanceSettings DEFAULT = new MaintenanceSettings(
+            /* checkpointLogBytes= */ 512L << 20,
+            /* minCheckpointMillis= */ 20_000,
+            /* maxCheckpointMillis= */ 60_000,
+            /* sweepMillis= */ 30_000,
+            /* minFreeBytes= */ 256L << 20);
 
     /** Returns these settings with checkpoints triggered by {@code logBytes}, and proportionally often. */
     public MaintenanceSettings withCheckpointLogBytes(long logBytes) {

@@ -22,11 +22,11 @@ public record RequestSettings(
         long timeoutNanos,
         long leaderlessNanos) {
     public static final RequestSettings DEFAULT = new RequestSettings(
-            3 * 1024 * 1024,
-            Duration.ofMillis(2).toNanos(),
-            64 * 1024,
-            12 * 1024,
-            Duration.ofSeconds(1).toNanos(),
-            Duration.ofSeconds(5).toNanos(),
-            Duration.ofMillis(300).toNanos());
+            /* maxOutstandingBytes= */ 3 * 1024 * 1024,
+            /* maxBatchIntervalNanos= */ Duration.ofMillis(2).toNanos(),
+            /* fullPayloadBytes= */ 64 * 1024,
+            /* sharedPayloadBytes= */ 12 * 1024,
+            /* resendNanos= */ Duration.ofSeconds(1).toNanos(),
+            /* timeoutNanos= */ Duration.ofSeconds(5).toNanos(),
+            /* leaderlessNanos= */ Duration.ofMillis(300).toNanos());
 }

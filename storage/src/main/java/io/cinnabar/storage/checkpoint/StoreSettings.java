@@ -11,7 +11,8 @@ import io.cinnabar.storage.file.FileSystem;
  * @param garbagePercent the garbage, relative to the live bytes, above which the sparsest files are rewritten
  */
 public record StoreSettings(int fileBytes, int ioBytes, int maxChainLength, int garbagePercent) {
-    public static final StoreSettings DEFAULT = new StoreSettings(64 << 20, 1 << 20, 4, 25);
+    public static final StoreSettings DEFAULT = new StoreSettings(
+            /* fileBytes= */ 64 << 20, /* ioBytes= */ 1 << 20, /* maxChainLength= */ 4, /* garbagePercent= */ 25);
 
     /** For simulations and tests, in which a state of a few kilobytes must still span files. */
     public static final StoreSettings TINY = new StoreSettings(16 << 10, FileSystem.BLOCK_BYTES, 3, 25);
