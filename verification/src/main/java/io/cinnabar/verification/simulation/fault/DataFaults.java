@@ -17,7 +17,6 @@ import java.util.TreeMap;
  * a time, counted from the fault until the replica durably trusts its disk again.
  */
 final class DataFaults {
-    private static final String METADATA_FILE = "metadata";
     private static final int MAX_IMAGE_COUNT = 3;
 
     /** Of two metadata writes that follow the release of a replica, the second certainly records it. */
