@@ -15,6 +15,7 @@ import io.cinnabar.server.replica.ReplicaEnvironment;
 import io.cinnabar.server.replica.ReplicaObserver;
 import io.cinnabar.server.replica.ReplicaStorage;
 import io.cinnabar.server.runtime.ReplicaThreads;
+import io.cinnabar.server.runtime.SpaceReclaimer;
 import io.cinnabar.server.security.ServerSecurity;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.FileSystem;
@@ -58,7 +59,7 @@ public final class Server implements AutoCloseable {
                     new ReplicaThreads(configuration.settings().engine().workerCount(), this::onTaskFailure);
             closeActions.add(threads::close);
             Executor background = threads.getExecutors().background();
-            FileSystem fileSystem = new DiskFileSystem(configuration.dataDirectory());
+            FileSystem fileSystem = new DiskFileSystem(configuration.dataDirectory(), new SpaceReclaimer()::tryReclaim);
             // The disk and the network stack each take about a tenth of a second to start, so they start together.
             CompletableFuture<ReplicaStorage> openingStorage = CompletableFuture.supplyAsync(
                     () -> ReplicaStorage.open(

@@ -65,7 +65,7 @@ final class DataFiles {
 
     private void delete(DataFile file) {
         file.close();
-        fileSystem.delete(DataFile.formatName(file.getId()));
+        fileSystem.deleteUnused(DataFile.formatName(file.getId()));
         synchronized (this) {
             filesById.remove(file.getId());
         }

@@ -1,5 +1,6 @@
 package io.cinnabar.storage.file;
 
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.nio.file.attribute.PosixFilePermission.OWNER_EXECUTE;
 import static java.nio.file.attribute.PosixFilePermission.OWNER_READ;
 import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** A real directory. What it creates is accessible only to its owner, since the files hold passengers' details. */
 public final class DiskFileSystem implements FileSystem {
@@ -31,10 +33,22 @@ public final class DiskFileSystem implements FileSystem {
     private static final FileAttribute<?> DIRECTORY_MODE =
             PosixFilePermissions.asFileAttribute(EnumSet.of(OWNER_READ, OWNER_WRITE, OWNER_EXECUTE));
 
+    private static final String UNUSED_NAME = "unused.tmp";
+
+    /** With less free space than this, a deleted file's blocks are freed at once. */
+    private static final long MIN_SPARE_BYTES = 4L << 30;
+
     private final Path directory;
+    private final Predicate<FileChannel> reclaimer;
 
     /** Durably creates {@code directory} and its parents if they are absent. */
     public DiskFileSystem(Path directory) {
+        this(directory, _ -> false);
+    }
+
+    /** @param reclaimer is offered the last handle of each {@linkplain #deleteUnused unused} file, and may take it */
+    public DiskFileSystem(Path directory, Predicate<FileChannel> reclaimer) {
+        this.reclaimer = reclaimer;
         this.directory = directory.toAbsolutePath().normalize();
         try {
             createDirectory(this.directory);
@@ -94,6 +108,30 @@ public final class DiskFileSystem implements FileSystem {
     public void delete(String name) {
         try {
             Files.deleteIfExists(directory.resolve(name));
+        } catch (IOException e) {
+            throw createFailure("delete", directory.resolve(name), e);
+        }
+    }
+
+    @Override
+    public synchronized void deleteUnused(String name) {
+        if (!exists(name) || getFreeBytes() < MIN_SPARE_BYTES) {
+            delete(name);
+            return;
+        }
+        // A backup may hold a hard link, and must keep the content. Under this name it cannot make another.
+        rename(name, UNUSED_NAME);
+        Path path = directory.resolve(UNUSED_NAME);
+        try {
+            if ((Integer) Files.getAttribute(path, "unix:nlink") > 1) {
+                Files.delete(path);
+                return;
+            }
+            FileChannel file = FileChannel.open(path, WRITE);
+            Files.delete(path);
+            if (!reclaimer.test(file)) {
+                file.close();
+            }
         } catch (IOException e) {
             throw createFailure("delete", directory.resolve(name), e);
         }

@@ -40,6 +40,11 @@ public interface FileSystem {
     /** Deletes the file if it exists. Open handles stay valid. */
     void delete(String name);
 
+    /** Is {@link #delete} for a large file without open handles, whose space may be freed gradually. */
+    default void deleteUnused(String name) {
+        delete(name);
+    }
+
     void syncDirectory();
 
     long getFreeBytes();

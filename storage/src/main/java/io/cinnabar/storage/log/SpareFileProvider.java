@@ -56,7 +56,7 @@ final class SpareFileProvider implements AutoCloseable {
                 return false;
             }
             excessFile.close();
-            fileSystem.delete(LogFile.getName(excessFile.getNumber()));
+            fileSystem.deleteUnused(LogFile.getName(excessFile.getNumber()));
         }
         return true;
     }
