@@ -60,7 +60,7 @@ forbid.
 
 A checkpoint read is now damage only if it fails twice, and a failed open stops the process. The simulator injects single
 read errors on any number of replicas again, under `NO_UNEXPLAINED_DAMAGE`; only a repeated one is a data fault. With the
-retry removed, five of the six cases of `singleReadErrorOnEveryReplicaIsNotDamage` fail. With it, seeds 1 to 4,000 pass.
+retry removed, five of the six cases of `singleReadErrorOnEveryReplicaIsNotDamage` fail. With it, seeds 1 to 10,000 pass.
 
 ## Planted bugs
 
