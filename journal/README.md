@@ -1,0 +1,49 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, and what failed. The figures are those
+of their time; [performance](../docs/performance.md) has the current ones.
+
+## Design
+
+- [What the design takes from prior work](research.md)
+- [Decisions that shape every module](architecture.md)
+- [Design review before 0.1](design-review.md)
+
+## Consensus and storage
+
+- [Restart rules](restart-rules.md)
+- [Failover and log time](failover-and-log-time.md)
+- [Log format and write path](log-format.md)
+- [Checkpoint layout, pacing and loading](checkpoint-store.md)
+- [Backup, restore and replacing a machine](backup.md)
+
+## Execution
+
+- [Segments and snapshots](segments-and-snapshots.md)
+- [Schedulers](schedulers.md)
+- [Storing results for retries](deduplication.md)
+- [The layout of a departure](inventory-layout.md)
+- [The cost of a command](execution-cost.md)
+
+## Recovery
+
+- [Recovery: pulling the log or the state from all peers](recovery.md)
+- [The baseline](baseline.md)
+- [A transfer at the speed of the disk](rejoin-transfer.md)
+- [Starting a replica quickly](rejoin-startup.md)
+
+## Requests and interfaces
+
+- [The request path under load](request-path.md)
+- [Client batching and retries](client-retries.md)
+- [Connections between replicas](peer-transport.md)
+- [Names and the command line](names-and-command-line.md)
+- [Timetable import](timetable-import.md)
+- [The HTTP API and monitoring](http-api.md)
+
+## Verification and measurement
+
+- [The deterministic simulator](simulator.md)
+- [Checking histories of real processes](history-checking.md)
+- [The load generator and the measurement of rejoin](benchmark-method.md)
+- [Assumptions, defaults and races](assumptions.md)
