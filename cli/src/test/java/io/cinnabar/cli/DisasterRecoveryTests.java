@@ -142,6 +142,37 @@ class DisasterRecoveryTests {
         SoldSeats.sell(client, 20, 22);
     }
 
+    @Test
+    void statusWaitSucceedsOnlyWhenEveryReplicaServesAndVotes() throws IOException {
+        String clientFile = cluster.getClientPropertiesFile().toString();
+        cluster.stop(3);
+        SoldSeats.sell(client, 20, 22);
+        Directories.delete(directory.resolve("replica-3/data"));
+
+        Invocation degraded = Invocation.run("status", "--client", clientFile, "--wait", "--timeout", "3s");
+        assertThat(degraded.assertExitCode(1).out()).contains("replica 3: ");
+
+        cluster.start(3, directory.resolve("replica-3"));
+        Invocation healthy = Invocation.run("status", "--client", clientFile, "--wait", "--json");
+        assertThat(healthy.assertExitCode(0).getText("/replicas/2/state")).isEqualTo("serving");
+        assertThat(healthy.getNode("/replicas/2/voting").asBoolean()).isTrue();
+    }
+
+    @Test
+    void clientOfAnotherClusterIsToldThatTheCertificateIsInvalid() throws IOException {
+        Path otherDirectory = root.resolve("other");
+        List<ReplicaAddress> addresses =
+                client.getMembers().join().stream().map(ReplicaAddress::parse).toList();
+        ClusterFormatter.format(otherDirectory, addresses, true);
+
+        Invocation status = Invocation.run(
+                "status",
+                "--client",
+                otherDirectory.resolve("client.properties").toString());
+
+        assertThat(status.assertExitCode(4).err()).contains("ca.pem does not validate its certificate");
+    }
+
     private Path takeBackup() {
         Path backup = root.resolve("backup");
         assertThat(execute(

@@ -18,12 +18,15 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
 
 /** {@code cinnabar status}. */
 @Command(
         name = "status",
         description = "Shows each replica's role, position, lag, digest and recovery. Exits with 1 without a leader.")
 public final class StatusCommand extends AdminCommand {
+    private static final Duration DEFAULT_WAIT_TIMEOUT = Duration.ofMinutes(10);
+
     private record ClusterView(@Nullable Integer leaderId, int servingCount, List<ReplicaView> replicas) {}
 
     /** {@code lagCommands} is measured against the replica that is furthest ahead, which a cut-off one cannot know. */
@@ -52,9 +55,15 @@ public final class StatusCommand extends AdminCommand {
             @Nullable Long digestPosition,
             RecoveryStatus recovery) {}
 
+    @Option(
+            names = "--wait",
+            description = "Wait until every replica serves and votes. Exits with 1 after --timeout, or 10 minutes.")
+    boolean shouldWait;
+
     @Override
-    protected int run() throws IOException {
-        List<MemberStatus> members = createAdministrator(Duration.ZERO).getStatuses();
+    protected int run() throws IOException, InterruptedException {
+        ClusterAdministrator administrator = createAdministrator(DEFAULT_WAIT_TIMEOUT);
+        List<MemberStatus> members = shouldWait ? administrator.waitUntilHealthy() : administrator.getStatuses();
         List<ReplicaStatus> answers = members.stream()
                 .map(MemberStatus::status)
                 .filter(Objects::nonNull)
@@ -70,7 +79,8 @@ public final class StatusCommand extends AdminCommand {
                         .map(member -> describeReplica(member, maxPosition))
                         .toList());
         printValue(cluster, StatusCommand::printCluster);
-        return cluster.leaderId() == null ? ExitCode.SOFTWARE : ExitCode.OK;
+        boolean isSuccess = shouldWait ? ClusterAdministrator.isHealthy(members) : cluster.leaderId() != null;
+        return isSuccess ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
     private static ReplicaView describeReplica(MemberStatus member, long maxPosition) {
@@ -115,7 +125,7 @@ public final class StatusCommand extends AdminCommand {
                 "LAG",
                 "SIZE",
                 "DIGEST@POSITION",
-                "RECOVERY");
+                "LATEST RECOVERY");
         for (ReplicaView replica : cluster.replicas()) {
             Progress progress = replica.progress();
             if (progress == null) {
@@ -135,6 +145,11 @@ public final class StatusCommand extends AdminCommand {
                     formatRecovery(progress.recovery()));
         }
         table.print(out);
+        for (ReplicaView replica : cluster.replicas()) {
+            if (replica.error() != null) {
+                out.printf("replica %d: %s%n", replica.replicaId(), Table.removeControlCharacters(replica.error()));
+            }
+        }
         out.printf(
                 "%d of %d replicas serve%s%n",
                 cluster.servingCount(),
@@ -143,13 +158,12 @@ public final class StatusCommand extends AdminCommand {
     }
 
     private static @Nullable String formatRecovery(RecoveryStatus recovery) {
-        return recovery.route().equals(RecoveryStatus.NONE.route())
-                ? null
-                : "%s, %s received, %d segments pending"
-                        .formatted(
-                                recovery.route(),
-                                formatBytes(recovery.getBytesReceived()),
-                                recovery.pendingSegmentCount());
+        if (recovery.route().equals(RecoveryStatus.NONE.route())) {
+            return null;
+        }
+        String text = "%s, %s received".formatted(recovery.route(), formatBytes(recovery.getBytesReceived()));
+        int pendingCount = recovery.pendingSegmentCount();
+        return pendingCount == 0 ? text : "%s, %d segments pending".formatted(text, pendingCount);
     }
 
     private static String formatBytes(long byteCount) {

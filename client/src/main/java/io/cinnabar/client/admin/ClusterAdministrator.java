@@ -64,6 +64,19 @@ public final class ClusterAdministrator {
         return replies.stream().map(CompletableFuture::join).toList();
     }
 
+    /** Returns the first statuses for which {@link #isHealthy} holds, or the last ones at the timeout. */
+    public List<MemberStatus> waitUntilHealthy() throws InterruptedException {
+        return pollUntil(ClusterAdministrator::isHealthy);
+    }
+
+    /** Returns whether there is a leader and every replica serves and votes, so that one may be stopped. */
+    public static boolean isHealthy(List<MemberStatus> members) {
+        return findLeader(members).isPresent()
+                && members.stream()
+                        .map(MemberStatus::status)
+                        .allMatch(status -> status != null && status.isServing() && status.isVoting());
+    }
+
     /** Returns the leader of the highest term; a deposed one may not know yet that it is. */
     public static Optional<ReplicaStatus> findLeader(List<MemberStatus> members) {
         return streamAnswers(members)

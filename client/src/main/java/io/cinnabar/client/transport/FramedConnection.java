@@ -11,6 +11,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.security.cert.CertificateException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -164,8 +165,21 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     private void beginClosing(Throwable cause) {
         if (!isClosing) {
             isClosing = true;
-            closeCause = cause;
+            closeCause = explainCertificateError(cause);
         }
+    }
+
+    /** TLS reports a refused certificate as the cause of a failed read or write, whose own message omits it. */
+    private static Throwable explainCertificateError(Throwable failure) {
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof CertificateException) {
+                return new IOException(
+                        "ca.pem does not validate its certificate, which may be of another cluster or expired: "
+                                + cause.getMessage(),
+                        failure);
+            }
+        }
+        return failure;
     }
 
     private ByteBuf reserveOutput(int frameBytes) {
