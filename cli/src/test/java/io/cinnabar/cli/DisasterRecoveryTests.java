@@ -126,6 +126,26 @@ class DisasterRecoveryTests {
     }
 
     @Test
+    void connectedClientLearnsTheAddressOfAReplacement() throws IOException {
+        // Both handshakes must precede the replacement, or they would carry its address.
+        client.administer(1, AdminRequest.GET_STATUS).join();
+        client.administer(2, AdminRequest.GET_STATUS).join();
+        cluster.stop(3);
+        ReplicaAddress address = EmbeddedCluster.findFreeAddresses(1).getFirst();
+        Path output = root.resolve("successor");
+        assertThat(execute("replace", directory, "--replica", 3, "--address", address, "--output", output))
+                .isZero();
+
+        cluster.start(3, output);
+
+        await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(() ->
+                        client.administer(3, AdminRequest.GET_STATUS).join().isServing());
+        await().atMost(TIMEOUT).until(() -> client.getMembers().join().contains(address.toString()));
+    }
+
+    @Test
     void forcedVoteResumesSalesFromTheOnlyRemainingDisk() throws IOException {
         assertThat(execute("checkpoint", "--client", cluster.getClientPropertiesFile()))
                 .isZero();

@@ -56,10 +56,15 @@ final class Membership {
                     ConnectionError.Code.WRONG_CLUSTER,
                     "expected clusterId=%s, but clusterId=%s".formatted(clusterId, welcome.clusterId()));
         }
-        welcome.members().forEach(Endpoint::parseAddress);
+        recordMembers(welcome.members());
         clusterId = welcome.clusterId();
-        members = welcome.members();
         endpoint.replicaId = welcome.replicaId();
+    }
+
+    /** Keeps the earlier endpoints, because a replica that has just restarted may report an outdated address. */
+    void recordMembers(List<String> addresses) {
+        addresses.forEach(Endpoint::parseAddress);
+        members = List.copyOf(addresses);
         for (int replicaId = 1; replicaId <= members.size(); replicaId++) {
             learnMember(replicaId, members.get(replicaId - 1));
         }
@@ -127,7 +132,8 @@ final class Membership {
     private void learnMember(int replicaId, String address) {
         for (Endpoint endpoint : endpoints) {
             if (endpoint.address.equals(address)) {
-                if (endpoint.replicaId == Endpoint.UNKNOWN_REPLICA) {
+                // The address of a lost machine may since have been given to another replica.
+                if (!endpoint.isConnected()) {
                     endpoint.replicaId = replicaId;
                 }
                 return;

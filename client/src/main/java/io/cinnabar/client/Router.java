@@ -84,6 +84,7 @@ final class Router {
         switch (type) {
             case WELCOME -> handleWelcome(endpoint, Welcome.decode(payload), nowNanos);
             case PONG -> handleServingState(endpoint, ServingState.decode(new ByteReader(payload)), nowNanos);
+            case MEMBERS -> membership.recordMembers(new ByteReader(payload).readList(ByteReader::readString));
             default -> {
                 Attempt attempt = endpoint.findAttempt(frameId);
                 if (attempt != null && attempt.batch().isFinished) {

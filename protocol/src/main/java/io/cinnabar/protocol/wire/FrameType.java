@@ -35,5 +35,7 @@ public enum FrameType {
     /** A {@link PeerHello}: the first frame in each direction between replicas. */
     PEER_HELLO,
     /** An opaque message between replicas. */
-    PEER_MESSAGE
+    PEER_MESSAGE,
+    /** The list of {@link Welcome#members}, which a replica sends to its clients whenever an address changes. */
+    MEMBERS
 }

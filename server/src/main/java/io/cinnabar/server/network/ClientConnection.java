@@ -18,7 +18,9 @@ import io.cinnabar.protocol.wire.ServingState;
 import io.cinnabar.protocol.wire.Welcome;
 import io.cinnabar.server.replica.RequestBatch;
 import io.cinnabar.server.security.Authenticator;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,7 @@ final class ClientConnection extends FramedConnection {
     private final boolean exceedsConnectionLimit;
     private final long acceptNanos = System.nanoTime();
     private @Nullable Session session;
+    private List<String> announcedMembers = List.of();
     private int inFlightCount;
     private int inFlightBytes;
     private long commandCost;
@@ -64,6 +67,13 @@ final class ClientConnection extends FramedConnection {
         this.supervisor = supervisor;
         this.validator = validator;
         this.exceedsConnectionLimit = exceedsConnectionLimit;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext handlerContext, Object message) {
+        int byteCount = ((ByteBuf) message).readableBytes();
+        super.channelRead(handlerContext, message);
+        supervisor.recordReceivedBytes(byteCount);
     }
 
     @Override
@@ -92,6 +102,15 @@ final class ClientConnection extends FramedConnection {
 
     void sendPong() {
         writeFrame(FrameType.PONG, 0, getServingState().encode(new ByteWriter()).finish());
+    }
+
+    /** Sends {@code members} if they differ from the last ones sent, so that the client finds a replaced replica. */
+    void announceMembers(List<String> members) {
+        if (session != null && !members.equals(announcedMembers)) {
+            announcedMembers = members;
+            ByteWriter payload = new ByteWriter().writeList(members, (member, target) -> target.writeString(member));
+            writeFrame(FrameType.MEMBERS, 0, payload.finish());
+        }
     }
 
     /** Closes the connection if it has timed out or its token is no longer accepted. */
@@ -132,8 +151,9 @@ final class ClientConnection extends FramedConnection {
         Session established = authenticate(hello.token());
         session = established;
         setFrameLimits(Frame.MAX_REQUEST_BYTES, MAX_EAGER_BYTES);
+        announcedMembers = context.listMembers();
         Welcome welcome = new Welcome(
-                context.clusterId(), context.replicaId(), established.role(), getServingState(), context.listMembers());
+                context.clusterId(), context.replicaId(), established.role(), getServingState(), announcedMembers);
         writeFrame(FrameType.WELCOME, 0, welcome.encode());
     }
 

@@ -18,7 +18,8 @@ public record ClientListenerSettings(
     public static final ClientListenerSettings DEFAULT = new ClientListenerSettings(
             Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
             32 * 1024,
-            512L * 1024 * 1024,
+            // G1 rounds a large array up to whole regions, so these bytes can occupy twice as much of the heap.
+            Runtime.getRuntime().maxMemory() / 8,
             Duration.ofSeconds(10),
             Duration.ofSeconds(30));
 }

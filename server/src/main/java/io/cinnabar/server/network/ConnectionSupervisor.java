@@ -12,11 +12,12 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Watches the client connections of one event loop with two timers, however many there are: one enforces timeouts,
- * revocations and the memory limit, and the other answers pings. Confined to that event loop.
+ * revocations and the memory limit and announces new addresses, and the other answers pings. Confined to that event loop.
  */
 final class ConnectionSupervisor {
     private static final long SWEEP_INTERVAL_MILLIS = 100;
     private static final long SERVING_POLL_INTERVAL_MILLIS = 2;
+    private static final int CHECKS_PER_MEMORY_LIMIT = 4;
     private static final long MAX_PONG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** Connections beyond the limit stay long enough to be told why, but only this many. */
@@ -28,6 +29,7 @@ final class ConnectionSupervisor {
     private final Set<ClientConnection> connections = new LinkedHashSet<>();
     private final Set<ClientConnection> awaitingPong = new LinkedHashSet<>();
     private long reportedBufferedBytes;
+    private long receivedBytesSinceCheck;
     private boolean isSweepScheduled;
     private boolean isPollScheduled;
 
@@ -72,6 +74,15 @@ final class ConnectionSupervisor {
         }
     }
 
+    /** Checks the memory limit by volume too, because a fast network can fill the heap between two sweeps. */
+    void recordReceivedBytes(int byteCount) {
+        receivedBytesSinceCheck += byteCount;
+        ClientListenerSettings settings = context.settings();
+        if (receivedBytesSinceCheck * settings.threadCount() * CHECKS_PER_MEMORY_LIMIT > settings.maxBufferedBytes()) {
+            enforceMemoryLimit();
+        }
+    }
+
     private void pollServing(long startNanos) {
         if (context.handler().isServing() || System.nanoTime() - startNanos >= MAX_PONG_DELAY_NANOS) {
             awaitingPong.forEach(ClientConnection::sendPong);
@@ -95,9 +106,18 @@ final class ConnectionSupervisor {
             scheduleSweep();
         }
         long nowNanos = System.nanoTime();
-        long bufferedBytes = 0;
+        List<String> members = context.listMembers();
         for (ClientConnection connection : connections) {
             connection.checkHealth(nowNanos);
+            connection.announceMembers(members);
+        }
+        enforceMemoryLimit();
+    }
+
+    private void enforceMemoryLimit() {
+        receivedBytesSinceCheck = 0;
+        long bufferedBytes = 0;
+        for (ClientConnection connection : connections) {
             bufferedBytes += connection.getBufferedBytes();
         }
         long totalBytes = context.bufferedBytes().addAndGet(bufferedBytes - reportedBufferedBytes);
