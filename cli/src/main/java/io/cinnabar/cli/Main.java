@@ -29,6 +29,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -143,6 +144,8 @@ public final class Main {
     private static int reportFailure(Exception failure, PrintWriter err) {
         if (failure.getMessage() == null || System.getenv("CINNABAR_DEBUG") != null) {
             failure.printStackTrace(err);
+        } else if (failure instanceof NoSuchFileException missing && missing.getReason() == null) {
+            err.printf("error: file=%s does not exist%n", missing.getFile());
         } else if (failure instanceof FileSystemException fileFailure && fileFailure.getReason() == null) {
             err.printf(
                     "error: %s: %s%n", failure.getMessage(), failure.getClass().getSimpleName());

@@ -35,6 +35,7 @@ public record ClientSettings(
         int maxInFlightRequests,
         long maxInFlightBytes) {
 
+    private static final int MAX_FILE_BYTES = 64 * 1024;
     private static final int MAX_TOKEN_LENGTH = 256;
 
     public ClientSettings {
@@ -67,6 +68,9 @@ public record ClientSettings(
      * @throws IllegalArgumentException if a key is unknown or a value is invalid
      */
     public static ClientSettings load(Path file) throws IOException {
+        if (Files.size(file) > MAX_FILE_BYTES) {
+            throw new IllegalArgumentException("file=%s is larger than %d bytes".formatted(file, MAX_FILE_BYTES));
+        }
         Properties properties = new Properties();
         try (Reader reader = Files.newBufferedReader(file)) {
             properties.load(reader);

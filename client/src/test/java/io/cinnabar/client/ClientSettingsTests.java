@@ -38,6 +38,12 @@ final class ClientSettingsTests {
         assertThatThrownBy(() -> loadSettings(lines)).hasMessageContainingAll("client.properties", expectedMessage);
     }
 
+    @Test
+    void refusesAFileThatIsTooLargeToBeSettings() {
+        assertThatThrownBy(() -> loadSettings("addresses=a:1;#" + "x".repeat(64 * 1024)))
+                .hasMessageContainingAll("client.properties", "larger than 65536 bytes");
+    }
+
     private ClientSettings loadSettings(String lines) throws IOException {
         return ClientSettings.load(Files.writeString(directory.resolve("client.properties"), lines.replace(';', '\n')));
     }

@@ -4,26 +4,34 @@ import io.cinnabar.server.backup.BackupProgress;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
 import me.tongfei.progressbar.ProgressBarStyle;
+import org.jspecify.annotations.Nullable;
 
-/** Shows a backup's progress on standard error. */
+/** Shows a backup's progress on standard error. It appears with the first progress, so an early error stands alone. */
 final class ByteProgressBar implements BackupProgress, AutoCloseable {
-    private final ProgressBar bar;
+    private final String taskName;
+    private @Nullable ProgressBar bar;
 
     ByteProgressBar(String taskName) {
-        bar = new ProgressBarBuilder()
-                .setTaskName(taskName)
-                .setStyle(ProgressBarStyle.ASCII)
-                .setUnit(" MB", 1_000_000)
-                .build();
+        this.taskName = taskName;
     }
 
     @Override
     public void onProgress(long doneBytes, long totalBytes) {
+        if (bar == null) {
+            bar = new ProgressBarBuilder()
+                    .setTaskName(taskName)
+                    .setStyle(ProgressBarStyle.ASCII)
+                    .setUnit(" MB", 1_000_000)
+                    .setInitialMax(totalBytes)
+                    .build();
+        }
         bar.maxHint(totalBytes).stepTo(doneBytes);
     }
 
     @Override
     public void close() {
-        bar.close();
+        if (bar != null) {
+            bar.close();
+        }
     }
 }
