@@ -47,3 +47,4 @@ of their time; [performance](../docs/performance.md) has the current ones.
 - [Checking histories of real processes](history-checking.md)
 - [The load generator and the measurement of rejoin](benchmark-method.md)
 - [Assumptions, defaults and races](assumptions.md)
+- [A deployment from the manual alone](deployment-trial.md)
