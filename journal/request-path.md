@@ -101,7 +101,8 @@ slower one falls behind, until it catches up by a transfer.
 ## Idle
 
 An idle replica used 15 to 18% of a core: each 4 ms tick woke the timer, the core thread and a background thread that looked
-for log files to delete. The tick is now 25 ms while idle, and the files are examined only after a change.
+for log files to delete. The tick is now 25 ms while idle, and the files are examined only after a change: 6 to 7%,
+measured on another machine. The rest is heartbeats, the pings of 20 connections and the rollback counter.
 
 ## The search
 
@@ -110,6 +111,8 @@ results fall short of the offered rate.
 
 ## What remains
 
+- Prefaulting trades memory for latency: 256 MiB more heap, and half of the heads' size. The resident size misses its
+  target by 0.9 GB.
 - A commit takes 1.2 to 1.4 ms on one machine, of which the sync is 0.35. The rest, and another 1 to 1.5 ms between the
   generator and the core thread, is about 20 thread hand-offs. Polling threads would remove most of that, at the price of
   four busy cores for each replica; that was not tried.
