@@ -15,6 +15,7 @@ of their time; [performance](../docs/performance.md) has the current ones.
 - [Failover and log time](failover-and-log-time.md)
 - [Log format and write path](log-format.md)
 - [Checkpoint layout, pacing and loading](checkpoint-store.md)
+- [The stall at the end of a checkpoint](checkpoint-stalls.md)
 - [Backup, restore and replacing a machine](backup.md)
 
 ## Execution

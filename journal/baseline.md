@@ -28,3 +28,7 @@ memory the host had yet to map.
 | Scenario | Rejoin s | Serving s | Worst second | Timeline, ms |
 |---|---|---|---|---|
 | `rejoin --route replay --disk intact` | 23.6 | 23.6 | 0.895 | started 647; heads loaded 1,581; log pulled 22,534; executed 23,334 |
+| `rejoin --route transfer --disk empty --backlog 1M` | 6.80 | 6.63 | 0.955 | started 914; first byte 1,267; 2.4 GB received 5,471; committed 5,651; executed 6,337 |
+
+The second row has a short backlog, which changes little for an empty disk, and its host withheld about a quarter of the
+CPU time that the run asked for. `throughput` was not repeated on this commit.

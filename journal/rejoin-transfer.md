@@ -39,3 +39,14 @@ in the fifth run.
 Replay executed 3 GB of log in 22 s (`baseline.md`), and a transfer moved 1.4 GB/s. The planner starts from 150 MB/s and
 700 MB/s. On separate machines, two lagging replicas that the majority needed chose a transfer, waited 1.5 s for a marker
 that could not commit, and stalled sales for up to 5 s. The estimate now includes that wait and the single source.
+
+## Result
+
+Single runs with the standard backlog, at `8c9e73d`: 2.50 s with an intact disk and 3.61 s with an empty one, against
+6.95 s for an empty disk at `aa5ce25`. The first byte arrived at 0.47 s. Parsing without picocli, the hash warm-up, the
+batched writer and the new pacing were measured only together. The empty disk's 2.66 GB took 2.67 s, where the best
+experiment above moved 2.57 GB in 2.22 s; the allocator, the JVM's flags and the host all differed, and the cause was not
+isolated.
+
+One run before the change of `checkpoint-stalls.md`, on a host that withheld much CPU time, served but kept a probe p99 of
+55 to 98 ms, and never met the limit of 10.6 ms in 40 s. Which of the two causes mattered is not known.
