@@ -47,5 +47,6 @@ of their time; [performance](../docs/performance.md) has the current ones.
 - [The deterministic simulator](simulator.md)
 - [Checking histories of real processes](history-checking.md)
 - [The load generator and the measurement of rejoin](benchmark-method.md)
+- [The peers](peers.md)
 - [Assumptions, defaults and races](assumptions.md)
 - [A deployment from the manual alone](deployment-trial.md)
