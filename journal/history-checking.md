@@ -54,3 +54,13 @@ whose logs were read, a leader was elected after 4.6 s, and executing 92 MB of l
 - The final audit read one booking at a time. That was fine on loopback; over a network, a 10 s run had not finished after
   100 s. With concurrent reads the same audit took 11 s.
 - Each test first had its own copy of the launcher, and so recorded its own AOT cache. They now share one.
+
+## On the last code of 0.1
+
+`verify faults --seconds 150` passed with seed 71 (five replicas, TLS) and seed 72 (seven replicas). The runs with power
+loss on separate machines are older than the metadata seal, the shared payloads and the client's routing.
+
+The schedule "two others fail during a recovery" also ran once on real processes, with 780 MB of state at 300,000
+commands/s. Replica 1 restarted 24.6 million commands behind. About 0.2 s after it had chosen a transfer, the leader and
+one more replica were killed. It finished from the two others 3.0 s after its start, sales resumed on those three, no
+command failed, and the run verified.
