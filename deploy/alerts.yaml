@@ -55,3 +55,14 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: '{{ $labels.instance }} has {{ $value | humanize }}B free.'}
+
+      - alert: CinnabarMemoryAlmostFull
+        expr: cinnabar_memory_utilization_ratio > 0.85
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: '{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory limit.'}
+
+      - alert: CinnabarMemoryFull
+        expr: max(cinnabar_is_memory_full) == 1
+        labels: {severity: page}
+        annotations: {summary: 'The state is at its memory limit, so sales are refused.'}

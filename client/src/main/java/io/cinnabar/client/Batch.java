@@ -177,7 +177,11 @@ final class Batch implements Comparable<Batch> {
 
     void failRequest(InvalidRequest request) {
         lastRefusal = request.refusal();
-        Reason reason = request.refusal() == Refusal.FORBIDDEN ? Reason.FORBIDDEN : Reason.MALFORMED;
+        Reason reason = switch (request.refusal()) {
+            case FORBIDDEN -> Reason.FORBIDDEN;
+            case MEMORY_FULL -> Reason.MEMORY_FULL;
+            default -> Reason.MALFORMED;
+        };
         deliver(request.index(), createFailure(reason, request.message()));
     }
 

@@ -35,7 +35,9 @@ public final class CinnabarException extends RuntimeException {
         /** The cluster holds the result of a different command with the same request id. */
         REQUEST_ID_REUSED,
         /** The departure has no room for another stored result until earlier ones expire. */
-        RESULT_STORE_FULL
+        RESULT_STORE_FULL,
+        /** The state is at its memory limit, so commands that add to it are refused. */
+        MEMORY_FULL
     }
 
     private final Reason reason;

@@ -31,6 +31,11 @@ public abstract class ForwardingStateMachine implements StateMachine {
     }
 
     @Override
+    public boolean canGrowState(byte[] array, int offset) {
+        return delegate.canGrowState(array, offset);
+    }
+
+    @Override
     public void listAccesses(byte[] array, int offset, int keyIndex, boolean isCommand, AccessHints hints) {
         delegate.listAccesses(array, offset, keyIndex, isCommand, hints);
     }

@@ -29,6 +29,11 @@ public interface StateMachine {
     /** Returns whether a valid command needs the admin role rather than the sell role. */
     boolean isAdministrative(byte[] array, int offset);
 
+    /** Returns whether a valid command can add to the state, and so is refused at the memory limit. */
+    default boolean canGrowState(byte[] array, int offset) {
+        return true;
+    }
+
     /** Reports what a valid request will probably access in the segment of its key at {@code keyIndex}. */
     default void listAccesses(byte[] array, int offset, int keyIndex, boolean isCommand, AccessHints hints) {
         hints.addParts(Envelope.ALL_PARTS, 1);

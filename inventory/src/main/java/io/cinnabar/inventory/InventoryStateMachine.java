@@ -52,8 +52,12 @@ public final class InventoryStateMachine implements StateMachine {
 
     @Override
     public boolean isAdministrative(byte[] array, int offset) {
-        return Opcode.read(new ByteReader(array, Envelope.getCommandBodyOffset(array, offset), 1))
-                .isAdministrative();
+        return readCommandOpcode(array, offset).isAdministrative();
+    }
+
+    @Override
+    public boolean canGrowState(byte[] array, int offset) {
+        return readCommandOpcode(array, offset).canGrowState();
     }
 
     @Override
@@ -78,6 +82,10 @@ public final class InventoryStateMachine implements StateMachine {
         workspace.departures.reset(context);
         workspace.departures.select(0);
         workspace.departures.sweep();
+    }
+
+    private static Opcode readCommandOpcode(byte[] array, int offset) {
+        return Opcode.read(new ByteReader(array, Envelope.getCommandBodyOffset(array, offset), 1));
     }
 
     private void execute(ByteWriter result) {

@@ -6,6 +6,7 @@ import io.cinnabar.protocol.inventory.Booking;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Change;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
@@ -18,14 +19,17 @@ import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
+import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.Stop;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SellTests extends InventoryTestBase {
@@ -236,6 +240,48 @@ class SellTests extends InventoryTestBase {
         accept(new Command.Cancel(reference, 0, Set.of(31)));
         accept(new Command.Cancel(reference));
         assertThat(accept(query).getFirst().getValue().freeSeatCounts()).containsOnly(256);
+    }
+
+    @Test
+    void capsTheRecordsOfOneBookingPart() {
+        DepartureDefinition definition = new DepartureDefinition(
+                TRAIN_A,
+                STOPS,
+                IntStream.range(0, 8)
+                        .mapToObj(index -> Coach.createNumbered("C" + index, "standard", 256))
+                        .toList());
+        load(definition);
+        Iterator<BookingId> ids = Stream.generate(this::createBookingId)
+                .filter(id -> Parts.getBookingPart(id.high(), id.low()) == Parts.FIRST_BOOKING_PART)
+                .iterator();
+        List<LineRequest> oneSeat = List.of(requestBest(TRAIN_A, 1));
+        BookingReference sold =
+                accept(new Command.Buy(ids.next(), oneSeat, DETAILS)).reference();
+        BookingReference held = accept(new Command.Hold(ids.next(), oneSeat)).reference();
+
+        // Expired holds are remembered for ten seconds, so their records accumulate without occupying seats.
+        List<LineRequest> lines = Collections.nCopies(Limits.MAX_LINES_PER_BOOKING, requestBest(TRAIN_A, 2));
+        Result<Receipt> result;
+        int holdCount = 0;
+        do {
+            inventory.now += holdCount++ % 30 == 0 ? 1 : 0;
+            result = inventory.execute(new Command.Hold(ids.next(), lines, 1));
+        } while (result.isAccepted() && holdCount < 1_000_000);
+        assertThat(result.getRejection().cause()).isEqualTo(Cause.STORAGE_FULL);
+
+        inventory.now++;
+        assertRejected(new Command.Exchange(sold, 0, Set.of(), lines, null), Cause.STORAGE_FULL);
+        assertThat(countFreeSeats(TRAIN_A)).isEqualTo(8 * 256 - 2);
+        accept(new Command.Extend(held, 0, Limits.MAX_HOLD_MILLIS));
+        accept(new Command.Purchase(held, DETAILS));
+        assertThat(load(new DepartureDefinition(TRAIN_A, createStops(6), definition.coaches())))
+                .isEqualTo(Change.UPDATED);
+        assertThat(readBooking(sold).details()).isEqualTo(DETAILS);
+        accept(new Command.Cancel(sold));
+
+        inventory.now += 20_000;
+        accept(new Command.Hold(ids.next(), lines));
+        assertThat(inventory.readManifest(TRAIN_A)).hasSize(2);
     }
 
     @Test

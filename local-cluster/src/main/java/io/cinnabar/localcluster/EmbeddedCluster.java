@@ -64,7 +64,8 @@ public final class EmbeddedCluster implements AutoCloseable {
                 replicaDirectory.resolve(ClusterFormatter.DATA_DIRECTORY),
                 replicaDirectory.resolve(ClusterFormatter.SECURITY_DIRECTORY),
                 Map.of(),
-                SETTINGS);
+                SETTINGS,
+                ServerConfiguration.DERIVED_FROM_MACHINE);
         servers.put(replicaId, new Server(configuration, stateMachines));
     }
 

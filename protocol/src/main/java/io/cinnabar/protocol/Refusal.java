@@ -17,7 +17,9 @@ public enum Refusal {
     /** The token's role does not permit the request. */
     FORBIDDEN,
     /** The replica stopped waiting for a command that may be in the log. */
-    OUTCOME_UNKNOWN;
+    OUTCOME_UNKNOWN,
+    /** The state is at its memory limit. Every replica refuses this command, but may accept others. */
+    MEMORY_FULL;
 
     /** Returns whether this attempt certainly was not applied. */
     public boolean isNotApplied() {

@@ -10,10 +10,12 @@ import io.cinnabar.server.network.ClientListener;
 import io.cinnabar.server.network.ClientListenerSettings;
 import io.cinnabar.server.network.NettyPeerTransport;
 import io.cinnabar.server.network.PeerSettings;
+import io.cinnabar.server.replica.MemoryLimit;
 import io.cinnabar.server.replica.Replica;
 import io.cinnabar.server.replica.ReplicaEnvironment;
 import io.cinnabar.server.replica.ReplicaObserver;
 import io.cinnabar.server.replica.ReplicaStorage;
+import io.cinnabar.server.runtime.MachineMemory;
 import io.cinnabar.server.runtime.ReplicaThreads;
 import io.cinnabar.server.runtime.SpaceReclaimer;
 import io.cinnabar.server.security.ServerSecurity;
@@ -68,6 +70,8 @@ public final class Server implements AutoCloseable {
             background.execute(HashWarmUp::hashSamples);
             CompletableFuture<Long> incarnation =
                     CompletableFuture.supplyAsync(() -> new SecureRandom().nextLong(), background);
+            CompletableFuture<MemoryLimit> memoryLimit =
+                    CompletableFuture.supplyAsync(() -> MachineMemory.computeLimit(configuration), background);
             Runnable closeStorage = () -> openingStorage.thenAccept(ReplicaStorage::close);
             closeActions.add(closeStorage);
             security = ServerSecurity.load(configuration.securityDirectory(), configuration.cluster(), replicaId);
@@ -98,6 +102,7 @@ public final class Server implements AutoCloseable {
             monitor = new ReplicaMonitor(
                     replica, transport, replicaId, configuration.cluster().getReplicaCount());
             transport.start(replica.getPeerListener(monitor::receiveMessage));
+            replica.setMemoryLimit(memoryLimit.join());
             ClientListener listener = ClientListener.start(
                     configuration.cluster(),
                     replicaId,

@@ -34,6 +34,7 @@ public final class StartArguments {
             "route",
             "checkpoint-log-bytes",
             "log-retention-bytes",
+            "state-memory-bytes",
             "peer-proxy",
             "log-format",
             EXIT_WITH_PARENT);
@@ -108,6 +109,7 @@ public final class StartArguments {
             case "route" -> command.route = RouteChoice.valueOf(constantName);
             case "checkpoint-log-bytes" -> command.checkpointLogBytes = Long.parseLong(value);
             case "log-retention-bytes" -> command.logRetentionBytes = Long.parseLong(value);
+            case "state-memory-bytes" -> command.stateMemoryBytes = Long.parseLong(value);
             case "log-format" -> command.logFormat = LogFormat.valueOf(constantName);
             case EXIT_WITH_PARENT -> {
                 requireUsual(value.equals("true"));

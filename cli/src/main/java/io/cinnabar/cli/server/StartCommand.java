@@ -51,6 +51,11 @@ public final class StartCommand implements Callable<Integer> {
     long logRetentionBytes = LogSettings.DEFAULT.retentionBytes();
 
     @Option(
+            names = "--state-memory-bytes",
+            description = "The memory at which the state stops growing; 0 derives it from the machine's.")
+    long stateMemoryBytes = ServerConfiguration.DERIVED_FROM_MACHINE;
+
+    @Option(
             names = "--peer-proxy",
             paramLabel = "ID=HOST:PORT",
             split = ",",
@@ -95,6 +100,7 @@ public final class StartCommand implements Callable<Integer> {
                 replica.resolveDataDirectory(),
                 replica.directory.resolve(ClusterFormatter.SECURITY_DIRECTORY),
                 dialAddresses,
-                ReplicaSettings.create(scheduler, workerCount, route, checkpointLogBytes, logRetentionBytes));
+                ReplicaSettings.create(scheduler, workerCount, route, checkpointLogBytes, logRetentionBytes),
+                stateMemoryBytes);
     }
 }

@@ -40,7 +40,7 @@ class StartArgumentsTests {
     @ValueSource(
             strings = {
                 "",
-                "--exit-with-parent --workers 5 --route REPLAY",
+                "--exit-with-parent --state-memory-bytes 9000 --workers 5 --route REPLAY",
                 "--scheduler late --log-format json --data-directory other --replica-id 3",
                 "--checkpoint-log-bytes 1000 --log-retention-bytes 2000 --replicas a:1,b:2,c:3"
             })

@@ -14,4 +14,9 @@ public record MemoryUsage(
     public long getStateBytes() {
         return mutableBytes + detailsBytes;
     }
+
+    /** Returns the native memory of the state once it is fully loaded and a snapshot has copied every head. */
+    public long getRequiredBytes() {
+        return allocatedBytes + nonResidentBytes + mutableBytes - copiedBytes;
+    }
 }

@@ -32,6 +32,14 @@ public enum Opcode {
         return compareTo(GET_BOOKING) < 0;
     }
 
+    /** Returns whether the command can add a booking, a line, details or a departure. */
+    public boolean canGrowState() {
+        return switch (this) {
+            case HOLD, BUY, PURCHASE, EXCHANGE, LOAD_DEPARTURE -> true;
+            default -> false;
+        };
+    }
+
     public boolean isAdministrative() {
         return isCommand() && compareTo(ERASE_DETAILS) >= 0;
     }

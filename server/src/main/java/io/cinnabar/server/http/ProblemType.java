@@ -22,6 +22,7 @@ public enum ProblemType {
     OVERLOADED(503, "the replica has no capacity for the request"),
     DRAINING(503, "the replica is shutting down"),
     DISK_FULL(503, "the replica's disk is almost full"),
+    MEMORY_FULL(503, "the state is at its memory limit"),
     UNRESPONSIVE(503, "the replica's core thread does not respond"),
     DEADLINE_EXCEEDED(503, "the command reached the log outside its deadline"),
     RESULT_STORE_FULL(503, "the departure cannot store another result until earlier ones expire"),
@@ -42,6 +43,7 @@ public enum ProblemType {
             case OVERLOADED -> OVERLOADED;
             case DRAINING -> DRAINING;
             case DISK_FULL -> DISK_FULL;
+            case MEMORY_FULL -> MEMORY_FULL;
             case MALFORMED -> INVALID_REQUEST;
             case FORBIDDEN -> FORBIDDEN;
             case OUTCOME_UNKNOWN -> OUTCOME_UNKNOWN;

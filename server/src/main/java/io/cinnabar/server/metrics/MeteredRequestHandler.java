@@ -4,6 +4,7 @@ import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.server.replica.LatencyHistogram;
+import io.cinnabar.server.replica.MemoryPressure;
 import io.cinnabar.server.replica.RequestBatch;
 import io.cinnabar.server.replica.RequestHandler;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -63,6 +64,11 @@ public final class MeteredRequestHandler implements RequestHandler {
     @Override
     public boolean isServing() {
         return delegate.isServing();
+    }
+
+    @Override
+    public MemoryPressure getMemoryPressure() {
+        return delegate.getMemoryPressure();
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.cinnabar.server.metrics;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.server.replica.LatencyHistogram;
+import io.cinnabar.server.replica.MemoryPressure;
 import io.cinnabar.server.replica.ReplicaDiagnostics;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -122,6 +123,18 @@ public final class ReplicaMetrics {
                         "Native memory of the state.",
                         diagnostics.memory().allocatedBytes()),
                 createGauge(
+                        "memory_limit_bytes",
+                        "The limit of the state's native memory, with a copy of every head.",
+                        diagnostics.memoryLimit().stateBytes()),
+                createGauge(
+                        "memory_utilization_ratio",
+                        "The used fraction of the memory limit or of the segment limit, whichever is higher.",
+                        diagnostics.memoryLimit().computeUtilization(diagnostics.memory(), status.segmentCount())),
+                createFlag(
+                        "is_memory_full",
+                        "Whether commands that add to the state are refused.",
+                        diagnostics.memoryPressure() != MemoryPressure.NONE),
+                createGauge(
                         "checkpoint_age_seconds",
                         "Log time since the entry of the last checkpoint; NaN without one.",
                         checkpointLogTime == 0 ? Double.NaN : Math.max(0, status.logTime() - checkpointLogTime) / 1e3),
@@ -192,8 +205,8 @@ public final class ReplicaMetrics {
         CounterSnapshot.Builder counter =
                 CounterSnapshot.builder().name(PREFIX + name).help(help);
         for (Refusal refusal : Refusal.values()) {
-            // A front end answers these two itself.
-            if (refusal != Refusal.MALFORMED && refusal != Refusal.FORBIDDEN) {
+            // A front end answers these itself.
+            if (refusal != Refusal.MALFORMED && refusal != Refusal.FORBIDDEN && refusal != Refusal.MEMORY_FULL) {
                 Labels labels = Labels.of("reason", refusal.name().toLowerCase(Locale.ROOT));
                 counter.dataPoint(createCount(labels, meters.countsByRefusal().get(refusal.ordinal())));
             }

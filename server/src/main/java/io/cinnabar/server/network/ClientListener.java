@@ -97,7 +97,9 @@ public final class ClientListener implements AutoCloseable {
         Map<EventExecutor, ConnectionSupervisor> supervisors = new HashMap<>();
         for (EventExecutor eventLoop : eventLoops) {
             supervisors.put(
-                    eventLoop, new ConnectionSupervisor(context, eventLoop, new RequestValidator(stateMachines.get())));
+                    eventLoop,
+                    new ConnectionSupervisor(
+                            context, eventLoop, new RequestValidator(stateMachines.get(), context.handler())));
         }
         serverChannel = Transport.listen(address.resolveClientAddress(), eventLoops, new ChannelInitializer<>() {
             @Override

@@ -7,19 +7,22 @@ import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.InvalidRequest;
 import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.server.replica.RequestHandler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps out of the log whatever could not execute or is not permitted. One instance for each thread. */
+/** Keeps out of the log whatever could not execute, is not permitted or finds no memory. One instance per thread. */
 public final class RequestValidator {
     private static final int MAX_MESSAGE_LENGTH = 256;
 
     private final StateMachine stateMachine;
+    private final RequestHandler handler;
 
-    public RequestValidator(StateMachine stateMachine) {
+    public RequestValidator(StateMachine stateMachine, RequestHandler handler) {
         this.stateMachine = stateMachine;
+        this.handler = handler;
     }
 
     /**
@@ -75,10 +78,20 @@ public final class RequestValidator {
             return new InvalidRequest(
                     index, Refusal.MALFORMED, message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)));
         }
-        if (!isCommand || role == Role.ADMIN) {
+        if (!isCommand) {
             return null;
         }
-        Role requiredRole = stateMachine.isAdministrative(envelopes, offset) ? Role.ADMIN : Role.SELL;
-        return role.includes(requiredRole) ? null : createForbidden(index, role, requiredRole);
+        if (role != Role.ADMIN) {
+            Role requiredRole = stateMachine.isAdministrative(envelopes, offset) ? Role.ADMIN : Role.SELL;
+            if (!role.includes(requiredRole)) {
+                return createForbidden(index, role, requiredRole);
+            }
+        }
+        return handler.getMemoryPressure().admitsCommand(stateMachine, envelopes, offset)
+                ? null
+                : new InvalidRequest(
+                        index,
+                        Refusal.MEMORY_FULL,
+                        "the state is at its memory limit; retire departures or raise state-memory-bytes");
     }
 }

@@ -65,11 +65,7 @@ final class DigestMonitor {
                 .writeEnum(PeerMessageType.DIGESTS)
                 .writeList(digests, StateDigest::encode)
                 .finish();
-        for (int peerId = 1; peerId <= replicaCount; peerId++) {
-            if (peerId != replicaId) {
-                transport.sendControl(peerId, message);
-            }
-        }
+        transport.broadcastControl(replicaId, replicaCount, message);
     }
 
     private void compareDigests() {

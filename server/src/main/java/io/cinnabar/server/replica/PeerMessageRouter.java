@@ -21,6 +21,7 @@ record PeerMessageRouter(
         Recovery recovery,
         ProposalRouter proposals,
         DigestMonitor digests,
+        MemoryMonitor memory,
         IntConsumer connectionListener,
         BiConsumer<Integer, ByteReader> monitor)
         implements PeerListener {
@@ -65,6 +66,10 @@ record PeerMessageRouter(
                     byte[] payload = reader.readBytes(reader.getRemaining());
                     CommandBatch.validate(payload);
                     core.execute(() -> raftEffects.getPayloadResolver().addPayload(payload));
+                }
+                case MEMORY_PRESSURE -> {
+                    MemoryPressure pressure = reader.readEnum(MemoryPressure.values());
+                    core.execute(() -> memory.recordPeerPressure(peerId, pressure));
                 }
                 case MONITORING -> monitor.accept(peerId, reader);
                 case DIGESTS -> {

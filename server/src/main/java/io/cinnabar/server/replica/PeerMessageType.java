@@ -15,5 +15,7 @@ public enum PeerMessageType {
     /** Asks the leader for the payload of the entry at an index. */
     PAYLOAD_REQUEST,
     /** Answers {@link #PAYLOAD_REQUEST}. */
-    PAYLOAD
+    PAYLOAD,
+    /** The sender's {@link MemoryPressure}. */
+    MEMORY_PRESSURE
 }

@@ -10,6 +10,15 @@ public interface PeerTransport {
     /** Sends on the control connection, which bulk traffic never delays. */
     void sendControl(int peerId, byte[] message);
 
+    /** Is {@link #sendControl} to every replica but {@code senderId}. */
+    default void broadcastControl(int senderId, int replicaCount, byte[] message) {
+        for (int peerId = 1; peerId <= replicaCount; peerId++) {
+            if (peerId != senderId) {
+                sendControl(peerId, message);
+            }
+        }
+    }
+
     /** Sends on a bulk connection; {@code streamIndex} is taken modulo their number. */
     void sendBulk(int peerId, int streamIndex, byte[] message);
 }

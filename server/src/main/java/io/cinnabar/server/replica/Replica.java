@@ -47,9 +47,11 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private final StateHolder state;
     private final MarkerScheduler markers;
     private final DiskMonitor disk;
+    private final MemoryMonitor memory;
     private final Recovery recovery;
     private final long startMillis;
     private final AtomicBoolean isTickQueued = new AtomicBoolean();
+    private volatile MemoryLimit memoryLimit = MemoryLimit.NONE;
     private volatile long logTime;
     private volatile boolean isIdle;
     private long lastCommandLogTime;
@@ -80,6 +82,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 settings.maintenance(), settings.log().retentionBytes(), proposals, this::getHeadBytes);
         disk = new DiskMonitor(
                 environment, settings, storage, core, () -> proposals.propose(EntryType.CHECKPOINT, NO_PAYLOAD));
+        memory = new MemoryMonitor(environment.getReplicaId(), environment.getReplicaCount(), environment.transport());
         recovery = new Recovery(
                 new RecoveryContext(
                         environment.getReplicaId(),
@@ -135,6 +138,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 recovery,
                 proposals,
                 state.getDigestMonitor(),
+                memory,
                 peerId -> {
                     if (peerId == raft.getLeaderId()) {
                         commands.resendAll(environment.getNanos());
@@ -186,6 +190,8 @@ public final class Replica implements RequestHandler, AutoCloseable {
                     storage.checkpoints().getPoint().logTime(),
                     disk.getFreeBytes(),
                     engine.getMemoryUsage(),
+                    memoryLimit,
+                    memory.getPressure(),
                     raftEffects.getSyncDurations(),
                     engine.getHotSegments(ReplicaDiagnostics.MAX_HOT_SEGMENT_COUNT),
                     engine.isStarted()
@@ -197,6 +203,15 @@ public final class Replica implements RequestHandler, AutoCloseable {
     @Override
     public boolean isServing() {
         return requests.getRefusal() == null;
+    }
+
+    @Override
+    public MemoryPressure getMemoryPressure() {
+        return memory.getPressure();
+    }
+
+    public void setMemoryLimit(MemoryLimit limit) {
+        memoryLimit = limit;
     }
 
     @Override
@@ -232,6 +247,10 @@ public final class Replica implements RequestHandler, AutoCloseable {
         reads.tick(nowNanos);
         latencyMonitor.tick(nowNanos);
         state.tick(nowNanos, recovery.isServingTransfer());
+        memory.update(
+                memoryLimit.computeUtilization(
+                        state.getEngine().getMemoryUsage(), state.getEngine().getSegmentCount()),
+                nowNanos);
         if (!recovery.isRecovering()) {
             disk.tick(nowNanos);
             requests.setDiskFull(disk.getFreeBytes() < settings.maintenance().minFreeBytes() + getHeadBytes());

@@ -25,6 +25,8 @@ public record ReplicaDiagnostics(
         long checkpointLogTime,
         long diskFreeBytes,
         MemoryUsage memory,
+        MemoryLimit memoryLimit,
+        MemoryPressure memoryPressure,
         LatencyHistogram logSyncDurations,
         List<HotSegment> hotSegments,
         byte[] segmentMap) {

@@ -14,6 +14,11 @@ public interface RequestHandler {
     /** Returns whether requests are accepted now. */
     boolean isServing();
 
+    /** Returns which commands a front end may submit. Batches are refused whole, so it must check each command. */
+    default MemoryPressure getMemoryPressure() {
+        return MemoryPressure.NONE;
+    }
+
     /** Returns the latest log time that this replica knows. It is current only while {@link #isServing}. */
     long getLogTime();
 }

@@ -8,10 +8,10 @@ import io.cinnabar.client.CinnabarException.Reason;
 import java.util.concurrent.CompletableFuture;
 
 /** Assertions on how a request fails. */
-final class Failures {
+public final class Failures {
     private Failures() {}
 
-    static CinnabarException assertNotApplied(CompletableFuture<?> future, Reason expectedReason) {
+    public static CinnabarException assertNotApplied(CompletableFuture<?> future, Reason expectedReason) {
         return assertFailure(future, expectedReason, false);
     }
 

@@ -25,6 +25,7 @@ class PeerMessageFuzzTests {
             null,
             new ProposalRouter(ENVIRONMENT, RequestSettings.DEFAULT, null, null, new LatencyMonitor()),
             null,
+            null,
             peerId -> {},
             (peerId, reader) -> {});
 

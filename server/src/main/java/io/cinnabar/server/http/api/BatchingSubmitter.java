@@ -89,9 +89,12 @@ final class BatchingSubmitter {
         byte[] envelope = encoder.toByteArray();
         List<InvalidRequest> invalidRequests = validator.findInvalidRequests(envelope, isCommand, Role.ADMIN);
         if (!invalidRequests.isEmpty()) {
+            InvalidRequest invalid = invalidRequests.getFirst();
             call.future()
-                    .completeExceptionally(new IllegalArgumentException(
-                            invalidRequests.getFirst().message()));
+                    .completeExceptionally(
+                            invalid.refusal() == Refusal.MALFORMED
+                                    ? new IllegalArgumentException(invalid.message())
+                                    : new ProblemException(ProblemType.from(invalid.refusal())));
             return;
         }
         if ((isCommand ? commands : reads).isFull()) {

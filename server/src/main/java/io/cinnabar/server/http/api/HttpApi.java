@@ -78,7 +78,7 @@ public final class HttpApi implements AutoCloseable {
     private static OperationSubmitter createSubmitter(RequestHandler handler, HttpServer server) {
         @SuppressWarnings("ThreadLocalUsage") // The threads end with this object.
         ThreadLocal<BatchingSubmitter> submitters = ThreadLocal.withInitial(() -> new BatchingSubmitter(
-                handler, new RequestValidator(InventoryStateMachine.create()), server.getCurrentEventLoop()));
+                handler, new RequestValidator(InventoryStateMachine.create(), handler), server.getCurrentEventLoop()));
         return new OperationSubmitter() {
             @Override
             public <R> CompletableFuture<R> submit(Operation<R> operation, @Nullable UUID requestId) {

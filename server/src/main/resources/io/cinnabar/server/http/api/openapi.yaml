@@ -986,6 +986,8 @@ components:
           description: "503: the replica is shutting down"
         - const: urn:cinnabar:problem:disk-full
           description: "503: the replica's disk is almost full"
+        - const: urn:cinnabar:problem:memory-full
+          description: "503: the state is at its memory limit"
         - const: urn:cinnabar:problem:unresponsive
           description: "503: the replica's core thread does not respond"
         - const: urn:cinnabar:problem:deadline-exceeded

@@ -74,6 +74,14 @@ final class ApiCluster implements AutoCloseable {
         return properties.getProperty("token");
     }
 
+    void restart(int replicaId) throws IOException {
+        getServer(replicaId).close();
+        Server server = startServer(replicaId);
+        servers.set(replicaId - 1, server);
+        server.startHttp(HttpSettings.DEFAULT).join();
+        await().atMost(Duration.ofMinutes(1)).until(server.getReplica()::isServing);
+    }
+
     Server getServer(int replicaId) {
         return servers.get(replicaId - 1);
     }
@@ -98,7 +106,8 @@ final class ApiCluster implements AutoCloseable {
                         replicaDirectory.resolve(ClusterFormatter.SECURITY_DIRECTORY),
                         Map.of(),
                         ReplicaSettings.create(
-                                EngineSettings.DEFAULT.scheduler(), 2, RouteChoice.AUTO, LOG_BYTES, LOG_BYTES)),
+                                EngineSettings.DEFAULT.scheduler(), 2, RouteChoice.AUTO, LOG_BYTES, LOG_BYTES),
+                        ServerConfiguration.DERIVED_FROM_MACHINE),
                 InventoryStateMachine::create);
     }
 

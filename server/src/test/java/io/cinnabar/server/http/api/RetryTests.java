@@ -33,7 +33,9 @@ class RetryTests {
     private final List<RequestBatch> batches = new ArrayList<>();
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final BatchingSubmitter submitter = new BatchingSubmitter(
-            new RecordingHandler(), new RequestValidator(InventoryStateMachine.create()), tasks::add);
+            new RecordingHandler(),
+            new RequestValidator(InventoryStateMachine.create(), new RecordingHandler()),
+            tasks::add);
 
     @Test
     void aKeyIsRefusedOnlyWhileItsRequestIsInProgress() {

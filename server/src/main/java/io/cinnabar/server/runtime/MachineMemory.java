@@ -1,0 +1,44 @@
+package io.cinnabar.server.runtime;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.server.config.ServerConfiguration;
+import io.cinnabar.server.replica.MemoryLimit;
+import java.lang.management.ManagementFactory;
+
+/** Derives a replica's {@link MemoryLimit} from the memory of its machine or container. */
+public final class MachineMemory {
+    /** The rest is for the kernel, fragmentation and the margin of stored results. */
+    private static final int USABLE_PERCENT = 90;
+
+    /** The JVM's code, stacks and network buffers. */
+    private static final long NON_HEAP_BYTES = 256L << 20;
+
+    /** A segment's objects and its rows in two manifests take under half of this. */
+    private static final int HEAP_BYTES_PER_SEGMENT = 2048;
+
+    private MachineMemory() {}
+
+    /** Reads the control group's files, with blocking I/O. */
+    public static MemoryLimit computeLimit(ServerConfiguration configuration) {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        long stateBytes = configuration.stateMemoryBytes();
+        if (stateBytes == ServerConfiguration.DERIVED_FROM_MACHINE) {
+            long totalBytes =
+                    ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
+            stateBytes = computeStateBytes(totalBytes, heapBytes, configuration.cluster(), configuration.replicaId());
+        }
+        return new MemoryLimit(stateBytes, heapBytes / HEAP_BYTES_PER_SEGMENT);
+    }
+
+    /** Replicas with the same host share {@code totalBytes}. */
+    static long computeStateBytes(long totalBytes, long heapBytes, ClusterConfiguration cluster, int replicaId) {
+        String host = cluster.getAddress(replicaId).host();
+        long localReplicaCount = cluster.addresses().stream()
+                .filter(address -> address.host().equals(host))
+                .count();
+        long processBytes = totalBytes / 100 * USABLE_PERCENT / localReplicaCount;
+        // A small machine lacks room for the maximum heap, but its small state does not fill the heap either.
+        return Math.max(processBytes - heapBytes - NON_HEAP_BYTES, processBytes / 4);
+    }
+}

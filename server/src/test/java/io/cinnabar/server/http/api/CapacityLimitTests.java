@@ -1,0 +1,246 @@
+package io.cinnabar.server.http.api;
+
+import static io.cinnabar.server.http.api.ApiClient.formatLine;
+import static io.cinnabar.server.network.Failures.assertNotApplied;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
+
+import io.cinnabar.client.CinnabarClient;
+import io.cinnabar.client.CinnabarException.Reason;
+import io.cinnabar.client.ClientSettings;
+import io.cinnabar.client.admin.ClusterAdministrator;
+import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.Coach;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.Parts;
+import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Receipt;
+import io.cinnabar.protocol.inventory.Rejection;
+import io.cinnabar.protocol.inventory.Result;
+import io.cinnabar.protocol.inventory.Stop;
+import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.server.http.FreePorts;
+import io.cinnabar.server.network.ClientListener;
+import io.cinnabar.server.network.ClientListenerSettings;
+import io.cinnabar.server.replica.MemoryLimit;
+import io.cinnabar.server.replica.MemoryPressure;
+import io.cinnabar.server.security.ServerSecurity;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Fills running replicas to each limit, and checks what is refused and what still works. */
+class CapacityLimitTests {
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final byte[] LARGE_DETAILS = new byte[Limits.MAX_DETAILS_BYTES - Integer.BYTES];
+    private static final DepartureId TRAIN = createDepartureId("1");
+
+    @TempDir
+    Path directory;
+
+    private final Iterator<BookingId> idsOfOnePart = LongStream.iterate(1, low -> low + 1)
+            .filter(low -> Parts.getBookingPart(0, low) == Parts.FIRST_BOOKING_PART)
+            .mapToObj(low -> new BookingId(0, low))
+            .iterator();
+    private ApiCluster cluster;
+    private CinnabarClient client;
+
+    @AfterEach
+    void stopCluster() {
+        client.close();
+        cluster.close();
+    }
+
+    @Test
+    void memoryLimitOfOneReplicaStopsGrowthOnAllUntilADepartureIsRetired() throws Exception {
+        startCluster(3);
+        DepartureId pastTrain = loadDeparture("2");
+        Command.Buy purchase = createPurchase(TRAIN, new byte[1]);
+        BookingReference sold = client.submit(purchase).join().getValue().reference();
+        BookingReference held = client.submit(new Command.Hold(idsOfOnePart.next(), purchase.lines()))
+                .join()
+                .getValue()
+                .reference();
+        cluster.getServer(3).getReplica().setMemoryLimit(new MemoryLimit(4 << 20, 1000));
+
+        Throwable refusal = catchThrowable(() -> {
+            for (int count = 0; count < 256; count++) {
+                client.submitTo(1, createPurchase(pastTrain, LARGE_DETAILS)).join();
+            }
+        });
+        assertThat(refusal).cause().hasMessageStartingWith("MEMORY_FULL (not applied)");
+        waitForPressure(MemoryPressure.FULL);
+        Command.Buy refused = createPurchase(TRAIN, new byte[1]);
+        CompletableFuture<?> growth = client.submit(refused);
+        CompletableFuture<Result<Receipt>> cancellation = client.submit(new Command.Cancel(sold));
+        assertNotApplied(growth, Reason.MEMORY_FULL);
+        assertThat(cancellation.join().isAccepted()).isTrue();
+        assertNotApplied(client.submit(new Command.Purchase(held, LARGE_DETAILS)), Reason.MEMORY_FULL);
+        assertThat(client.submit(new Command.Release(held)).join().isAccepted()).isTrue();
+        assertThat(client.submit(new Query.GetBooking(refused.id(), TRAIN))
+                        .join()
+                        .isAccepted())
+                .isFalse();
+        ApiClient api = cluster.connect(2, null);
+        assertThat(api.post("/v1/holds", "{'lines': [%s]}".formatted(formatLine("1", "")))
+                        .expectProblem(503, "memory-full")
+                        .get("outcome")
+                        .asString())
+                .isEqualTo("NOT_APPLIED");
+        assertThat(api.get("/metrics").response().body()).contains("cinnabar_is_memory_full 1.0");
+        api.get("/readyz").expectStatus(200);
+
+        client.submit(new Command.SetSalesOpen(pastTrain, false)).join().getValue();
+        client.submit(new Command.RetireDeparture(pastTrain)).join().getValue();
+        waitForPressure(MemoryPressure.NONE);
+        assertThat(client.submit(refused).join().isAccepted()).isTrue();
+    }
+
+    @Test
+    void fullDetailsRejectASaleUntilACancellation() throws Exception {
+        startCluster(1);
+        List<BookingReference> references = new ArrayList<>();
+        while (references.size() < Limits.MAX_DETAILS_BYTES_PER_PART / Limits.MAX_DETAILS_BYTES) {
+            references.add(client.submit(createPurchase(TRAIN, LARGE_DETAILS))
+                    .join()
+                    .getValue()
+                    .reference());
+        }
+        restartFromCheckpoint();
+
+        Command.Buy purchase = createPurchase(TRAIN, new byte[1]);
+        assertThat(client.submit(purchase).join().getRejection().cause()).isEqualTo(Rejection.Cause.STORAGE_FULL);
+        String body = "{'id': '%s', 'details': 'AA==', 'lines': [%s]}".formatted(purchase.id(), formatLine("1", ""));
+        cluster.connect(1, null).post("/v1/bookings", body).expectProblem(409, "storage-full");
+        client.submit(new Command.Cancel(references.getFirst())).join().getValue();
+        cluster.connect(1, null).post("/v1/bookings", body).expectStatus(201);
+    }
+
+    @Test
+    void fullResultStoreRefusesNewCommandsAndAnswersRetries() throws Exception {
+        startCluster(1);
+        // The rejection carries a reference with eight departures, so few results fill the part.
+        List<LineRequest> lines = IntStream.rangeClosed(1, Limits.MAX_DEPARTURES_PER_BOOKING)
+                .mapToObj(number -> createLine(loadDeparture(Integer.toString(number))))
+                .toList();
+        BookingId id = idsOfOnePart.next();
+        client.submit(new Command.Buy(id, lines, new byte[0])).join().getValue();
+        Command.Cancel staleCancellation = new Command.Cancel(new BookingReference(id, TRAIN));
+        Result<Receipt> firstResult =
+                submitToFirstResultPart(staleCancellation, 0).join();
+        for (int start = 1; start < 2_000_000; start += 10_000) {
+            CompletableFuture<?> results = CompletableFuture.allOf(IntStream.range(start, start + 10_000)
+                    .mapToObj(number -> submitToFirstResultPart(staleCancellation, number))
+                    .toArray(CompletableFuture[]::new));
+            if (catchThrowable(results::join) != null) {
+                break;
+            }
+        }
+        restartFromCheckpoint();
+
+        Command.Buy purchase = createPurchase(TRAIN, new byte[0]);
+        assertNotApplied(submitToFirstResultPart(purchase, -1), Reason.RESULT_STORE_FULL);
+        assertThat(submitToFirstResultPart(staleCancellation, 0).join()).isEqualTo(firstResult);
+        assertThat(client.submit(purchase, new UUID(1, 1)).join().isAccepted()).isTrue();
+    }
+
+    @Test
+    void clientBeyondTheConnectionLimitIsServedOnceAnotherCloses() throws Exception {
+        startCluster(1);
+        ClusterConfiguration configuration = new ClusterConfiguration(new UUID(1, 2), List.of(FreePorts.findAddress()));
+        ClientSettings settings = ClientSettings.builder()
+                .addresses(List.of(configuration.formatAddresses()))
+                .build();
+        Query.GetDeparture query = new Query.GetDeparture(TRAIN);
+        try (ServerSecurity security = ServerSecurity.load(directory.resolve("absent"), configuration, 1);
+                ClientListener _ = ClientListener.start(
+                        configuration,
+                        1,
+                        configuration::addresses,
+                        security,
+                        cluster.getServer(1).getReplica(),
+                        InventoryStateMachine::create,
+                        new ClientListenerSettings(1, 1, 1 << 20, TIMEOUT, TIMEOUT));
+                CinnabarClient first = CinnabarClient.connect(settings)) {
+            first.submit(query).join();
+            try (CinnabarClient excess = CinnabarClient.connect(settings)) {
+                assertThat(assertNotApplied(excess.submitTo(1, query), Reason.UNAVAILABLE))
+                        .hasMessageContaining("maxConnectionCount=1");
+                CompletableFuture<Result<Receipt>> sale = excess.submit(createPurchase(TRAIN, new byte[0]));
+                first.submit(query).join();
+                first.close();
+                assertThat(sale.join().isAccepted()).isTrue();
+            }
+        }
+    }
+
+    private void startCluster(int replicaCount) throws Exception {
+        cluster = new ApiCluster(directory, replicaCount, false);
+        client = connectClient();
+        loadDeparture("1");
+    }
+
+    /** No attempt times out, because a second attempt would make the outcome of a refused command unknown. */
+    private CinnabarClient connectClient() throws IOException {
+        return CinnabarClient.connect(ClientSettings.load(directory.resolve("client.properties")).toBuilder()
+                .requestTimeout(TIMEOUT.multipliedBy(4))
+                .minAttemptTimeout(TIMEOUT)
+                .build());
+    }
+
+    private void restartFromCheckpoint() throws IOException, InterruptedException {
+        assertThat(new ClusterAdministrator(client, TIMEOUT).storeCheckpoint()).isEmpty();
+        client.close();
+        cluster.restart(1);
+        client = connectClient();
+    }
+
+    private void waitForPressure(MemoryPressure expected) {
+        await().atMost(TIMEOUT)
+                .until(() -> IntStream.rangeClosed(1, 3)
+                        .allMatch(id -> cluster.getServer(id).getReplica().getMemoryPressure() == expected));
+    }
+
+    private <T> CompletableFuture<Result<T>> submitToFirstResultPart(Command<T> command, int number) {
+        return client.submit(command, new UUID(number, 0), CinnabarClient.MAX_RETENTION);
+    }
+
+    private DepartureId loadDeparture(String train) {
+        DepartureDefinition definition = new DepartureDefinition(
+                createDepartureId(train),
+                List.of(new Stop("A", "A"), new Stop("B", "B")),
+                List.of(Coach.createNumbered("1", "second", 256), Coach.createNumbered("2", "second", 256)));
+        client.submit(new Command.LoadDeparture(definition)).join().getValue();
+        return definition.id();
+    }
+
+    private Command.Buy createPurchase(DepartureId departure, byte[] details) {
+        return new Command.Buy(idsOfOnePart.next(), List.of(createLine(departure)), details);
+    }
+
+    private static LineRequest createLine(DepartureId departure) {
+        return new LineRequest.BestAvailable(departure, 0, 1, 0, 1);
+    }
+
+    private static DepartureId createDepartureId(String train) {
+        return new DepartureId(train, LocalDate.parse(ApiClient.DATE));
+    }
+}
