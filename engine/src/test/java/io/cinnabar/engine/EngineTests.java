@@ -87,6 +87,26 @@ final class EngineTests {
     }
 
     @Test
+    void installingTheLastSegmentDoesNotWithdrawReportedCapacity() {
+        startLoading(EngineSettings.TINY.withWindow(1, 1000, 256));
+        dispatch(encodeCommand(1, 1, ALL_PARTS));
+        engine.dispatchReads(encodeRead(1, ALL_PARTS), 0, 1, _ -> {});
+        assertThat(engine.hasCapacity()).isTrue();
+        assertThat(engine.hasReadCapacity()).isTrue();
+
+        // Another thread installs between the core thread's check and its dispatch.
+        install(1);
+        install(2);
+        dispatch(encodeCommand(2, 1, ALL_PARTS));
+        engine.dispatchReads(encodeRead(1, ALL_PARTS), 0, 1, _ -> {});
+        runner.runAll();
+
+        assertThat(completedIndexes).containsExactly(1L, 2L);
+        dispatch(encodeCommand(3, 1, ALL_PARTS));
+        assertThat(engine.hasCapacity()).isFalse();
+    }
+
+    @Test
     void snapshotIsNotReadyUntilUndemandedSegmentsAreInstalled() {
         startLoading(EngineSettings.TINY);
         Snapshot snapshot = engine.openSnapshot();

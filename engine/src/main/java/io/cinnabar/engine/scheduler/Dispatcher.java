@@ -50,6 +50,9 @@ public final class Dispatcher {
     private final IntArrayList waitingAccesses = new IntArrayList();
     private long[] preservedEpochsById = new long[0];
 
+    /** Any thread may install the last segment, so capacity that was reported must not depend on the pending count. */
+    private long maxWindowBytes;
+
     public Dispatcher(
             State state,
             SegmentSource source,
@@ -65,6 +68,7 @@ public final class Dispatcher {
         this.settings = settings;
         this.progressListener = progressListener;
         this.window = new BatchWindow(settings.maxBatchCount());
+        this.maxWindowBytes = chooseMaxWindowBytes();
         this.demandsById = new byte[installer.getTotalCount() + 1];
         this.completionHandler = batch -> executors.core().execute(() -> retire(batch));
         WorkerEnvironment environment = new WorkerEnvironment(
@@ -77,12 +81,12 @@ public final class Dispatcher {
     }
 
     public boolean hasEntryCapacity() {
-        return window.getEntryBytes() < getMaxBytes() && window.getSpan() < settings.maxBatchCount() / 2;
+        return window.getEntryBytes() < maxWindowBytes && window.getSpan() < settings.maxBatchCount() / 2;
     }
 
     public boolean hasReadCapacity() {
         // A scheduler may add one batch of its own.
-        return window.getReadBytes() < getMaxBytes() && window.getSpan() < settings.maxBatchCount() - 1;
+        return window.getReadBytes() < maxWindowBytes && window.getSpan() < settings.maxBatchCount() - 1;
     }
 
     public boolean isComplete(long batchSequence) {
@@ -126,7 +130,7 @@ public final class Dispatcher {
                 .toList();
     }
 
-    private long getMaxBytes() {
+    private long chooseMaxWindowBytes() {
         return installer.getPendingCount() > 0 ? settings.loadingWindowBytes() : settings.windowBytes();
     }
 
@@ -238,6 +242,7 @@ public final class Dispatcher {
     }
 
     private void retire(Batch batch) {
+        maxWindowBytes = chooseMaxWindowBytes();
         if (memory.isClosed()) {
             return;
         }
