@@ -35,6 +35,7 @@ public final class StartArguments {
             "checkpoint-log-bytes",
             "log-retention-bytes",
             "state-memory-bytes",
+            "purge-interval-minutes",
             "peer-proxy",
             "log-format",
             EXIT_WITH_PARENT);
@@ -110,6 +111,7 @@ public final class StartArguments {
             case "checkpoint-log-bytes" -> command.checkpointLogBytes = Long.parseLong(value);
             case "log-retention-bytes" -> command.logRetentionBytes = Long.parseLong(value);
             case "state-memory-bytes" -> command.stateMemoryBytes = Long.parseLong(value);
+            case "purge-interval-minutes" -> command.purgeIntervalMinutes = Long.parseLong(value);
             case "log-format" -> command.logFormat = LogFormat.valueOf(constantName);
             case EXIT_WITH_PARENT -> {
                 requireUsual(value.equals("true"));

@@ -21,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -54,6 +55,9 @@ public final class StartCommand implements Callable<Integer> {
             names = "--state-memory-bytes",
             description = "The memory at which the state stops growing; 0 derives it from the machine's.")
     long stateMemoryBytes = ServerConfiguration.DERIVED_FROM_MACHINE;
+
+    @Option(names = "--purge-interval-minutes", description = "How often erased details are purged from the disk.")
+    long purgeIntervalMinutes = TimeUnit.MILLISECONDS.toMinutes(MaintenanceSettings.DEFAULT.purgeMillis());
 
     @Option(
             names = "--peer-proxy",
@@ -100,7 +104,8 @@ public final class StartCommand implements Callable<Integer> {
                 replica.resolveDataDirectory(),
                 replica.directory.resolve(ClusterFormatter.SECURITY_DIRECTORY),
                 dialAddresses,
-                ReplicaSettings.create(scheduler, workerCount, route, checkpointLogBytes, logRetentionBytes),
+                ReplicaSettings.create(scheduler, workerCount, route, checkpointLogBytes, logRetentionBytes)
+                        .withPurgeMillis(TimeUnit.MINUTES.toMillis(purgeIntervalMinutes)),
                 stateMemoryBytes);
     }
 }

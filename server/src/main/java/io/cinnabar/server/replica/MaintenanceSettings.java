@@ -1,5 +1,7 @@
 package io.cinnabar.server.replica;
 
+import java.util.concurrent.TimeUnit;
+
 /**
  * When the leader appends checkpoint and sweep markers. Times are log time.
  *
@@ -7,6 +9,7 @@ package io.cinnabar.server.replica;
  * @param minCheckpointMillis the least time between checkpoints, unless the log has grown by half its retention
  * @param maxCheckpointMillis the most time between checkpoints, which also bounds how long a divergence goes unnoticed
  * @param sweepMillis the time in which every segment is swept once
+ * @param purgeMillis the interval at which this replica replaces all its files, to drop erased details
  * @param minFreeBytes commands are refused when the disk has less than this free beside the room for one checkpoint
  */
 public record MaintenanceSettings(
@@ -14,17 +17,31 @@ public record MaintenanceSettings(
         long minCheckpointMillis,
         long maxCheckpointMillis,
         long sweepMillis,
+        long purgeMillis,
         long minFreeBytes) {
     public static final MaintenanceSettings DEFAULT = new MaintenanceSettings(
             /* checkpointLogBytes= */ 512L << 20,
             /* minCheckpointMillis= */ 20_000,
             /* maxCheckpointMillis= */ 60_000,
             /* sweepMillis= */ 30_000,
+            /* purgeMillis= */ TimeUnit.HOURS.toMillis(24),
             /* minFreeBytes= */ 256L << 20);
+
+    public MaintenanceSettings {
+        if (purgeMillis < 1) {
+            throw new IllegalArgumentException("purgeMillis=%d is not positive".formatted(purgeMillis));
+        }
+    }
 
     /** Returns these settings with checkpoints triggered by {@code logBytes}, and proportionally often. */
     public MaintenanceSettings withCheckpointLogBytes(long logBytes) {
         long minMillis = Math.min(maxCheckpointMillis, minCheckpointMillis * logBytes / checkpointLogBytes);
-        return new MaintenanceSettings(logBytes, minMillis, maxCheckpointMillis, sweepMillis, minFreeBytes);
+        return new MaintenanceSettings(
+                logBytes, minMillis, maxCheckpointMillis, sweepMillis, purgeMillis, minFreeBytes);
+    }
+
+    public MaintenanceSettings withPurgeMillis(long millis) {
+        return new MaintenanceSettings(
+                checkpointLogBytes, minCheckpointMillis, maxCheckpointMillis, sweepMillis, millis, minFreeBytes);
     }
 }

@@ -47,6 +47,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private final StateHolder state;
     private final MarkerScheduler markers;
     private final DiskMonitor disk;
+    private final PurgeScheduler purges;
     private final MemoryMonitor memory;
     private final Recovery recovery;
     private final long startMillis;
@@ -82,6 +83,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 settings.maintenance(), settings.log().retentionBytes(), proposals, this::getHeadBytes);
         disk = new DiskMonitor(
                 environment, settings, storage, core, () -> proposals.propose(EntryType.CHECKPOINT, NO_PAYLOAD));
+        purges = new PurgeScheduler(environment, settings.maintenance().purgeMillis(), storage, core, observer);
         memory = new MemoryMonitor(environment.getReplicaId(), environment.getReplicaCount(), environment.transport());
         recovery = new Recovery(
                 new RecoveryContext(
@@ -253,6 +255,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 nowNanos);
         if (!recovery.isRecovering()) {
             disk.tick(nowNanos);
+            purges.tick(logTime, state.isCheckpointing());
             requests.setDiskFull(disk.getFreeBytes() < settings.maintenance().minFreeBytes() + getHeadBytes());
             storage.log().discardBefore(storage.checkpoints().getPoint().index(), recovery.getRetainIndex());
             if (raft.getRole() == Role.LEADER) {

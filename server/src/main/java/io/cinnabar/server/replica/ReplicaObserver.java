@@ -20,4 +20,7 @@ public interface ReplicaObserver {
 
     /** The replica has found its state damaged or diverged. Its next metadata write records that. */
     default void onStateDistrusted() {}
+
+    /** Reports that every log and checkpoint file from before the start of a purge is deleted. */
+    default void onFilesPurged() {}
 }

@@ -37,4 +37,9 @@ public record ReplicaSettings(
                 RequestSettings.DEFAULT,
                 MaintenanceSettings.DEFAULT.withCheckpointLogBytes(checkpointLogBytes));
     }
+
+    public ReplicaSettings withPurgeMillis(long millis) {
+        return new ReplicaSettings(
+                raft, log, store, engine, checkpoint, recovery, requests, maintenance.withPurgeMillis(millis));
+    }
 }

@@ -102,6 +102,16 @@ public final class CheckpointStore implements AutoCloseable {
         return new CheckpointWriter(this, base, dataFiles);
     }
 
+    /** Has the next checkpoints replace every current file, so that no byte remains that the state has dropped. */
+    public void expireFiles() {
+        dataFiles.expireAll();
+    }
+
+    /** Returns whether a file remains from before the last {@link #expireFiles}. */
+    public boolean hasExpiredFiles() {
+        return dataFiles.hasExpiredFiles();
+    }
+
     /** Returns the size of all data files, including those that only readers and writers still use. */
     public long getDiskBytes() {
         return dataFiles.getTotalBytes();

@@ -24,6 +24,7 @@ final class DataFile {
     private final long id;
     private volatile long length;
     private volatile boolean isDamaged;
+    private volatile boolean isExpired;
     private volatile @Nullable FileHandle handle;
     private boolean hasSyncFailed;
 
@@ -68,6 +69,15 @@ final class DataFile {
 
     void markDamaged() {
         isDamaged = true;
+    }
+
+    /** Returns whether the next checkpoints replace the file to drop its garbage, however little that is. */
+    boolean isExpired() {
+        return isExpired;
+    }
+
+    void markExpired() {
+        isExpired = true;
     }
 
     void encodeHeader(byte[] target) {

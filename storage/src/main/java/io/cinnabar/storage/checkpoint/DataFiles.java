@@ -51,6 +51,14 @@ final class DataFiles {
         }
     }
 
+    synchronized void expireAll() {
+        filesById.values().forEach(DataFile::markExpired);
+    }
+
+    synchronized boolean hasExpiredFiles() {
+        return filesById.values().stream().anyMatch(DataFile::isExpired);
+    }
+
     synchronized long getTotalBytes() {
         long totalBytes = 0;
         for (DataFile file : filesById.values()) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what a checkpoint that has the whole state at hand writes: what the base lacks, and what must move so that
- * garbage and extent chains stay bounded and damaged files are replaced. Thread-safe; does no I/O.
+ * garbage and extent chains stay bounded and damaged and expired files are replaced. Thread-safe; does no I/O.
  */
 public final class RewritePlan {
     /** While garbage is under twice its target, one checkpoint moves at most this fraction of the live bytes. */
@@ -37,6 +37,7 @@ public final class RewritePlan {
         // The negative start keeps the first few heads from deciding.
         this.changedHeadSurplus = new AtomicLong(-settings.ioBytes());
         selectFiles();
+        selectExpiredFiles();
     }
 
     /**
@@ -119,7 +120,7 @@ public final class RewritePlan {
     private void selectFiles() {
         long liveBytes = manifest.getLiveBytes();
         long targetGarbageBytes = liveBytes * settings.garbagePercent() / 100;
-        long budgetBytes = Math.max(settings.fileBytes(), liveBytes / MOVED_BYTES_DIVISOR);
+        long budgetBytes = getBudgetBytes();
         long garbageBytes = -liveBytes;
         for (int row = 0; row < isFileReplaced.length; row++) {
             garbageBytes += getChargedBytes(row);
@@ -137,6 +138,21 @@ public final class RewritePlan {
                 budgetBytes -= getLiveBytes(row);
             }
         }
+    }
+
+    /** These have a budget of their own, so that new garbage cannot defer them for ever. */
+    private void selectExpiredFiles() {
+        long budgetBytes = getBudgetBytes();
+        for (int row = 0; row < isFileReplaced.length && budgetBytes > 0; row++) {
+            if (!isFileReplaced[row] && base.getFiles().get(row).isExpired()) {
+                isFileReplaced[row] = true;
+                budgetBytes -= getLiveBytes(row);
+            }
+        }
+    }
+
+    private long getBudgetBytes() {
+        return Math.max(settings.fileBytes(), manifest.getLiveBytes() / MOVED_BYTES_DIVISOR);
     }
 
     private long getLiveBytes(int fileRow) {

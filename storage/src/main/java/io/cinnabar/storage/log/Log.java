@@ -129,6 +129,19 @@ public final class Log implements AutoCloseable {
     }
 
     /**
+     * Has every current file deleted, not recycled, so that none of its bytes remains. That takes a few appends, which
+     * use up the spare files, and a checkpoint above them.
+     */
+    public void expireFiles() {
+        spareFileProvider.requestExpiry();
+    }
+
+    /** Returns whether a file remains from before the last {@link #expireFiles}. */
+    public boolean hasExpiredFiles() {
+        return spareFileProvider.isExpiryRequested() || files.hasExpiredFiles();
+    }
+
+    /**
      * Verifies about {@code maxBytes} of readable entries, continuing after the previous call.
      *
      * @return whether this call completed a pass; the next starts at the first index

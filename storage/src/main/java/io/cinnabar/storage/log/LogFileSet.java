@@ -2,8 +2,10 @@ package io.cinnabar.storage.log;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,7 @@ final class LogFileSet implements AutoCloseable {
     private long checkpointIndex;
     private long retainIndex = Long.MAX_VALUE;
     private volatile long lastReadableIndex;
+    private volatile int firstUnexpiredNumber;
 
     LogFileSet(LogSettings settings, long checkpointIndex) {
         this.settings = settings;
@@ -115,6 +118,20 @@ final class LogFileSet implements AutoCloseable {
         return isChanged;
     }
 
+    void expireFilesBefore(int fileNumber) {
+        firstUnexpiredNumber = fileNumber;
+    }
+
+    boolean isExpired(LogFile file) {
+        return file.getNumber() < firstUnexpiredNumber;
+    }
+
+    synchronized boolean hasExpiredFiles() {
+        return Stream.of(replacedFiles, usedFiles, spareFiles)
+                .flatMap(Collection::stream)
+                .anyMatch(this::isExpired);
+    }
+
     synchronized void limitCheckpointIndex(long index) {
         checkpointIndex = Math.min(checkpointIndex, index);
     }
@@ -138,13 +155,15 @@ final class LogFileSet implements AutoCloseable {
                 + sumFileBytes(usedFiles)
                 + sumFileBytes(replacedFiles)
                 - Sectors.toBytes(lastFile.getSectorCount() - lastFile.getEndSector());
-        if (!replacedFiles.isEmpty() && (growthBytes > 0 || logBytes > settings.retentionBytes())) {
+        if (!replacedFiles.isEmpty()
+                && (growthBytes > 0 || logBytes > settings.retentionBytes() || isExpired(replacedFiles.getFirst()))) {
             return replacedFiles.removeFirst();
         }
         LogFile oldestFile = usedFiles.getFirst();
         boolean isRetained = oldestFile.getLastIndex() >= retainIndex;
         boolean isOverLimit = (isRetained ? logBytes / 2 : logBytes) > settings.retentionBytes();
-        if (!isDiscardable(oldestFile) || !(isOverLimit || hasDiscardableDamage())) {
+        boolean isObsolete = (isExpired(oldestFile) && !isRetained) || hasDiscardableDamage();
+        if (!isDiscardable(oldestFile) || !(isOverLimit || isObsolete)) {
             return null;
         }
         usedFiles.removeFirst();

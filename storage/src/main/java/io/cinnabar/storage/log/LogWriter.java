@@ -103,7 +103,8 @@ final class LogWriter {
         int requiredSectors = countSectors(first.entry().getEncodedLength());
         int limitSector = file.getSectorCount();
         boolean hasEntries = file.getEndSector() > LogFile.FIRST_DATA_SECTOR;
-        if (hasEntries && (file.isDamaged() || file.getEndSector() + requiredSectors > limitSector)) {
+        if (hasEntries
+                && (file.isDamaged() || files.isExpired(file) || file.getEndSector() + requiredSectors > limitSector)) {
             if (tryBeginFile(first.entry().index(), LogFileHeader.NO_RESET)) {
                 return appendEntries(first);
             }

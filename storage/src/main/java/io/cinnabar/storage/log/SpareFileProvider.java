@@ -17,6 +17,7 @@ final class SpareFileProvider implements AutoCloseable {
     private Runnable onSpareAdded = () -> {};
     private int nextFileNumber;
     private @Nullable NewLogFile newFile;
+    private volatile boolean isExpiryRequested;
 
     /** Deletes the files in {@code obsoleteNames}, which are not part of the log and may hold invalid sectors. */
     SpareFileProvider(FileSystem fileSystem, LogFileSet files, int nextFileNumber, List<String> obsoleteNames) {
@@ -35,6 +36,16 @@ final class SpareFileProvider implements AutoCloseable {
         task.schedule();
     }
 
+    /** The task marks the files itself, because one that it is recycling is in no list meanwhile. */
+    void requestExpiry() {
+        isExpiryRequested = true;
+        task.schedule();
+    }
+
+    boolean isExpiryRequested() {
+        return isExpiryRequested;
+    }
+
     @Override
     public void close() {
         if (newFile != null) {
@@ -43,7 +54,10 @@ final class SpareFileProvider implements AutoCloseable {
     }
 
     private boolean runStep() {
-        if (newFile != null) {
+        if (isExpiryRequested) {
+            files.expireFilesBefore(nextFileNumber);
+            isExpiryRequested = false;
+        } else if (newFile != null) {
             fillNewFile(newFile);
         } else if (files.getNextSpareFile() == null) {
             provideSpareFile();
@@ -70,7 +84,9 @@ final class SpareFileProvider implements AutoCloseable {
         }
         excessFile.close();
         String name = LogFile.getName(excessFile.getNumber());
-        if (excessFile.isDamaged() || Sectors.toBytes(excessFile.getSectorCount()) < fileBytes / 2) {
+        if (files.isExpired(excessFile)) {
+            fileSystem.deleteUnused(name);
+        } else if (excessFile.isDamaged() || Sectors.toBytes(excessFile.getSectorCount()) < fileBytes / 2) {
             fileSystem.delete(name);
         } else {
             addSpareFile(name);

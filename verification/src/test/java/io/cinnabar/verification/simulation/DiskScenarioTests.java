@@ -3,6 +3,7 @@ package io.cinnabar.verification.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.storage.file.FileSystem;
@@ -54,6 +55,45 @@ class DiskScenarioTests {
 
                 scenario.checkProgress(); // The majority needs the follower.
             }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8192, false", "8192, true", "64, false"})
+    void erasedDetailsLeaveEveryFileWithinThePurgeInterval(int retentionKib, boolean isRestarted) {
+        int purgeMillis = 30_000;
+        try (Scenario scenario =
+                new Scenario(3, new TestProfile().setRetentionKib(retentionKib).setPurgeMillis(purgeMillis))) {
+            // Enough other details that the garbage of one erasure causes no rewrite.
+            scenario.startLoad(new Workload(scenario.context, 16, 2000));
+            scenario.runMillis(2000);
+            Command.Buy erased = scenario.buySeat(scenario.getLeader(), 0);
+            Command.Buy kept = scenario.buySeat(scenario.getLeader(), 1);
+            scenario.stopLoad();
+            scenario.storeCheckpoint();
+            for (SimulatedMachine machine : scenario.getMachines()) {
+                assertThat(Corruption.findContent(machine, "checkpoint", erased.details()))
+                        .isNotEmpty();
+            }
+            BookingReference reference = new BookingReference(erased.id(), Scenario.DEPARTURE);
+            scenario.execute(scenario.getLeader(), new Command.EraseDetails(reference, Command.ANY_VERSION))
+                    .getValue();
+
+            for (int index = 0; index < 4; index++) {
+                scenario.runMillis(purgeMillis / 3);
+                if (isRestarted) {
+                    scenario.getMachines().forEach(SimulatedMachine::losePower);
+                    scenario.startAll();
+                }
+            }
+
+            for (SimulatedMachine machine : scenario.getMachines()) {
+                assertThat(Corruption.findContent(machine, "", erased.details()))
+                        .isEmpty();
+            }
+            scenario.getMachines().forEach(SimulatedMachine::losePower);
+            scenario.startAll();
+            scenario.checkPurchased(kept);
         }
     }
 

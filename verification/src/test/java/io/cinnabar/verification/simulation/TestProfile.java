@@ -21,6 +21,7 @@ final class TestProfile {
     private RouteChoice route = RouteChoice.AUTO;
     private long retentionBytes = 8192 * KIB;
     private long checkpointMillis = 1000;
+    private long purgeMillis = MaintenanceSettings.DEFAULT.purgeMillis();
     private SchedulerKind scheduler = SchedulerKind.EARLY;
     private int workerCount = 3;
     private long workerNanos = 20_000;
@@ -38,6 +39,11 @@ final class TestProfile {
 
     TestProfile setCheckpointMillis(long millis) {
         checkpointMillis = millis;
+        return this;
+    }
+
+    TestProfile setPurgeMillis(long millis) {
+        purgeMillis = millis;
         return this;
     }
 
@@ -66,7 +72,8 @@ final class TestProfile {
                 CheckpointSettings.TINY,
                 RecoverySettings.create(route, 2 * KIB).withLimits(5000, 20 * EventQueue.MILLISECOND, Long.MAX_VALUE),
                 RequestSettings.DEFAULT,
-                new MaintenanceSettings(Long.MAX_VALUE, checkpointMillis, checkpointMillis, 30_000, 8 * KIB));
+                new MaintenanceSettings(
+                        Long.MAX_VALUE, checkpointMillis, checkpointMillis, 30_000, purgeMillis, 8 * KIB));
         return new MachineProfile(
                 settings, 15 * EventQueue.MILLISECOND, 20_000, workerNanos, EventQueue.MILLISECOND, backgroundNanos);
     }

@@ -63,6 +63,7 @@ public record MachineProfile(
                         context.drawLogUniform(200, 2000),
                         context.drawLogUniform(2000, 8000),
                         context.drawLogUniform(10_000, 200_000),
+                        context.drawLogUniform(1000, 1_000_000),
                         8 * KIB));
         return new MachineProfile(
                 settings,

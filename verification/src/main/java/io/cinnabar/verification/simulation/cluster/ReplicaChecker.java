@@ -73,6 +73,11 @@ public final class ReplicaChecker implements ReplicaObserver {
     }
 
     @Override
+    public void onFilesPurged() {
+        context.counters().increment(Counter.PURGES);
+    }
+
+    @Override
     public void onStateDistrusted() {
         distrustListener.run();
     }
