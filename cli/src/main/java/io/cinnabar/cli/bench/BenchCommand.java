@@ -30,6 +30,7 @@ import picocli.CommandLine.Spec;
             SearchCommand.HotTrain.class,
             SearchCommand.Reads.class,
             ExecutionCommand.class,
+            OperationsCommand.class,
             SearchCommand.Overloaded.class,
             BenchCommand.Soak.class,
             BenchCommand.Merge.class
