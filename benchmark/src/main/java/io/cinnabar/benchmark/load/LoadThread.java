@@ -10,7 +10,10 @@ import java.util.function.LongConsumer;
  * requests in flight it falls behind, and since latency counts from the intended time, the delay is still measured.
  */
 final class LoadThread implements AutoCloseable {
-    private static final long PARK_NANOS = 100_000;
+    private static final long MIN_PARK_NANOS = 100_000;
+
+    /** Replies are timed when they arrive, so at a low rate this thread can leave a small machine's core to the client. */
+    private static final long MAX_PARK_NANOS = 1_000_000;
 
     /** Sending and handling replies alternate in steps of this size, so that neither starves the other. */
     private static final int STEP_COUNT = 256;
@@ -32,6 +35,10 @@ final class LoadThread implements AutoCloseable {
             long requestCount,
             int maxInFlightCount,
             CompletableFuture<Void> completion) {
+        long getDueNanos(long requestIndex) {
+            return startNanos + (long) (requestIndex * intervalNanos);
+        }
+
         static Schedule createIdle() {
             return createBurst(_ -> {}, 0, 0);
         }
@@ -89,7 +96,8 @@ final class LoadThread implements AutoCloseable {
                 current.completion().complete(null);
             }
             if (replyCount < STEP_COUNT && sendCount < STEP_COUNT) {
-                LockSupport.parkNanos(PARK_NANOS);
+                long idleNanos = current.getDueNanos(sentCount) - EpochClock.getNanos();
+                LockSupport.parkNanos(Math.clamp(idleNanos, MIN_PARK_NANOS, MAX_PARK_NANOS));
             }
         }
     }
@@ -99,7 +107,7 @@ final class LoadThread implements AutoCloseable {
         long maxCount = Math.min(Math.min(STEP_COUNT, freeCount), current.requestCount() - sentCount);
         int count = 0;
         for (; count < maxCount; count++) {
-            long intendedNanos = current.startNanos() + (long) ((sentCount + count) * current.intervalNanos());
+            long intendedNanos = current.getDueNanos(sentCount + count);
             if (intendedNanos > nowNanos) {
                 break;
             }
