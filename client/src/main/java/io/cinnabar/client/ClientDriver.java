@@ -49,7 +49,7 @@ final class ClientDriver implements Network {
         this.tlsContext = certificateAuthority == null ? null : threads.getTlsContext(certificateAuthority);
         this.eventLoop = threads.assignEventLoop();
         this.queue = new RequestQueue(settings, () -> Transport.tryExecute(eventLoop, drainTask));
-        this.router = new Router(settings, this, queue, new SplittableRandom());
+        this.router = new Router(settings, this, queue, threads.assignAffinitySeed(), new SplittableRandom());
     }
 
     RequestQueue getQueue() {
@@ -118,7 +118,7 @@ final class ClientDriver implements Network {
                 Transport.tryExecute(eventLoop, () -> handleClosed(endpoint, connecting.cause()));
                 return;
             }
-            connection.writeFrame(FrameType.HELLO, 0, hello.encode());
+            connection.writeFrame(FrameType.HELLO, ClientHello.ACCEPTS_LOAD, hello.encode());
             connection.whenClosed(() -> handleClosed(endpoint, connection.getCloseCause()));
         });
     }

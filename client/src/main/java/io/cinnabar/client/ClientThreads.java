@@ -9,12 +9,18 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 
 /** I/O threads and TLS contexts that many clients share. Each client uses one of the threads. */
 public final class ClientThreads implements AutoCloseable {
+    private static final int AFFINITY_GROUP_SIZE = 8;
+
     private final EventLoopGroup eventLoops;
+    private final long firstAffinitySeed = new SplittableRandom().nextLong();
+    private final AtomicLong clientCount = new AtomicLong();
     private final Map<Path, SslContext> tlsContexts = new ConcurrentHashMap<>();
     private final Set<ClientDriver> clients = ConcurrentHashMap.newKeySet();
 
@@ -43,6 +49,11 @@ public final class ClientThreads implements AutoCloseable {
 
     EventLoop assignEventLoop() {
         return eventLoops.next();
+    }
+
+    /** Gives small groups of clients the same replica, so that their packets travel together and wake this host once. */
+    long assignAffinitySeed() {
+        return firstAffinitySeed + clientCount.getAndIncrement() / AFFINITY_GROUP_SIZE;
     }
 
     SslContext getTlsContext(Path certificateAuthority) {

@@ -3,6 +3,7 @@ package io.cinnabar.client;
 import io.cinnabar.client.CinnabarException.Reason;
 import io.cinnabar.client.transport.Backoff;
 import io.cinnabar.protocol.wire.Frame;
+import io.cinnabar.protocol.wire.ReplicaLoad;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayList;
@@ -56,6 +57,7 @@ final class Endpoint {
     State state = State.DISCONNECTED;
     long stateEndNanos;
     int consecutiveFailureCount;
+    ReplicaLoad load = ReplicaLoad.IDLE_FOLLOWER;
 
     /** Null while connected, and until the first connection has failed. */
     @Nullable
@@ -126,8 +128,8 @@ final class Endpoint {
         return (1 + expectedNanos) * (1 + inFlightCount / SPREAD_REQUEST_COUNT);
     }
 
-    boolean hasAttemptOf(Batch batch) {
-        return (batch.attemptMask & (1L << index)) != 0;
+    boolean canTake(Batch batch) {
+        return state == State.SERVING && hasCapacity() && (batch.attemptMask & (1L << index)) == 0;
     }
 
     void enterState(State newState, long endNanos) {

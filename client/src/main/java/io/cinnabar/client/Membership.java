@@ -27,7 +27,6 @@ final class Membership {
     private final List<Endpoint> endpoints = new ArrayList<>();
     private UUID clusterId;
     private List<String> members = List.of();
-    private int rotationIndex;
 
     Membership(ClientSettings settings, RandomGenerator random) {
         this.settings = settings;
@@ -87,25 +86,6 @@ final class Membership {
                 .toList();
     }
 
-    /** Picks the serving replica with the lowest cost; equal ones take turns. */
-    @Nullable
-    Endpoint chooseEndpoint(Batch batch, long nowNanos) {
-        Endpoint best = null;
-        for (int step = 1; step <= endpoints.size(); step++) {
-            Endpoint endpoint = endpoints.get((rotationIndex + step) % endpoints.size());
-            if (endpoint.state == State.SERVING
-                    && endpoint.hasCapacity()
-                    && !endpoint.hasAttemptOf(batch)
-                    && (best == null || endpoint.estimateCost(nowNanos) < best.estimateCost(nowNanos))) {
-                best = endpoint;
-            }
-        }
-        if (best != null) {
-            rotationIndex = best.index;
-        }
-        return best;
-    }
-
     /** Returns a failure that is not transient, such as a refused token, if every endpoint has failed. */
     @Nullable
     Failure findPermanentFailure() {
@@ -147,8 +127,6 @@ final class Membership {
     private Endpoint addEndpoint(String address) {
         Endpoint endpoint = new Endpoint(endpoints.size(), address, random);
         endpoints.add(endpoint);
-        // A random start keeps clients that each send one request from all choosing the same replica.
-        rotationIndex = random.nextInt(endpoints.size());
         return endpoint;
     }
 }

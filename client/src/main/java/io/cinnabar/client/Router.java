@@ -10,6 +10,7 @@ import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.wire.FrameType;
 import io.cinnabar.protocol.wire.InvalidRequest;
+import io.cinnabar.protocol.wire.ReplicaLoad;
 import io.cinnabar.protocol.wire.ServingState;
 import io.cinnabar.protocol.wire.Welcome;
 import java.util.BitSet;
@@ -28,15 +29,15 @@ import java.util.random.RandomGenerator;
 final class Router {
     private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-    private static final long MAX_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-    private static final int LINGER_DIVISOR = 8;
     private static final byte[] NO_PAYLOAD = {};
 
     private final ClientSettings settings;
     private final Network network;
     private final RequestQueue queue;
     private final Membership membership;
+    private final ReplicaSelector selector;
     private final AttemptTimeout attemptTimeout;
+    private final FramePacer pacer = new FramePacer();
     private final LogClock logClock = new LogClock();
     private final TreeSet<Batch> unfinished = new TreeSet<>();
 
@@ -48,11 +49,12 @@ final class Router {
 
     private long nextSequence;
 
-    Router(ClientSettings settings, Network network, RequestQueue queue, RandomGenerator random) {
+    Router(ClientSettings settings, Network network, RequestQueue queue, long affinitySeed, RandomGenerator random) {
         this.settings = settings;
         this.network = network;
         this.queue = queue;
         this.membership = new Membership(settings, random);
+        this.selector = new ReplicaSelector(membership.getEndpoints(), affinitySeed, random);
         this.attemptTimeout = new AttemptTimeout(settings);
     }
 
@@ -69,9 +71,9 @@ final class Router {
         start(batch, nowNanos);
     }
 
-    /** Returns how long later requests should accumulate: a small part of the latency, and 0 if none is in flight. */
+    /** Returns how long later requests should accumulate. */
     long getLingerNanos() {
-        return unfinished.isEmpty() ? 0 : Math.min(MAX_LINGER_NANOS, attemptTimeout.getMeanNanos() / LINGER_DIVISOR);
+        return pacer.getIntervalNanos(!unfinished.isEmpty(), attemptTimeout.getMeanNanos());
     }
 
     /** Handles a frame from a replica. An exception means that the caller must close the connection. */
@@ -84,6 +86,7 @@ final class Router {
         switch (type) {
             case WELCOME -> handleWelcome(endpoint, Welcome.decode(payload), nowNanos);
             case PONG -> handleServingState(endpoint, ServingState.decode(new ByteReader(payload)), nowNanos);
+            case LOAD -> endpoint.load = ReplicaLoad.decode(payload);
             case MEMBERS -> membership.recordMembers(new ByteReader(payload).readList(ByteReader::readString));
             default -> {
                 Attempt attempt = endpoint.findAttempt(frameId);
@@ -148,6 +151,7 @@ final class Router {
     private void handleWelcome(Endpoint endpoint, Welcome welcome, long nowNanos) {
         membership.recordWelcome(endpoint, welcome);
         endpoint.failure = null;
+        endpoint.load = ReplicaLoad.IDLE_FOLLOWER;
         if (membership.findConnected(welcome.replicaId()) != null) {
             disconnect(endpoint, "the replica is already connected at another address");
         } else {
@@ -192,6 +196,8 @@ final class Router {
             endpoint.removeAttempt(attempt);
             endpoint.recordResults(attempt, nowNanos);
             attemptTimeout.recordLatency(nowNanos - attempt.sendNanos());
+            pacer.recordResults(nowNanos - attempt.sendNanos(), endpoint.load.activeClientCount());
+            selector.recordLoad(endpoint.load, membership.getMembers().size(), nowNanos);
             finishExcept(batch, skipped, nowNanos);
             batch.completeWithResults(reader);
         } else {
@@ -263,7 +269,9 @@ final class Router {
                 continue;
             }
             endpoint.restartTimer(attempt, nowNanos);
-            if (!batch.isPinned() && batch.lastSendNanos <= overdueNanos) {
+            // Each unanswered attempt doubles the wait, so a congested cluster gets few copies.
+            long waitNanos = attemptTimeout.getNanos() << (Long.bitCount(batch.attemptMask) - 1);
+            if (!batch.isPinned() && nowNanos - batch.lastSendNanos >= waitNanos) {
                 trySend(batch, nowNanos);
             }
         }
@@ -333,7 +341,7 @@ final class Router {
     }
 
     private boolean trySend(Batch batch, long nowNanos) {
-        Endpoint endpoint = membership.chooseEndpoint(batch, nowNanos);
+        Endpoint endpoint = selector.chooseEndpoint(batch, nowNanos);
         if (endpoint != null) {
             send(endpoint, batch, nowNanos);
         }

@@ -8,6 +8,7 @@ import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.wire.ClientHello;
 import io.cinnabar.protocol.wire.FrameType;
+import io.cinnabar.protocol.wire.ReplicaLoad;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.protocol.wire.ServingState;
 import io.cinnabar.protocol.wire.Welcome;
@@ -57,11 +58,16 @@ final class RouterFixture implements Network {
     private final ClientSettings settings =
             ClientSettings.builder().addresses(MEMBERS).build();
     private final RequestQueue queue = new RequestQueue(settings, () -> {});
-    private final Router router = new Router(settings, this, queue, new Random(1));
+    private final Router router;
     private long nowNanos;
     private long dueNanos;
 
     RouterFixture() {
+        this(1);
+    }
+
+    RouterFixture(long affinitySeed) {
+        router = new Router(settings, this, queue, affinitySeed, new Random(1));
         advance();
         recoverEndpoints();
     }
@@ -146,6 +152,18 @@ final class RouterFixture implements Network {
     void respond(SentFrame request, FrameType type, ByteWriter payload) {
         router.handleFrame(request.endpoint(), type, request.frameId(), payload.finish(), nowNanos);
         advance();
+    }
+
+    /** Tells the router that replica 1 leads, and that each replica has {@code activeClientCount} clients. */
+    void announceLoad(int activeClientCount) {
+        for (Endpoint endpoint : endpoints) {
+            byte[] payload = new ReplicaLoad(endpoint.replicaId == 1, activeClientCount).encode();
+            router.handleFrame(endpoint, FrameType.LOAD, 0, payload, nowNanos);
+        }
+    }
+
+    long getLingerMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(router.getLingerNanos());
     }
 
     void closeConnection(Endpoint endpoint) {

@@ -12,6 +12,9 @@ import java.util.UUID;
 public record ClientHello(UUID clusterId, String token) {
     public static final UUID ANY_CLUSTER = new UUID(0, 0);
 
+    /** A bit of the hello's frame id, which replicas that do not know {@link FrameType#LOAD} ignore. */
+    public static final int ACCEPTS_LOAD = 1;
+
     public static ClientHello decode(byte[] payload) {
         ByteReader reader = Frame.openHandshake(payload);
         ClientHello hello = new ClientHello(new UUID(reader.readLong(), reader.readLong()), reader.readString());

@@ -37,5 +37,7 @@ public enum FrameType {
     /** An opaque message between replicas. */
     PEER_MESSAGE,
     /** The list of {@link Welcome#members}, which a replica sends to its clients whenever an address changes. */
-    MEMBERS
+    MEMBERS,
+    /** A {@link ReplicaLoad}, sent unasked to the clients that set {@link ClientHello#ACCEPTS_LOAD}. */
+    LOAD
 }

@@ -35,6 +35,11 @@ public final class MeteredRequestHandler implements RequestHandler {
             meters.countsByRefusal().addAndGet(refusal.ordinal(), count);
             delegate.onRefused(refusal);
         }
+
+        @Override
+        public long getClientOutstandingBytes() {
+            return delegate.getClientOutstandingBytes();
+        }
     }
 
     private final RequestHandler delegate;
@@ -69,6 +74,11 @@ public final class MeteredRequestHandler implements RequestHandler {
     @Override
     public MemoryPressure getMemoryPressure() {
         return delegate.getMemoryPressure();
+    }
+
+    @Override
+    public boolean isLeader() {
+        return delegate.isLeader();
     }
 
     @Override

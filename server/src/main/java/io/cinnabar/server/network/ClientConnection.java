@@ -13,6 +13,7 @@ import io.cinnabar.protocol.wire.ConnectionException;
 import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.FrameType;
 import io.cinnabar.protocol.wire.InvalidRequest;
+import io.cinnabar.protocol.wire.ReplicaLoad;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.protocol.wire.ServingState;
 import io.cinnabar.protocol.wire.Welcome;
@@ -38,6 +39,9 @@ final class ClientConnection extends FramedConnection {
 
     private static final int TYPICAL_RESULT_BYTES = 40;
 
+    /** A smaller change in the number of active clients is not announced. */
+    private static final int MIN_LOAD_CHANGE = 4;
+
     /** The outcome of the handshake, and the authenticator that gave it. */
     private record Session(String token, Role role, Authenticator authenticator) {}
 
@@ -48,6 +52,9 @@ final class ClientConnection extends FramedConnection {
     private final long acceptNanos = System.nanoTime();
     private @Nullable Session session;
     private List<String> announcedMembers = List.of();
+    private boolean acceptsLoad;
+    private ReplicaLoad announcedLoad = ReplicaLoad.IDLE_FOLLOWER;
+    private long lastRequestNanos = acceptNanos;
     private int inFlightCount;
     private int inFlightBytes;
     private long commandCost;
@@ -83,6 +90,7 @@ final class ClientConnection extends FramedConnection {
             throw createUnexpectedFrameError(type);
         } else if (current == null) {
             handleHello(ClientHello.decode(payload));
+            acceptsLoad = (frameId & ClientHello.ACCEPTS_LOAD) != 0;
             return;
         }
         switch (type) {
@@ -110,6 +118,13 @@ final class ClientConnection extends FramedConnection {
             announcedMembers = members;
             ByteWriter payload = new ByteWriter().writeList(members, (member, target) -> target.writeString(member));
             writeFrame(FrameType.MEMBERS, 0, payload.finish());
+        }
+    }
+
+    /** Tells even an idle client of a change, because one that avoids the leader would not hear from it otherwise. */
+    void announceLeadership() {
+        if (supervisor.getLoad().isLeader() != announcedLoad.isLeader()) {
+            announceLoad();
         }
     }
 
@@ -168,6 +183,9 @@ final class ClientConnection extends FramedConnection {
     }
 
     private void handleRequests(int frameId, boolean isCommand, byte[] envelopes, Role role) {
+        long nowNanos = System.nanoTime();
+        supervisor.getActiveClientMeter().recordRequest(lastRequestNanos, nowNanos);
+        lastRequestNanos = nowNanos;
         int count = RequestValidator.countEnvelopes(envelopes, isCommand);
         List<InvalidRequest> invalidRequests = validator.findInvalidRequests(envelopes, isCommand, role);
         if (invalidRequests.isEmpty()) {
@@ -190,6 +208,20 @@ final class ClientConnection extends FramedConnection {
             sendInvalid(frameId, List.of(new InvalidRequest(0, Refusal.MALFORMED, message)));
         } else {
             context.handler().administer(request, beginResponse(frameId, false, 1, payload.length)::onStatus);
+        }
+    }
+
+    /** Precedes results, with which it shares a packet. */
+    private void announceClientCount() {
+        if (Math.abs(supervisor.getLoad().activeClientCount() - announcedLoad.activeClientCount()) >= MIN_LOAD_CHANGE) {
+            announceLoad();
+        }
+    }
+
+    private void announceLoad() {
+        if (acceptsLoad) {
+            announcedLoad = supervisor.getLoad();
+            writeFrame(FrameType.LOAD, 0, announcedLoad.encode());
         }
     }
 
@@ -281,6 +313,7 @@ final class ClientConnection extends FramedConnection {
                 onRefused(Refusal.OVERLOADED);
                 return;
             }
+            announceClientCount();
             writeFrame(type, frameId, payload.getArray(), payload.getLength());
             addToInFlight(-1);
             updateReading();

@@ -32,6 +32,7 @@ public final class ClientListener implements AutoCloseable {
             RequestHandler handler,
             ClientListenerSettings settings,
             AtomicInteger connectionCount,
+            AtomicInteger activeClientCount,
             AtomicLong bufferedBytes) {
         List<String> listMembers() {
             return addresses.get().stream().map(ReplicaAddress::toString).toList();
@@ -71,6 +72,7 @@ public final class ClientListener implements AutoCloseable {
                 security,
                 handler,
                 settings,
+                new AtomicInteger(),
                 new AtomicInteger(),
                 new AtomicLong()));
         try {

@@ -1,5 +1,6 @@
 package io.cinnabar.server.network;
 
+import io.cinnabar.protocol.wire.ReplicaLoad;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
@@ -12,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Watches the client connections of one event loop with two timers, however many there are: one enforces timeouts,
- * revocations and the memory limit and announces new addresses, and the other answers pings. Confined to that event loop.
+ * revocations and the memory limit and announces new addresses and leaders, and the other answers pings. Confined to that event loop.
  */
 final class ConnectionSupervisor {
     private static final long SWEEP_INTERVAL_MILLIS = 100;
@@ -26,8 +27,10 @@ final class ConnectionSupervisor {
     private final ClientListener.Context context;
     private final EventExecutor eventLoop;
     private final RequestValidator validator;
+    private final ActiveClientMeter activeClients;
     private final Set<ClientConnection> connections = new LinkedHashSet<>();
     private final Set<ClientConnection> awaitingPong = new LinkedHashSet<>();
+    private ReplicaLoad load = ReplicaLoad.IDLE_FOLLOWER;
     private long reportedBufferedBytes;
     private long receivedBytesSinceCheck;
     private boolean isSweepScheduled;
@@ -37,6 +40,16 @@ final class ConnectionSupervisor {
         this.context = context;
         this.eventLoop = eventLoop;
         this.validator = validator;
+        this.activeClients = new ActiveClientMeter(context.activeClientCount(), System.nanoTime());
+    }
+
+    ActiveClientMeter getActiveClientMeter() {
+        return activeClients;
+    }
+
+    /** Returns the load at the last sweep. */
+    ReplicaLoad getLoad() {
+        return load;
     }
 
     void addConnection(Channel channel) {
@@ -102,14 +115,18 @@ final class ConnectionSupervisor {
 
     private void sweepConnections() {
         isSweepScheduled = false;
-        if (!connections.isEmpty()) {
+        if (!connections.isEmpty() || load.activeClientCount() > 0) {
             scheduleSweep();
         }
         long nowNanos = System.nanoTime();
+        activeClients.publishCount(nowNanos);
+        load = new ReplicaLoad(
+                context.handler().isLeader(), context.activeClientCount().get());
         List<String> members = context.listMembers();
         for (ClientConnection connection : connections) {
             connection.checkHealth(nowNanos);
             connection.announceMembers(members);
+            connection.announceLeadership();
         }
         enforceMemoryLimit();
     }

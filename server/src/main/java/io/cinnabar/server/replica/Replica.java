@@ -55,6 +55,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private volatile MemoryLimit memoryLimit = MemoryLimit.NONE;
     private volatile long logTime;
     private volatile boolean isIdle;
+    private volatile boolean isLeader;
     private long lastCommandLogTime;
     private int repairCount;
     private @Nullable Runnable drainListener;
@@ -217,6 +218,11 @@ public final class Replica implements RequestHandler, AutoCloseable {
     }
 
     @Override
+    public boolean isLeader() {
+        return isLeader;
+    }
+
+    @Override
     public long getLogTime() {
         return logTime;
     }
@@ -243,6 +249,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         isTickQueued.set(false);
         long nowNanos = environment.getNanos();
         raft.tick(nowNanos, environment.wallClock().getAsLong());
+        isLeader = raft.getRole() == Role.LEADER;
         raftEffects.getPayloadResolver().tick(nowNanos);
         recovery.tick();
         commands.tick(nowNanos);

@@ -19,6 +19,8 @@ public interface RequestHandler {
         return MemoryPressure.NONE;
     }
 
+    boolean isLeader();
+
     /** Returns the latest log time that this replica knows. It is current only while {@link #isServing}. */
     long getLogTime();
 }

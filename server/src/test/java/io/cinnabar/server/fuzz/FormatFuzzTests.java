@@ -34,6 +34,7 @@ import io.cinnabar.protocol.wire.ConnectionError;
 import io.cinnabar.protocol.wire.ConnectionException;
 import io.cinnabar.protocol.wire.InvalidRequest;
 import io.cinnabar.protocol.wire.PeerHello;
+import io.cinnabar.protocol.wire.ReplicaLoad;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.protocol.wire.ServingState;
 import io.cinnabar.protocol.wire.Welcome;
@@ -69,6 +70,7 @@ class FormatFuzzTests {
         LogEntry entry = new LogEntry(1, 2, 3, EntryType.COMMANDS, Samples.encodeCommandBatch());
         return List.of(
                 new Format("ClientHello", new ClientHello(CLUSTER_ID, "token").encode(), ClientHello::decode),
+                new Format("ReplicaLoad", new ReplicaLoad(true, 300).encode(), ReplicaLoad::decode),
                 new Format("PeerHello", new PeerHello(CLUSTER_ID, 1, 2, 0, 3, "host:1").encode(), PeerHello::decode),
                 new Format(
                         "Welcome",

@@ -12,6 +12,7 @@ import io.cinnabar.protocol.wire.ConnectionError;
 import io.cinnabar.protocol.wire.ConnectionError.Code;
 import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.FrameType;
+import io.cinnabar.protocol.wire.ReplicaLoad;
 import io.cinnabar.server.replica.RequestBatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -227,6 +228,21 @@ final class ClientListenerTests {
         RawConnection excess = cluster.openRawConnection();
         excess.sendFrame(FrameType.HELLO, 0, new ClientHello(ClientHello.ANY_CLUSTER, "").encode());
         assertThat(excess.readError().code()).isEqualTo(Code.TOO_MANY_CONNECTIONS);
+    }
+
+    @Test
+    void announcesLeadershipOnlyToClientsThatAcceptIt() throws IOException {
+        FakeHandler handler = cluster.startListeners().getFirst();
+        RawConnection older = cluster.openRawConnection().completeHandshake();
+        RawConnection newer = cluster.openRawConnection();
+        newer.sendFrame(
+                FrameType.HELLO, ClientHello.ACCEPTS_LOAD, new ClientHello(ClientHello.ANY_CLUSTER, "").encode());
+        assertThat(newer.readFrame().type()).isEqualTo(FrameType.WELCOME);
+
+        handler.isLeader = true;
+        assertThat(ReplicaLoad.decode(newer.readFrame().payload())).isEqualTo(new ReplicaLoad(true, 0));
+        older.sendFrame(FrameType.COMMANDS, 1, ONE_COMMAND);
+        assertThat(older.readFrame().type()).isEqualTo(FrameType.RESULTS);
     }
 
     @Test

@@ -20,6 +20,7 @@ final class FakeHandler implements RequestHandler {
     final Queue<AdminRequest> adminRequests = new ConcurrentLinkedQueue<>();
     volatile Consumer<RequestBatch> behavior = FakeHandler::answerBatch;
     volatile boolean isServing = true;
+    volatile boolean isLeader;
     private final int replicaId;
 
     FakeHandler(int replicaId) {
@@ -81,6 +82,11 @@ final class FakeHandler implements RequestHandler {
     @Override
     public boolean isServing() {
         return isServing;
+    }
+
+    @Override
+    public boolean isLeader() {
+        return isLeader;
     }
 
     @Override

@@ -96,6 +96,11 @@ class RetryTests {
         }
 
         @Override
+        public boolean isLeader() {
+            return false;
+        }
+
+        @Override
         public long getLogTime() {
             return LOG_TIME;
         }

@@ -1,0 +1,38 @@
+package io.cinnabar.client;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides how long requests accumulate after a frame has left. A frame costs packets and system calls whatever its size,
+ * so the interval grows with the latency and with the replica's other clients: congestion then lowers the packet rate
+ * that causes it. Confined to the client's I/O thread.
+ */
+final class FramePacer {
+    private static final long MAX_OVERLAP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final int OVERLAP_LATENCY_DIVISOR = 8;
+
+    /** The frames that a replica's clients together aim to have in flight. */
+    private static final double SHARED_FRAME_COUNT = 96;
+
+    private static final double MAX_LATENCY_FACTOR = 2;
+    private static final long MAX_SHARED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private long previousLatencyNanos;
+    private long sharedIntervalNanos;
+
+    void recordResults(long latencyNanos, int activeClientCount) {
+        // The lower of two samples ignores a single stall, and unlike a mean forgets a longer one as soon as it ends.
+        long recentNanos = Math.min(latencyNanos, previousLatencyNanos);
+        previousLatencyNanos = latencyNanos;
+        double latencyFactor = Math.min(MAX_LATENCY_FACTOR, activeClientCount / SHARED_FRAME_COUNT);
+        sharedIntervalNanos = latencyFactor * OVERLAP_LATENCY_DIVISOR <= 1
+                ? 0
+                : Math.min(MAX_SHARED_INTERVAL_NANOS, (long) (latencyFactor * recentNanos));
+    }
+
+    /** Returns 0 for a client that has nothing in flight and few others beside it. */
+    long getIntervalNanos(boolean hasRequestsInFlight, long meanLatencyNanos) {
+        long overlapIntervalNanos = Math.min(MAX_OVERLAP_INTERVAL_NANOS, meanLatencyNanos / OVERLAP_LATENCY_DIVISOR);
+        return Math.max(sharedIntervalNanos, hasRequestsInFlight ? overlapIntervalNanos : 0);
+    }
+}

@@ -1,0 +1,92 @@
+package io.cinnabar.client;
+
+import io.cinnabar.protocol.wire.ReplicaLoad;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Picks the replica for a batch: the fastest, which is normally the leader. With many active clients that would congest
+ * the leader's network, and with it every commit and heartbeat, so each client then keeps to a follower of its own.
+ * Confined to the client's I/O thread.
+ */
+final class ReplicaSelector {
+    /** The active clients in the whole cluster from which they avoid the leader. */
+    static final int MANY_CLIENT_COUNT = 64;
+
+    static final long SPREAD_DURATION_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** On a connection that stays in use, TCP's acknowledgements need no packets of their own, so moving must pay. */
+    private static final double ALTERNATE_COST_FACTOR = 2;
+
+    private final List<Endpoint> endpoints;
+    private final Comparator<Endpoint> affinityOrder;
+    private int rotationIndex;
+    private long spreadEndNanos;
+
+    /** Clients with the same {@code affinitySeed} prefer the same followers. {@code endpoints} may grow. */
+    ReplicaSelector(List<Endpoint> endpoints, long affinitySeed, RandomGenerator random) {
+        this.endpoints = endpoints;
+        // Rendezvous hashing: the loss of a replica moves only its own clients, and evenly.
+        long[] ranksByReplicaId = new SplittableRandom(affinitySeed).longs(256).toArray();
+        affinityOrder = Comparator.<Endpoint, Boolean>comparing(endpoint -> endpoint.load.isLeader())
+                .thenComparingLong(endpoint -> ranksByReplicaId[endpoint.replicaId]);
+        // A random start keeps clients that each send one request from all choosing the same replica.
+        rotationIndex = random.nextInt(Membership.MAX_ENDPOINT_COUNT);
+    }
+
+    /** Takes the load of a replica that has just answered; that of an unused replica may be outdated. */
+    void recordLoad(ReplicaLoad load, int replicaCount, long nowNanos) {
+        int sharingReplicaCount = load.isLeader() ? 1 : replicaCount - 1;
+        if (load.activeClientCount() * sharingReplicaCount >= MANY_CLIENT_COUNT) {
+            spreadEndNanos = nowNanos + SPREAD_DURATION_NANOS;
+        }
+    }
+
+    @Nullable
+    Endpoint chooseEndpoint(Batch batch, long nowNanos) {
+        return nowNanos < spreadEndNanos ? chooseByAffinity(batch, nowNanos) : chooseByCost(batch, nowNanos);
+    }
+
+    /** Endpoints of equal cost take turns. */
+    private @Nullable Endpoint chooseByCost(Batch batch, long nowNanos) {
+        Endpoint best = null;
+        for (int step = 1; step <= endpoints.size(); step++) {
+            Endpoint endpoint = endpoints.get((rotationIndex + step) % endpoints.size());
+            if (endpoint.canTake(batch)
+                    && (best == null || endpoint.estimateCost(nowNanos) < best.estimateCost(nowNanos))) {
+                best = endpoint;
+            }
+        }
+        if (best != null) {
+            rotationIndex = best.index;
+        }
+        return best;
+    }
+
+    /** Takes the first available endpoint in the affinity order, unless the second is a much faster follower. */
+    private @Nullable Endpoint chooseByAffinity(Batch batch, long nowNanos) {
+        Endpoint first = findPreferred(batch, null);
+        Endpoint second = findPreferred(batch, first);
+        boolean isSecondBetter = first != null
+                && second != null
+                && !second.load.isLeader()
+                && ALTERNATE_COST_FACTOR * second.estimateCost(nowNanos) < first.estimateCost(nowNanos);
+        return isSecondBetter ? second : first;
+    }
+
+    private @Nullable Endpoint findPreferred(Batch batch, @Nullable Endpoint excluded) {
+        Endpoint best = null;
+        for (Endpoint endpoint : endpoints) {
+            if (endpoint != excluded
+                    && endpoint.canTake(batch)
+                    && (best == null || affinityOrder.compare(endpoint, best) < 0)) {
+                best = endpoint;
+            }
+        }
+        return best;
+    }
+}
