@@ -10,7 +10,7 @@ import java.time.Duration;
  * @param startDelay the wait before a checkpoint that is not urgent
  * @param maxDuration a checkpoint is urgent while it would otherwise take longer
  * @param maxRetainedPercent a checkpoint is urgent while its snapshot's copies exceed this share of the state
- * @param urgentWriteTaskCount the concurrent tasks of an urgent checkpoint; any other has one
+ * @param urgentWriteTaskCount the concurrent tasks of a checkpoint that is expedited or overdue; any other has one
  * @param headTaskCount the concurrent tasks that load heads
  * @param detailsTaskCount the concurrent tasks that load details in the background
  * @param scrubInterval the wait before each scrub of the stored checkpoint

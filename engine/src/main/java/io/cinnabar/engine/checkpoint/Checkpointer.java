@@ -147,7 +147,7 @@ public final class Checkpointer {
             long[] keys = snapshot.getKeys();
             try (Checkpoint base = store.acquire()) {
                 SnapshotCursor.Job newJob = new SnapshotCursor.Job(
-                        snapshot, keys, new AtomicInteger(), new RewritePlan(base), store.createWriter(base));
+                        snapshot, keys, new AtomicInteger(), new RewritePlan(base), store.createBackgroundWriter(base));
                 long stateBytes = base.getStateBytes();
                 return () -> onPrepared(newJob, stateBytes);
             }
@@ -175,7 +175,7 @@ public final class Checkpointer {
             }
             while (!idleCursors.isEmpty()) {
                 boolean isPaced = runningStepCount == 0 && getWritingNanos() >= 0 && bucket.hasCredit();
-                if (!isPaced && !isUrgent(currentJob)) {
+                if (!isPaced && runningStepCount >= getUnpacedTaskCount(currentJob)) {
                     return;
                 }
                 SnapshotCursor cursor = idleCursors.remove();
@@ -187,15 +187,18 @@ public final class Checkpointer {
             }
         }
 
-        private boolean isUrgent(SnapshotCursor.Job currentJob) {
+        /** Each concurrent write delays the log's syncs, so only a checkpoint that is late has several. */
+        private int getUnpacedTaskCount(SnapshotCursor.Job currentJob) {
             double elapsedShare =
                     (double) getWritingNanos() / settings.maxDuration().toNanos();
+            if (isExpedited || elapsedShare >= 1) {
+                return settings.urgentWriteTaskCount();
+            }
             // Without a stored checkpoint, the bytes written so far are the only lower bound of the state's size.
             long writtenLimit = currentJob.writer().getWrittenBytes() * settings.maxRetainedPercent() / 100;
-            return isExpedited
-                    || snapshot.getRetainedBytes() > Math.max(maxRetainedBytes, writtenLimit)
-                    || elapsedShare >= 1
+            boolean isUrgent = snapshot.getRetainedBytes() > Math.max(maxRetainedBytes, writtenLimit)
                     || currentJob.nextKeyIndex().get() < elapsedShare * currentJob.keys().length - 1;
+            return isUrgent ? 1 : 0;
         }
 
         private long getWritingNanos() {

@@ -99,7 +99,13 @@ public final class CheckpointStore implements AutoCloseable {
 
     /** Starts a checkpoint that shares bytes with {@code base}, and holds its own reference to it. */
     public CheckpointWriter createWriter(Checkpoint base) {
-        return new CheckpointWriter(this, base, dataFiles);
+        return new CheckpointWriter(this, base, dataFiles, base.getSettings().ioBytes());
+    }
+
+    /** Is {@link #createWriter} with shorter writes, which give a tenth less throughput but delay the log less. */
+    public CheckpointWriter createBackgroundWriter(Checkpoint base) {
+        int writeBytes = Math.min(base.getSettings().ioBytes(), FileSystem.BACKGROUND_WRITE_BYTES);
+        return new CheckpointWriter(this, base, dataFiles, writeBytes);
     }
 
     /** Has the next checkpoints replace every current file, so that no byte remains that the state has dropped. */

@@ -22,6 +22,7 @@ public final class CheckpointWriter {
     private final Checkpoint base;
     private final DataFiles allFiles;
     private final StoreSettings settings;
+    private final int writeBytes;
 
     // Guarded by this.
     private final Draft draft;
@@ -40,7 +41,8 @@ public final class CheckpointWriter {
         ENDED
     }
 
-    CheckpointWriter(CheckpointStore store, Checkpoint base, DataFiles allFiles) {
+    CheckpointWriter(CheckpointStore store, Checkpoint base, DataFiles allFiles, int writeBytes) {
+        this.writeBytes = writeBytes;
         this.store = store;
         this.base = base.retain();
         this.allFiles = allFiles;
@@ -182,7 +184,7 @@ public final class CheckpointWriter {
             activeAppendCount++;
             appender = (isForHeads ? idleHeadAppenders : idleDetailsAppenders).poll();
         }
-        return appender == null ? new FileAppender(settings, this::createFile) : appender;
+        return appender == null ? new FileAppender(settings.fileBytes(), writeBytes, this::createFile) : appender;
     }
 
     synchronized void returnAppender(boolean isForHeads, FileAppender appender) {

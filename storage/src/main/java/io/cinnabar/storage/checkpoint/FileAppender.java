@@ -13,10 +13,10 @@ final class FileAppender {
     private int bufferedBytes;
     private @Nullable DataFile file;
 
-    FileAppender(StoreSettings settings, Supplier<DataFile> fileFactory) {
+    FileAppender(int fileBytes, int writeBytes, Supplier<DataFile> fileFactory) {
         this.fileFactory = fileFactory;
-        this.fileBytes = settings.fileBytes();
-        this.buffer = new byte[settings.ioBytes()];
+        this.fileBytes = fileBytes;
+        this.buffer = new byte[writeBytes];
     }
 
     /** Returns the location of the new extent, which is contiguous in one file. */

@@ -12,6 +12,9 @@ public interface FileSystem {
     /** I/O whose position and length are multiples of this size bypasses the page cache where the platform can. */
     int BLOCK_BYTES = 4096;
 
+    /** The size of a write that nothing waits for. A sync of the log may queue behind one from each writer. */
+    int BACKGROUND_WRITE_BYTES = 256 << 10;
+
     /** The largest unit that a power loss never tears. */
     int SECTOR_BYTES = 512;
 

@@ -87,13 +87,19 @@ final class LogWriter {
     private boolean tryBeginFile(long firstIndex, long resetTerm) {
         LogFile file = files.getNextSpareFile();
         if (file == null) {
+            spareFileProvider.scheduleUnpaced();
             return false;
         }
         LogFile previousFile = files.getLastUsedFile();
         long commitIndex = resetTerm == LogFileHeader.NO_RESET ? files.getLastReadableIndex() : firstIndex - 1;
         file.begin(firstIndex, commitIndex, resetTerm, previousFile == null ? 0 : previousFile.getEndSector());
         files.addUsedFile(file);
-        spareFileProvider.schedule();
+        // While files still grow, the next spare is larger than the file that has to last until it is ready.
+        if (Sectors.toBytes(file.getSectorCount()) > files.getNewFileBytes() / 2) {
+            spareFileProvider.schedulePaced();
+        } else {
+            spareFileProvider.scheduleUnpaced();
+        }
         return true;
     }
 
@@ -144,6 +150,7 @@ final class LogWriter {
         savePartialBlock(sectors, endSector);
         file.write(sectors, Sectors.alignUp(endSector));
         file.setEnd(endSector, entries.get(writtenCount - 1).entry().index());
+        spareFileProvider.onSectorsWritten(endSector - writeStart);
         return writtenCount;
     }
 

@@ -8,8 +8,7 @@ import io.cinnabar.storage.file.StorageException;
 final class NewLogFile implements AutoCloseable {
     static final String TEMPORARY_NAME = "log.tmp";
 
-    /** 1 MiB; larger writes delay the syncs of the log. */
-    private static final int SECTORS_PER_STEP = 2048;
+    static final int SECTORS_PER_STEP = FileSystem.BACKGROUND_WRITE_BYTES / FileSystem.SECTOR_BYTES;
 
     private final FileSystem fileSystem;
     private final FileHandle handle;

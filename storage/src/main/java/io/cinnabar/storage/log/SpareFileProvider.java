@@ -5,14 +5,23 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, recycles and deletes log files off the append path, in short steps of one {@link SerialTask}. */
 final class SpareFileProvider implements AutoCloseable {
+    /** A paced fill advances this many times as fast as the log, so it ends long before the file is needed. */
+    private static final int FILL_SPEEDUP = 3;
+
+    private static final long UNLIMITED_CREDIT = Long.MAX_VALUE / 2;
+
     private final FileSystem fileSystem;
     private final LogFileSet files;
     private final SerialTask task = new SerialTask(this::runStep);
     private final Deque<String> obsoleteNames;
+
+    /** The sectors that may be filled now. */
+    private final AtomicLong creditSectors = new AtomicLong(UNLIMITED_CREDIT);
 
     private Runnable onSpareAdded = () -> {};
     private int nextFileNumber;
@@ -46,6 +55,26 @@ final class SpareFileProvider implements AutoCloseable {
         return isExpiryRequested;
     }
 
+    /** Provides the next spare as fast as possible. */
+    void scheduleUnpaced() {
+        creditSectors.set(UNLIMITED_CREDIT);
+        task.schedule();
+    }
+
+    /** Provides the next spare in step with {@link #onSectorsWritten}, since a burst would delay the log's syncs. */
+    void schedulePaced() {
+        creditSectors.set(NewLogFile.SECTORS_PER_STEP);
+        task.schedule();
+    }
+
+    void onSectorsWritten(int sectorCount) {
+        long addedSectors = (long) FILL_SPEEDUP * sectorCount;
+        long previousSectors = creditSectors.getAndAdd(addedSectors);
+        if (previousSectors <= 0 && previousSectors + addedSectors > 0) {
+            task.schedule();
+        }
+    }
+
     @Override
     public void close() {
         if (newFile != null) {
@@ -57,9 +86,10 @@ final class SpareFileProvider implements AutoCloseable {
         if (isExpiryRequested) {
             files.expireFilesBefore(nextFileNumber);
             isExpiryRequested = false;
-        } else if (newFile != null) {
+        } else if (newFile != null && creditSectors.get() > 0) {
+            creditSectors.addAndGet(-NewLogFile.SECTORS_PER_STEP);
             fillNewFile(newFile);
-        } else if (files.getNextSpareFile() == null) {
+        } else if (newFile == null && files.getNextSpareFile() == null) {
             provideSpareFile();
         } else if (!obsoleteNames.isEmpty() && files.getLastUsedFile() != null) {
             // Until a pending reset is durable, deleting the old files would make an intact log look lost.

@@ -56,6 +56,24 @@ class LogTests {
     }
 
     @Test
+    void spareFileIsFilledInStepWithAppendsUntilATruncationNeedsIt() {
+        int fileBytes = 16 * FileSystem.BACKGROUND_WRITE_BYTES;
+        LogFixture large = new LogFixture(1, new LogSettings(fileBytes, fileBytes, 8L * fileBytes));
+        large.openAndStart(LogPoint.ORIGIN);
+        large.appendEach(createEntries(1, 4, 1, fileBytes / 64));
+        long initialBytes = large.fileSystem.open(NewLogFile.TEMPORARY_NAME).getSize();
+
+        large.append(createEntries(5, 8, 1, fileBytes / 64), 4);
+        large.runTasks();
+        assertThat(large.fileSystem.open(NewLogFile.TEMPORARY_NAME).getSize())
+                .isBetween(initialBytes + 1, fileBytes / 2L);
+
+        large.append(createEntries(6, 6, 2, 10), 4);
+        large.runTasks();
+        assertThat(large.syncedSequence).isEqualTo(6);
+    }
+
+    @Test
     void logWithoutTheCheckpointTermIsReset() {
         fixture.openAndStart(LogPoint.ORIGIN);
         fixture.append(createEntries(1, 10, 1, 10), 2);
