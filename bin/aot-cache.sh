@@ -31,18 +31,35 @@ record_aot_cache() {
   rm -f "$output.config"
 }
 
-# Records the cache unless it is current. Of several concurrent launches, one records and the others wait for it.
+# Of several concurrent launches, one records and the others wait for it.
+record_aot_cache_once() {
+  {
+    ! command -v flock >/dev/null || flock 9
+    is_aot_cache_current || record_aot_cache
+  } 9>"$aot_cache.lock"
+}
+
+# Records for the next start, once this one has had time to rejoin, and yields processor and memory to the replica.
+record_aot_cache_later() (
+  {
+    renice -n 19 -p "$BASHPID" || true
+    echo 1000 >/proc/self/oom_score_adj || true
+    for _ in {1..60}; do
+      sleep 1
+      kill -0 $$ || exit 0
+    done
+    record_aot_cache_once
+  } </dev/null >/dev/null 2>&1 &
+)
+
+# Sets aot_cache to a current cache, or to nothing. If there is none, the function named by $1 records it.
 ensure_aot_cache() {
   aot_cache=
   [[ ${CINNABAR_AOT_CACHE:-} != off ]] || return 0
   locate_aot_cache
   is_aot_cache_current && return
   if mkdir -p "${aot_cache%/*}" 2>/dev/null && [[ -w ${aot_cache%/*} ]]; then
-    {
-      ! command -v flock >/dev/null || flock 9
-      is_aot_cache_current || record_aot_cache
-    } 9>"$aot_cache.lock"
-  else
-    aot_cache=
+    "$1"
   fi
+  is_aot_cache_current || aot_cache=
 }
