@@ -205,11 +205,34 @@ class EndToEndTests {
         assertThat(succeed("departure 10@").getText("/stops/0/departure_time")).endsWith("T08:00:00Z");
 
         String reference = succeed("buy 20@").getText("/reference");
+        assertThat(importFeed(TRAIN_10.replace("08:00", "07:00"), "--skip-conflicts")
+                        .assertExitCode(ExitCodes.REJECTED)
+                        .err())
+                .contains("1 withdrawn departures are on sale");
+        assertThat(succeed("departure 10@").getText("/stops/0/departure_time")).endsWith("T08:00:00Z");
+        importFeed(TRAIN_10, "--keep-withdrawn").assertExitCode(0);
+        succeed("hold 20@");
         Invocation withdrawal = importFeed(TRAIN_10, "--close-withdrawn").assertExitCode(0);
         assertThat(withdrawal.getText("/differences/0/kind")).isEqualTo("WITHDRAWN");
-        assertThat(withdrawal.getText("/differences/0/booking_count")).isEqualTo("1");
+        assertThat(withdrawal.getText("/differences/0/booking_count")).isEqualTo("2");
         assertRejected("buy 20@", "SALES_CLOSED");
         succeed("booking " + reference);
+        importFeed(TRAIN_10, "--skip-conflicts").assertExitCode(0);
+    }
+
+    @Test
+    void importThatOmitsAnEarlierFlagLoadsNothing() throws IOException {
+        Path compositions = Files.writeString(directory.resolve("compositions.csv"), "train,coach,layout\n*,2,first");
+        importFeed(TRAIN_10 + TRAIN_20, "--close-before 5m --compositions " + compositions)
+                .assertExitCode(0);
+
+        assertThat(importFeed(TRAIN_10 + TRAIN_20, "--skip-conflicts")
+                        .assertExitCode(1)
+                        .err())
+                .contains("omitting --compositions, --close-before would");
+        assertThat(succeed("departure 10@").getNode("/coaches")).hasSize(1);
+        importFeed(TRAIN_10 + TRAIN_20, "--reset-omitted").assertExitCode(0);
+        assertThat(succeed("departure 10@").getNode("/coaches")).hasSize(6);
     }
 
     @Test

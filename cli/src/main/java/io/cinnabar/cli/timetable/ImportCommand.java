@@ -75,6 +75,15 @@ public final class ImportCommand extends ClientCommand {
     @Option(names = "--close-withdrawn", description = "Close the sales of loaded departures that FEED no longer has.")
     boolean closesWithdrawn;
 
+    @Option(names = "--keep-withdrawn", description = "Leave them on sale instead.")
+    boolean keepsWithdrawn;
+
+    @Option(
+            names = "--reset-omitted",
+            description =
+                    "Give loaded departures the defaults of --compositions, --close-before and --retire-after if these are omitted.")
+    boolean resetsOmitted;
+
     private boolean isLoadStarted;
 
     private record Outcome(boolean loaded, @JsonUnwrapped TimetableLoader.Report report) {}
@@ -83,6 +92,9 @@ public final class ImportCommand extends ClientCommand {
     protected int run() throws IOException {
         if (isDryRun && isDiff) {
             throw createUsageError("--dry-run and --diff exclude each other");
+        }
+        if (closesWithdrawn && keepsWithdrawn) {
+            throw createUsageError("--close-withdrawn and --keep-withdrawn exclude each other");
         }
         Timetable timetable = feedOptions.readTimetable(feedPath, closeBefore, retireAfter);
         timetable.summary().warnings().forEach(this::printWarning);
@@ -94,7 +106,13 @@ public final class ImportCommand extends ClientCommand {
                 previousFeedPath == null ? Set.of() : feedOptions.readTrains(previousFeedPath, timetable.dates());
         TimetableLoader loader = new TimetableLoader(getClient(), timetable);
         loader.compare(formerTrains);
-        isLoadStarted = !isDiff && (skipsConflicts || loader.getReport().conflictCount() == 0);
+        if (!isDiff && !resetsOmitted) {
+            requireEarlierFlags(loader.getChangedSettings());
+        }
+        boolean needsWithdrawalChoice = loader.getWithdrawnOnSaleCount() > 0 && !closesWithdrawn && !keepsWithdrawn;
+        isLoadStarted = !isDiff
+                && !needsWithdrawalChoice
+                && (skipsConflicts || loader.getReport().conflictCount() == 0);
         if (isLoadStarted) {
             loader.load();
             if (closesWithdrawn) {
@@ -109,7 +127,12 @@ public final class ImportCommand extends ClientCommand {
             printSummary(timetable.summary(), getOut());
             printReport(report, getOut());
         }
-        return report.conflictCount() == 0 ? ExitCode.OK : ExitCodes.REJECTED;
+        if (needsWithdrawalChoice) {
+            getErr().printf(
+                            "%d withdrawn departures are on sale. Import with --close-withdrawn, or with --keep-withdrawn if the feed is incomplete.%n",
+                            loader.getWithdrawnOnSaleCount());
+        }
+        return report.conflictCount() == 0 && !needsWithdrawalChoice ? ExitCode.OK : ExitCodes.REJECTED;
     }
 
     @Override
@@ -123,6 +146,23 @@ public final class ImportCommand extends ClientCommand {
                                 null,
                                 "the load was interrupted; repeat the import to finish it")
                         : failure);
+    }
+
+    /** A forgotten flag would sell seats that the train lacks, or reopen the sales of a train that has left. */
+    private void requireEarlierFlags(Set<TimetableLoader.Setting> changedSettings) {
+        List<String> omittedFlags = changedSettings.stream()
+                .map(setting -> switch (setting) {
+                    case COACHES -> feedOptions.compositionsFile == null ? "--compositions" : "";
+                    case SALES_CLOSE_TIME -> closeBefore == null ? "--close-before" : "";
+                    case RETIRE_TIME -> retireAfter == null ? "--retire-after" : "";
+                })
+                .filter(flag -> !flag.isEmpty())
+                .toList();
+        if (!omittedFlags.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "nothing was loaded, because omitting %s would change loaded departures; pass the earlier values, or --reset-omitted"
+                            .formatted(String.join(", ", omittedFlags)));
+        }
     }
 
     private void printWarning(String warning) {
@@ -173,11 +213,8 @@ public final class ImportCommand extends ClientCommand {
                     "A departure in conflict is left as it was. Exchange or cancel the listed bookings and import again"
                             + (skipsConflicts || isLoadStarted ? "." : ", or load the others with --skip-conflicts."));
         }
-        if (report.withdrawnCount() > 0) {
-            out.println(
-                    isLoadStarted && closesWithdrawn
-                            ? "The sales of the withdrawn departures are closed. Their bookings stay."
-                            : "A withdrawn departure stays on sale; --close-withdrawn closes it.");
+        if (report.withdrawnCount() > 0 && isLoadStarted && closesWithdrawn) {
+            out.println("The sales of the withdrawn departures are closed. Their bookings stay.");
         }
     }
 

@@ -18,6 +18,7 @@ import io.cinnabar.timetable.gtfs.Timetable;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -54,7 +55,9 @@ public final class TimetableLoader {
 
     private final Map<DepartureId, Difference> differences = new LinkedHashMap<>();
     private final List<String> warnings = new ArrayList<>();
+    private final Set<Setting> changedSettings = EnumSet.noneOf(Setting.class);
     private int maxDefinitionBytes = 1;
+    private int withdrawnOnSaleCount;
     private int createdCount;
     private int unchangedCount;
     private int expiredCount;
@@ -73,6 +76,13 @@ public final class TimetableLoader {
             int expiredCount,
             List<Difference> differences,
             List<String> loadWarnings) {}
+
+    /** A part of a definition that comes from the import's settings, not from the feed. */
+    public enum Setting {
+        COACHES,
+        SALES_CLOSE_TIME,
+        RETIRE_TIME
+    }
 
     private record Candidate(int index, DepartureDefinition definition) {}
 
@@ -101,6 +111,7 @@ public final class TimetableLoader {
                     } else if (result.getValue().definition().equals(candidate.definition())) {
                         unchangedCount++;
                     } else {
+                        recordChangedSettings(result.getValue().definition(), candidate.definition());
                         changes.add(new Replacement(candidate, result.getValue()));
                         if (changes.size() == WINDOW) {
                             describeChanges(changes);
@@ -140,6 +151,28 @@ public final class TimetableLoader {
                 expiredCount,
                 List.copyOf(differences.values()),
                 List.copyOf(warnings));
+    }
+
+    /** Returns the settings in which {@link #compare} found a loaded departure to differ. */
+    public Set<Setting> getChangedSettings() {
+        return EnumSet.copyOf(changedSettings);
+    }
+
+    /** Returns the number of withdrawn departures whose sales {@link #compare} found open. */
+    public int getWithdrawnOnSaleCount() {
+        return withdrawnOnSaleCount;
+    }
+
+    private void recordChangedSettings(DepartureDefinition before, DepartureDefinition after) {
+        if (!before.coaches().equals(after.coaches())) {
+            changedSettings.add(Setting.COACHES);
+        }
+        if (!Objects.equals(before.salesCloseTime(), after.salesCloseTime())) {
+            changedSettings.add(Setting.SALES_CLOSE_TIME);
+        }
+        if (!Objects.equals(before.retireTime(), after.retireTime())) {
+            changedSettings.add(Setting.RETIRE_TIME);
+        }
     }
 
     /** Empties {@code changes}. */
@@ -186,6 +219,7 @@ public final class TimetableLoader {
                 (id, result) -> {
                     if (result.isAccepted()) {
                         withdrawn.add(id);
+                        withdrawnOnSaleCount += result.getValue().salesOpen() ? 1 : 0;
                     }
                 });
         Pipeline.run(
