@@ -34,6 +34,9 @@ import java.util.stream.Stream;
 public final class CredentialIssuer {
     public static final String CLIENT_PROPERTIES = "client.properties";
 
+    /** No token of version 0.1.0 has it. */
+    public static final String TOKEN_PREFIX = "v2.";
+
     private static final String ADMIN_TOKEN_NAME = "admin";
     private static final int TOKEN_BYTES = 32;
 
@@ -145,7 +148,7 @@ public final class CredentialIssuer {
         }
         byte[] secret = new byte[TOKEN_BYTES];
         new SecureRandom().nextBytes(secret);
-        String token = Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
+        String token = TOKEN_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
         entries.add(new TokenEntry(name, role, TokenEntry.hashToken(token)));
         Path file = resolveClientProperties(name);
         PrivateFiles.writeFile(

@@ -4,6 +4,7 @@ import io.cinnabar.server.http.ProblemException;
 import io.cinnabar.server.http.ProblemType;
 import io.cinnabar.server.http.Request;
 import io.cinnabar.server.http.Response;
+import io.cinnabar.server.security.CredentialIssuer;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -14,6 +15,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class IdempotencyKeys {
     private static final String HEADER = "Idempotency-Key";
     private static final int MAX_KEY_LENGTH = 255;
+
+    /** Version 4 or 7. A name-based UUID can be the same in two applications. */
+    private static final Pattern RANDOM_UUID =
+            Pattern.compile("\\p{XDigit}{8}-\\p{XDigit}{4}-[47]\\p{XDigit}{3}-\\p{XDigit}{4}-\\p{XDigit}{12}");
 
     /** Bounded by the number of connections. */
     private final Set<UUID> requestIdsInProgress = ConcurrentHashMap.newKeySet();
@@ -35,7 +41,7 @@ final class IdempotencyKeys {
         return requestId;
     }
 
-    /** Hashes the token with the key, so that no client can guess or collide with the ids of another. */
+    /** Returns the hash of the key and its scope, or null if the request has no key. */
     static @Nullable UUID findRequestId(Request request) {
         List<String> values = request.headers().getAll(HEADER);
         if (values.isEmpty()) {
@@ -51,7 +57,7 @@ final class IdempotencyKeys {
             throw new IllegalArgumentException(
                     "expected one %s of 1..%d printable ASCII characters".formatted(HEADER, MAX_KEY_LENGTH));
         }
-        ByteBuffer hash = ByteBuffer.wrap(computeHash(request.token() + "\n" + key));
+        ByteBuffer hash = ByteBuffer.wrap(computeHash(getScope(request.token(), key) + "\n" + key));
         return new UUID(hash.getLong(), hash.getLong());
     }
 
@@ -70,6 +76,17 @@ final class IdempotencyKeys {
             requestIdsInProgress.remove(requestId);
             throw e;
         }
+    }
+
+    /**
+     * A key such as "order-1" belongs to its token, so that clients cannot collide. A random UUID needs no scope, and
+     * without one a retry under a rotated token books nothing twice. Older tokens keep their ids across an upgrade.
+     */
+    private static String getScope(String token, String key) {
+        return token.startsWith(CredentialIssuer.TOKEN_PREFIX)
+                        && RANDOM_UUID.matcher(key).matches()
+                ? ""
+                : token;
     }
 
     private static byte[] computeHash(String text) {

@@ -421,7 +421,7 @@ components:
       name: Idempotency-Key
       in: header
       required: true
-      description: 1 to 255 printable ASCII characters, preferably a UUID, optionally in double quotes. Scoped to the token.
+      description: 1 to 255 printable ASCII characters, preferably a UUID, optionally in double quotes. Unless it is a random UUID, it is scoped to the token.
       schema: {type: string, minLength: 1, maxLength: 257}
     OptionalKey:
       name: Idempotency-Key
@@ -484,7 +484,7 @@ components:
       maxItems: 32
       items: {$ref: '#/components/schemas/LineRequest'}
     HoldRequest:
-      description: Without an `id`, the replica derives one from the token and the `Idempotency-Key`.
+      description: Without an `id`, the replica derives one from the `Idempotency-Key`.
       type: object
       additionalProperties: false
       required: [lines]
@@ -493,7 +493,7 @@ components:
         lines: {$ref: '#/components/schemas/LineRequests'}
         hold_millis: {$ref: '#/components/schemas/HoldMillis'}
     BuyRequest:
-      description: Without an `id`, the replica derives one from the token and the `Idempotency-Key`.
+      description: Without an `id`, the replica derives one from the `Idempotency-Key`.
       type: object
       additionalProperties: false
       required: [lines]

@@ -10,6 +10,7 @@ import io.cinnabar.server.security.CredentialIssuer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +51,10 @@ class ClusterApiTests {
             admin.send("POST", "/v1/holds", HOLD, "key").expectStatus(201);
             assertThat(reader.get(departure + "/manifest").expectStatus(200).get("bookings"))
                     .hasSize(2);
+            String uuid = UUID.randomUUID().toString();
+            assertThat(admin.send("POST", "/v1/holds", HOLD, uuid).expectStatus(201))
+                    .as("a retry with a UUID under another token")
+                    .isEqualTo(seller.send("POST", "/v1/holds", HOLD, uuid).expectStatus(201));
 
             CredentialIssuer.open(directory).revokeToken("read");
             await().untilAsserted(() -> reader.get(departure).expectProblem(401, "unauthenticated"));
