@@ -2,6 +2,7 @@ package io.cinnabar.cli.faults;
 
 import io.cinnabar.localcluster.Directories;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -22,15 +23,26 @@ final class Installation {
     static synchronized Path installLauncher() throws IOException {
         if (!isInstalled) {
             Directories.delete(HOME);
-            Directories.copy(BUILD_DIRECTORY.getParent().resolveSibling("bin"), HOME.resolve("bin"));
-            Directories.copy(BUILD_DIRECTORY.resolve("lib"), HOME.resolve("lib"));
-            Files.writeString(
-                    HOME.resolve("bin/replica.options"),
-                    "%n-Xms%1$d -Xmx%1$d -Xmn64m -XX:MaxDirectMemorySize=%1$d%n".formatted(REPLICA_HEAP_BYTES),
-                    StandardOpenOption.APPEND);
+            copyLauncher(HOME);
             System.setProperty("cinnabar.home", HOME.toString());
             isInstalled = true;
         }
         return HOME.resolve("bin/cinnabar");
+    }
+
+    /** Installs into {@code home}, without an AOT cache, and returns the launcher. */
+    static Path copyLauncher(Path home) throws IOException {
+        Directories.copy(BUILD_DIRECTORY.getParent().resolveSibling("bin"), home.resolve("bin"));
+        Directories.copy(BUILD_DIRECTORY.resolve("lib"), home.resolve("lib"));
+        Files.writeString(
+                home.resolve("bin/replica.options"),
+                "%n-Xms%1$d -Xmx%1$d -Xmn64m -XX:MaxDirectMemorySize=%1$d%n".formatted(REPLICA_HEAP_BYTES),
+                StandardOpenOption.APPEND);
+        try (DirectoryStream<Path> caches = Files.newDirectoryStream(home.resolve("lib"), "*.aot*")) {
+            for (Path cache : caches) {
+                Files.delete(cache);
+            }
+        }
+        return home.resolve("bin/cinnabar");
     }
 }

@@ -2,6 +2,7 @@ package io.cinnabar.server.http;
 
 import io.cinnabar.client.transport.Transport;
 import io.cinnabar.server.config.ReplicaAddress;
+import io.cinnabar.server.network.DescriptorGuard;
 import io.cinnabar.server.security.ServerSecurity;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -65,6 +66,7 @@ public final class HttpServer implements AutoCloseable {
                 addConnection(channel, context);
             }
         });
+        DescriptorGuard.guardListener(serverChannel);
     }
 
     /** Returns the event loop that runs the calling handler. */

@@ -109,5 +109,6 @@ public final class ClientListener implements AutoCloseable {
                 Objects.requireNonNull(supervisors.get(channel.eventLoop())).addConnection(channel);
             }
         });
+        DescriptorGuard.guardListener(serverChannel);
     }
 }
