@@ -14,7 +14,7 @@ final class Arena {
     static final int GRANULE_BYTES = 64;
     static final int MAX_BLOCK_BYTES = 32 << 10;
 
-    private static final int CHUNK_BYTES = 256 << 10;
+    static final int CHUNK_BYTES = 256 << 10;
     private static final int BITMAP_BYTES = CHUNK_BYTES / GRANULE_BYTES / Byte.SIZE;
     private static final int USABLE_BYTES = CHUNK_BYTES - BITMAP_BYTES;
     private static final int LAST_LIST = MAX_BLOCK_BYTES / GRANULE_BYTES;

@@ -14,10 +14,16 @@ public final class NativeHeap {
     /** The heap of this process. An engine that replaces another one reuses its memory. */
     public static final NativeHeap SHARED = new NativeHeap();
 
+    /** Small blocks of different lifetimes never share a chunk, so freeing the short-lived ones leaves no holes. */
+    public enum Lifetime {
+        LONG,
+        SHORT
+    }
+
     private static final int ARENA_COUNT = 32;
 
     private final PageAllocator pages = new PageAllocator();
-    private final Arena[] arenas = new Arena[ARENA_COUNT];
+    private final Arena[] arenas = new Arena[Lifetime.values().length * ARENA_COUNT];
 
     NativeHeap() {
         Arrays.setAll(arenas, index -> new Arena(pages));
@@ -36,20 +42,20 @@ public final class NativeHeap {
      * Returns the address of a block with unspecified contents. {@code ownerKey}, a hash, selects a lock and a set of
      * chunks; the thread does not, because installers allocate what workers free.
      */
-    public long allocate(long ownerKey, long byteCount) {
+    public long allocate(long ownerKey, Lifetime lifetime, long byteCount) {
         long blockBytes = getBlockBytes(byteCount);
         return blockBytes > Arena.MAX_BLOCK_BYTES
                 ? pages.allocate(blockBytes, PageAllocator.PAGE_BYTES)
-                : getArena(ownerKey).allocate((int) blockBytes);
+                : getArena(ownerKey, lifetime).allocate((int) blockBytes);
     }
 
-    /** Frees a block that was allocated with {@code ownerKey} and {@code byteCount}. */
-    public void free(long ownerKey, long address, long byteCount) {
+    /** Frees a block that was allocated with {@code ownerKey}, {@code lifetime} and {@code byteCount}. */
+    public void free(long ownerKey, Lifetime lifetime, long address, long byteCount) {
         long blockBytes = getBlockBytes(byteCount);
         if (blockBytes > Arena.MAX_BLOCK_BYTES) {
             pages.free(address, blockBytes);
         } else {
-            getArena(ownerKey).free(address, (int) blockBytes);
+            getArena(ownerKey, lifetime).free(address, (int) blockBytes);
         }
     }
 
@@ -66,8 +72,8 @@ public final class NativeHeap {
         return pages.getFootprintBytes();
     }
 
-    private Arena getArena(long ownerKey) {
+    private Arena getArena(long ownerKey, Lifetime lifetime) {
         // A sweep's segments share their lowest bits.
-        return arenas[Long.hashCode(ownerKey) & (ARENA_COUNT - 1)];
+        return arenas[lifetime.ordinal() * ARENA_COUNT + (Long.hashCode(ownerKey) & (ARENA_COUNT - 1))];
     }
 }

@@ -18,10 +18,13 @@ final class PageAllocator {
     /** Address space only. The C library maps a block of this size by itself, with huge pages if it is told to. */
     private static final long REGION_BYTES = 256L << 20;
 
-    /** A shorter free run may not fit an arena's chunk, so it does not count as a reserve. */
-    private static final int MIN_RESERVE_RUN_BYTES = 512 << 10;
-
     private record Run(long byteCount, long address) implements Comparable<Run> {
+        /** Only the space in which an arena's aligned chunks fit counts as a reserve. */
+        long getReserveBytes() {
+            long end = (address + byteCount) & -Arena.CHUNK_BYTES;
+            return Math.max(0, end - BitUtil.align(address, (long) Arena.CHUNK_BYTES));
+        }
+
         @Override
         public int compareTo(Run other) {
             return byteCount != other.byteCount
@@ -121,12 +124,12 @@ final class PageAllocator {
         }
         freeRunsBySize.add(run);
         freeRunsByAddress.put(run.address, run);
-        readyBytes += run.byteCount >= MIN_RESERVE_RUN_BYTES ? run.byteCount : 0;
+        readyBytes += run.getReserveBytes();
     }
 
     private void removeRun(Run run) {
         freeRunsBySize.remove(run);
         freeRunsByAddress.remove(run.address);
-        readyBytes -= run.byteCount >= MIN_RESERVE_RUN_BYTES ? run.byteCount : 0;
+        readyBytes -= run.getReserveBytes();
     }
 }

@@ -1,6 +1,7 @@
 package io.cinnabar.engine.segment;
 
 import io.cinnabar.engine.memory.NativeHeap;
+import io.cinnabar.engine.memory.NativeHeap.Lifetime;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -86,18 +87,23 @@ public final class SegmentMemory {
         nonResidentBytes.add(delta);
     }
 
-    void addCopiedBytes(long delta) {
-        copiedBytes.add(delta);
+    /** Allocates the copy of a head that snapshots retain. */
+    long allocateCopy(long key, long length) {
+        copiedBytes.add(length);
+        return allocate(key, Lifetime.SHORT, length);
+    }
+
+    void freeCopy(long key, long address, long length) {
+        copiedBytes.add(-length);
+        free(key, Lifetime.SHORT, address, length);
     }
 
     long allocate(long key, long capacity) {
-        allocatedBytes.add(NativeHeap.getBlockBytes(capacity));
-        return NativeHeap.SHARED.allocate(key, capacity);
+        return allocate(key, Lifetime.LONG, capacity);
     }
 
     void free(long key, long address, long capacity) {
-        allocatedBytes.add(-NativeHeap.getBlockBytes(capacity));
-        NativeHeap.SHARED.free(key, address, capacity);
+        free(key, Lifetime.LONG, address, capacity);
     }
 
     static void copyIn(byte[] source, int sourceOffset, long address, int length) {
@@ -108,6 +114,16 @@ public final class SegmentMemory {
     static void copyOut(long address, byte[] target, int targetOffset, int length) {
         Objects.checkFromIndexSize(targetOffset, length, target.length);
         UnsafeApi.copyMemory(null, address, target, BufferUtil.ARRAY_BASE_OFFSET + targetOffset, length);
+    }
+
+    private long allocate(long key, Lifetime lifetime, long capacity) {
+        allocatedBytes.add(NativeHeap.getBlockBytes(capacity));
+        return NativeHeap.SHARED.allocate(key, lifetime, capacity);
+    }
+
+    private void free(long key, Lifetime lifetime, long address, long capacity) {
+        allocatedBytes.add(-NativeHeap.getBlockBytes(capacity));
+        NativeHeap.SHARED.free(key, lifetime, address, capacity);
     }
 
     private static long getLowMask(int bitCount) {

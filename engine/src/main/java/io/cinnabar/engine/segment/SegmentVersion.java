@@ -23,12 +23,12 @@ public final class SegmentVersion implements SegmentState {
         this.memory = memory;
         this.key = segment.getKey();
         this.length = segment.getHeadLength();
-        this.address = memory.allocate(key, length);
+        this.address = memory.allocateCopy(key, length);
         this.allDetails = segment.retainDetails();
         this.detailsLengths = new int[allDetails.size()];
         this.cachedHash = segment.getCachedHash();
         segment.writeHead(null, address);
-        memory.addCopiedBytes(length);
+
         for (int index = 0; index < detailsLengths.length; index++) {
             detailsLengths[index] = allDetails.get(index).getLength();
         }
@@ -83,8 +83,8 @@ public final class SegmentVersion implements SegmentState {
 
     public void release() {
         if (--referenceCount == 0) {
-            memory.free(key, address, length);
-            memory.addCopiedBytes(-length);
+            memory.freeCopy(key, address, length);
+
             allDetails.forEach(Details::release);
         }
     }

@@ -1,5 +1,7 @@
 package io.cinnabar.engine.memory;
 
+import static io.cinnabar.engine.memory.NativeHeap.Lifetime.LONG;
+import static io.cinnabar.engine.memory.NativeHeap.Lifetime.SHORT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
@@ -48,13 +50,27 @@ class NativeHeapTests {
         for (int byteCount = 64; byteCount <= MEBIBYTE; byteCount *= 4) {
             long[] addresses = new long[16 * MEBIBYTE / byteCount];
             for (int index = 0; index < addresses.length; index++) {
-                addresses[index] = heap.allocate(0, byteCount);
+                addresses[index] = heap.allocate(0, LONG, byteCount);
             }
             for (long address : addresses) {
-                heap.free(0, address, byteCount);
+                heap.free(0, LONG, address, byteCount);
             }
         }
         assertThat(heap.getFootprintBytes()).isLessThanOrEqualTo(20 * MEBIBYTE);
+    }
+
+    @Test
+    void freedShortLivedBlocksBecomeReserveAlthoughLongLivedOnesWereInterleaved() {
+        long[] addresses = new long[1024];
+        for (int index = 0; index < addresses.length; index++) {
+            addresses[index] = heap.allocate(0, SHORT, 8192);
+            heap.allocate(0, LONG, 1024);
+        }
+        for (long address : addresses) {
+            heap.free(0, SHORT, address, 8192);
+        }
+
+        assertThat(heap.prefault(8 * MEBIBYTE)).isFalse();
     }
 
     @Test
@@ -63,8 +79,8 @@ class NativeHeapTests {
         while (heap.prefault(8 * MEBIBYTE)) {
             stepCount++;
         }
-        heap.allocate(0, 7 * MEBIBYTE);
-        heap.allocate(0, 100);
+        heap.allocate(0, LONG, 7 * MEBIBYTE);
+        heap.allocate(0, LONG, 100);
 
         assertThat(stepCount).isEqualTo(4);
         assertThat(heap.getFootprintBytes()).isEqualTo(8 * MEBIBYTE);
@@ -74,29 +90,29 @@ class NativeHeapTests {
     @Test
     void blockLargerThanARegionIsUsable() {
         long byteCount = 300L * MEBIBYTE;
-        long address = heap.allocate(0, byteCount);
+        long address = heap.allocate(0, LONG, byteCount);
         UnsafeApi.putByte(address + byteCount - 1, (byte) 1);
-        heap.free(0, address, byteCount);
+        heap.free(0, LONG, address, byteCount);
 
-        assertThat(heap.allocate(0, byteCount)).isEqualTo(address);
+        assertThat(heap.allocate(0, LONG, byteCount)).isEqualTo(address);
     }
 
     @Test
     void freeingTwiceThrows() {
-        long address = heap.allocate(0, MEBIBYTE);
-        heap.free(0, address, MEBIBYTE);
+        long address = heap.allocate(0, LONG, MEBIBYTE);
+        heap.free(0, LONG, address, MEBIBYTE);
 
-        assertThatIllegalStateException().isThrownBy(() -> heap.free(0, address, MEBIBYTE));
+        assertThatIllegalStateException().isThrownBy(() -> heap.free(0, LONG, address, MEBIBYTE));
 
-        long smallAddress = heap.allocate(0, 100);
-        heap.allocate(0, 100);
-        heap.free(0, smallAddress, 100);
+        long smallAddress = heap.allocate(0, LONG, 100);
+        heap.allocate(0, LONG, 100);
+        heap.free(0, LONG, smallAddress, 100);
 
-        assertThatIllegalStateException().isThrownBy(() -> heap.free(0, smallAddress, 100));
+        assertThatIllegalStateException().isThrownBy(() -> heap.free(0, LONG, smallAddress, 100));
     }
 
     private Block allocateFilled(int byteCount, long pattern) {
-        Block block = new Block(heap.allocate(pattern & 3, byteCount), byteCount, pattern);
+        Block block = new Block(heap.allocate(pattern & 3, LONG, byteCount), byteCount, pattern);
         for (int offset = 0; offset < byteCount; offset += 64) {
             UnsafeApi.putLong(block.address + offset, pattern);
         }
@@ -109,6 +125,6 @@ class NativeHeapTests {
             difference |= UnsafeApi.getLong(block.address + offset) ^ block.pattern;
         }
         assertThat(difference).isZero();
-        heap.free(block.pattern & 3, block.address, block.byteCount);
+        heap.free(block.pattern & 3, LONG, block.address, block.byteCount);
     }
 }
