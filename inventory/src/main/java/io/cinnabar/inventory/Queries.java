@@ -79,10 +79,11 @@ final class Queries {
         }
         // The extra entry shows whether another page follows.
         int selectedCount = selectLowestBookings(request.maxBookingCount + 1);
+        int maxPageBytes = Limits.MANIFEST_PAGE_BYTES * Math.ceilDiv(request.maxBookingCount, 1024);
         int countOffset = result.writeBoolean(true).reserve(Short.BYTES);
         int count = 0;
         while (count < Math.min(selectedCount, request.maxBookingCount)
-                && result.getLength() - countOffset < Limits.MANIFEST_PAGE_BYTES) {
+                && result.getLength() - countOffset < maxPageBytes) {
             workspace.reader.readShare(0, lowestBookings.getPart(count), lowestBookings.getRecord(count));
             count++;
             encoder.writeBooking(result, request.flag);

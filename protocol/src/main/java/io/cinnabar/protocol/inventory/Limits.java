@@ -33,9 +33,9 @@ public final class Limits {
     public static final int MIN_EXPIRED_HOLD_RETENTION_MILLIS = 10_000;
 
     public static final int MAX_AVAILABILITY_RANGES = 64;
-    public static final int MAX_MANIFEST_PAGE_BOOKINGS = 1000;
+    public static final int MAX_MANIFEST_PAGE_BOOKINGS = MAX_SEATS_PER_DEPARTURE;
 
-    /** A manifest page ends with the booking that takes it to this size. */
+    /** A manifest page ends with the booking that takes it to this size, for each 1,024 bookings that it may have. */
     public static final int MANIFEST_PAGE_BYTES = 128 * 1024;
 
     private Limits() {}

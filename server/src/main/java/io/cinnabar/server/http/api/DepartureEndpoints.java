@@ -35,6 +35,9 @@ final class DepartureEndpoints {
     private static final int MAX_LOADED_DEPARTURE_COUNT = 100;
     private static final int DEFAULT_MANIFEST_LIMIT = 100;
 
+    /** Lower than the inventory's limit, because a page is converted to JSON on an event loop. */
+    private static final int MAX_MANIFEST_LIMIT = 1000;
+
     record LoadBody(List<DepartureBody> departures) {
         LoadBody {
             requireField("departures", departures);
@@ -188,8 +191,9 @@ final class DepartureEndpoints {
         String cursor = request.findQueryParameter("cursor");
         String limit = request.findQueryParameter("limit");
         String details = request.findQueryParameter("details");
-        if (limit != null && !limit.matches("[0-9]{1,9}")) {
-            throw new IllegalArgumentException("limit=%s is not a positive integer".formatted(limit));
+        if (limit != null && (!limit.matches("[0-9]{1,9}") || Integer.parseInt(limit) > MAX_MANIFEST_LIMIT)) {
+            throw new IllegalArgumentException(
+                    "limit=%s is not an integer in 1..%d".formatted(limit, MAX_MANIFEST_LIMIT));
         }
         if (details != null && !details.equals("true") && !details.equals("false")) {
             throw new IllegalArgumentException("details=%s is neither true nor false".formatted(details));
