@@ -176,7 +176,7 @@ final class Router {
             Refusal refusal = reader.readEnum(Refusal.values());
             endpoint.removeAttempt(attempt);
             batch.recordRefusal(refusal);
-            if (refusal == Refusal.OVERLOADED) {
+            if (refusal == Refusal.OVERLOADED || refusal == Refusal.DISK_FULL) {
                 endpoint.shrinkWindow();
             }
             suspend(endpoint, nowNanos);
