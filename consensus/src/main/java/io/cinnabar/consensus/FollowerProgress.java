@@ -26,6 +26,9 @@ final class FollowerProgress {
 
     private long sentIndex;
     private long sentCommitIndex;
+
+    /** The follower is told at once of each commit up to this index. Later ones can wait for the next entries. */
+    private long awaitedIndex;
     /** Rejections of earlier rounds refer to messages that the last rewind has already replaced. */
     private long rewindRound;
     /** Permits one message outside the window, whose response shows where the window starts. */
@@ -96,6 +99,10 @@ final class FollowerProgress {
         return true;
     }
 
+    void awaitCommit(long index) {
+        awaitedIndex = Math.max(awaitedIndex, index);
+    }
+
     void requestHeartbeat() {
         isHeartbeatDue = true;
     }
@@ -108,9 +115,9 @@ final class FollowerProgress {
             sentIndex += entries.size();
             isProbeAllowed = false;
         }
-        // The follower replies to clients from its own execution, so a new commit index does not wait for a heartbeat.
-        boolean isCommitDue =
-                isReplicating() && isActive() && sentCommitIndex < Math.min(log.getCommitIndex(), sentIndex);
+        boolean isCommitDue = isReplicating()
+                && isActive()
+                && sentCommitIndex < Math.min(awaitedIndex, Math.min(log.getCommitIndex(), sentIndex));
         if (isHeartbeatDue || isCommitDue) {
             // A follower that pulls is asked about the last entry, so that its rejection reports its position.
             send(round, isReplicating() ? sentIndex : log.getLastIndex(), List.of());

@@ -30,8 +30,12 @@ final class Leader implements RoleState {
 
     private long round;
     private boolean isBroadcastDue = true;
+    private boolean isReadRoundDue;
+    private long lastReadRound;
+    private long flushedIndex;
     private long broadcastMillis;
     private long appendMillis;
+    private long previousTickLastIndex;
     private long diskReadyMillis;
     private @Nullable FollowerProgress transferTarget;
     private long transferDeadlineMillis;
@@ -60,6 +64,10 @@ final class Leader implements RoleState {
 
     long propose(EntryType type, byte[] payload) {
         return canPropose() ? append(type, payload) : Raft.REFUSED;
+    }
+
+    void expediteCommit(int peerId, long index) {
+        getFollower(peerId).awaitCommit(index);
     }
 
     private boolean canPropose() {
@@ -95,7 +103,7 @@ final class Leader implements RoleState {
     void handleReadIndexRequest(int from, ReadIndexRequest request) {
         if (unconfirmedReads.size() < MAX_UNCONFIRMED_READS) {
             unconfirmedReads.add(new UnconfirmedRead(from, request, round + 1));
-            isBroadcastDue = true;
+            isReadRoundDue = true;
         }
     }
 
@@ -129,7 +137,12 @@ final class Leader implements RoleState {
             transferTarget = null;
         }
         transferIfDiskStalls();
-        isBroadcastDue |= nowMillis - broadcastMillis >= settings.heartbeatMillis();
+        // Under load the following entries have carried this commit by now, which saves a message to each follower.
+        for (FollowerProgress follower : followers) {
+            follower.awaitCommit(previousTickLastIndex);
+        }
+        previousTickLastIndex = log.getLastIndex();
+        isBroadcastDue |= isReadRoundDue || nowMillis - broadcastMillis >= settings.heartbeatMillis();
         boolean isIdle =
                 nowMillis - appendMillis >= settings.timeEntryMillis() && log.getCommitIndex() == log.getLastIndex();
         if (isIdle && canPropose()) {
@@ -157,26 +170,44 @@ final class Leader implements RoleState {
         if (quorumIndex >= firstIndexOfTerm) {
             log.commitThrough(quorumIndex);
         }
-        if (isBroadcastDue) {
-            isBroadcastDue = false;
-            broadcastMillis = context.getNowMillis();
-            round++;
-            for (FollowerProgress follower : followers) {
-                follower.requestHeartbeat();
-            }
+        if (isBroadcastDue || (isReadRoundDue && canStartReadRound())) {
+            startRound();
         }
+        flushedIndex = log.getLastIndex();
+        confirmReads();
         for (FollowerProgress follower : followers) {
             follower.flush(round);
         }
-        confirmReads();
         completeTransfer();
+    }
+
+    /** While a round is under way, the next one goes with new entries or a tick, so more reads add few messages. */
+    private boolean canStartReadRound() {
+        return log.getLastIndex() > flushedIndex || getConfirmedRound() >= lastReadRound;
+    }
+
+    private void startRound() {
+        round++;
+        if (isReadRoundDue) {
+            lastReadRound = round;
+        }
+        isBroadcastDue = false;
+        isReadRoundDue = false;
+        broadcastMillis = context.getNowMillis();
+        for (FollowerProgress follower : followers) {
+            follower.requestHeartbeat();
+        }
+    }
+
+    private long getConfirmedRound() {
+        return getQuorumValue(round, FollowerProgress::getVotingRound);
     }
 
     private void confirmReads() {
         if (unconfirmedReads.isEmpty() || log.getCommitIndex() < firstIndexOfTerm) {
             return;
         }
-        long confirmedRound = getQuorumValue(round, FollowerProgress::getVotingRound);
+        long confirmedRound = getConfirmedRound();
         while (!unconfirmedReads.isEmpty() && unconfirmedReads.getFirst().round() <= confirmedRound) {
             UnconfirmedRead read = unconfirmedReads.removeFirst();
             ReadIndexResponse response = new ReadIndexResponse(
@@ -187,6 +218,7 @@ final class Leader implements RoleState {
             if (read.from() == context.replicaId) {
                 context.reads.handleResponse(response);
             } else {
+                expediteCommit(read.from(), response.index());
                 context.send(read.from(), response);
             }
         }

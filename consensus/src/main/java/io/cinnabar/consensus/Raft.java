@@ -132,6 +132,13 @@ public final class Raft {
         return context.getRole() instanceof Leader leader ? leader.propose(type, payload) : REFUSED;
     }
 
+    /** Tells {@code peerId} of the commit of {@code index} at once, since it has a client to answer. Leader only. */
+    public void expediteCommit(int peerId, long index) {
+        if (context.getRole() instanceof Leader leader) {
+            leader.expediteCommit(peerId, index);
+        }
+    }
+
     /**
      * Requests a read index on any replica. Exactly one of {@link RaftOutput#onReadIndex} and {@link
      * RaftOutput#onReadIndexFailed} follows. {@code id} is opaque and never leaves this replica.

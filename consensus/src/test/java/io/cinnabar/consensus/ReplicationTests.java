@@ -31,6 +31,29 @@ class ReplicationTests {
         assertThat(leader.raft.getSyncedIndex()).isLessThan(index);
     }
 
+    @Test
+    void onlyTheFollowerThatAwaitsACommitGetsAMessageForIt() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica leader = cluster.waitUntilStable();
+        List<TestReplica> followers = cluster.getOthers(List.of(leader));
+        TestReplica origin = followers.getFirst();
+        long index = cluster.propose(leader);
+        leader.raft.expediteCommit(origin.id, index);
+        leader.raft.flush();
+        // The pause keeps the leader from ticking, which would tell every follower.
+        leader.isPaused = true;
+        List<TestCluster.Packet> responses = new ArrayList<>();
+        cluster.hold(packet -> packet.to() == leader.id && responses.add(packet));
+        cluster.run(10);
+        cluster.hold(packet -> packet.message() instanceof AppendRequest request && request.commitIndex() == index);
+        responses.forEach(packet -> leader.raft.receive(packet.from(), packet.message()));
+        leader.raft.flush();
+
+        assertThat(cluster.isHeld(packet -> packet.to() == origin.id)).isTrue();
+        assertThat(cluster.isHeld(packet -> packet.to() == followers.getLast().id))
+                .isFalse();
+    }
+
     /** Raft figure 8. */
     @Test
     void entryOfAnEarlierTermIsNotCommittedByCounting() {

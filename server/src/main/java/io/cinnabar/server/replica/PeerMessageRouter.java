@@ -56,8 +56,8 @@ record PeerMessageRouter(
                     core.execute(() -> raftEffects.receive(peerId, raftMessage));
                 }
                 case RECOVERY -> recovery.receive(peerId, reader.readBytes(reader.getRemaining()));
-                case PROPOSAL -> core.execute(proposals.decode(reader, false));
-                case SHARED_PROPOSAL -> core.execute(proposals.decode(reader, true));
+                case PROPOSAL -> core.execute(proposals.decode(peerId, reader, false));
+                case SHARED_PROPOSAL -> core.execute(proposals.decode(peerId, reader, true));
                 case PAYLOAD_REQUEST -> {
                     long index = reader.readLong();
                     core.execute(() -> raftEffects.sendPayload(peerId, index));

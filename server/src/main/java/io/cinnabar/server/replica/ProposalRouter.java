@@ -20,7 +20,7 @@ final class ProposalRouter {
     private static final long MAX_QUEUED_BYTES = 64L << 20;
     private static final EntryType[] ENTRY_TYPES = EntryType.values();
 
-    private record Proposal(EntryType type, byte[] payload) {}
+    private record Proposal(int senderId, EntryType type, byte[] payload) {}
 
     private final int replicaId;
     private final int replicaCount;
@@ -59,7 +59,7 @@ final class ProposalRouter {
         int leaderId = raft.getLeaderId();
         if (leaderId == replicaId) {
             resetOnNewTerm();
-            enqueue(type, payload);
+            enqueue(new Proposal(replicaId, type, payload));
         } else if (leaderId != Raft.NO_REPLICA) {
             forward(leaderId, type, payload);
         }
@@ -88,7 +88,7 @@ final class ProposalRouter {
     }
 
     /** Decodes a peer's proposal on the calling thread, and returns the task that handles it on the core thread. */
-    Runnable decode(ByteReader message, boolean isShared) {
+    Runnable decode(int senderId, ByteReader message, boolean isShared) {
         long senderTerm = message.readLong();
         long senderIncarnation = message.readLong();
         long number = message.readLong();
@@ -109,7 +109,7 @@ final class ProposalRouter {
             resetOnNewTerm();
             if (senderTerm == term && number > lastNumberByIncarnation.getOrDefault(senderIncarnation, 0L)) {
                 lastNumberByIncarnation.put(senderIncarnation, number);
-                enqueue(type, payload);
+                enqueue(new Proposal(senderId, type, payload));
             }
         };
     }
@@ -121,17 +121,21 @@ final class ProposalRouter {
             return;
         }
         for (Proposal next; (next = queue.peek()) != null; ) {
-            if (raft.propose(next.type(), next.payload()) == Raft.REFUSED) {
+            long index = raft.propose(next.type(), next.payload());
+            if (index == Raft.REFUSED) {
                 return;
+            }
+            if (next.senderId() != replicaId) {
+                raft.expediteCommit(next.senderId(), index);
             }
             queuedBytes -= LogEntry.HEADER_BYTES + queue.remove().payload().length;
         }
     }
 
-    private void enqueue(EntryType type, byte[] payload) {
+    private void enqueue(Proposal proposal) {
         if (raft.getLeaderId() == replicaId && queuedBytes < MAX_QUEUED_BYTES) {
-            queue.add(new Proposal(type, payload));
-            queuedBytes += LogEntry.HEADER_BYTES + payload.length;
+            queue.add(proposal);
+            queuedBytes += LogEntry.HEADER_BYTES + proposal.payload().length;
         }
     }
 

@@ -1,6 +1,7 @@
 package io.cinnabar.server.replica;
 
 import io.cinnabar.consensus.Raft;
+import io.cinnabar.consensus.Role;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.protocol.Refusal;
 import java.util.ArrayDeque;
@@ -44,7 +45,9 @@ final class ReadPipeline {
     }
 
     void requestReadIndex(Raft raft, long nowNanos) {
-        if (!unrequested.isEmpty() && pacer.tryStartBatch(!unconfirmedByRoundId.isEmpty(), nowNanos)) {
+        // On the leader a request is no message, and Raft paces the rounds.
+        boolean isPaced = !unconfirmedByRoundId.isEmpty() && raft.getRole() != Role.LEADER;
+        if (!unrequested.isEmpty() && pacer.tryStartBatch(isPaced, nowNanos)) {
             unconfirmedByRoundId.put(++lastRoundId, unrequested);
             unrequested = new ArrayList<>();
             raft.requestReadIndex(lastRoundId);
