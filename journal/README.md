@@ -37,6 +37,7 @@ of their time; [performance](../docs/performance.md) has the current ones.
 
 - [The request path under load](request-path.md)
 - [Client batching and retries](client-retries.md)
+- [Many clients](many-clients.md)
 - [Connections between replicas](peer-transport.md)
 - [Names and the command line](names-and-command-line.md)
 - [Timetable import](timetable-import.md)

@@ -109,16 +109,17 @@ measured on another machine. The rest is heartbeats, the pings of 20 connections
 Two stalls at the first rate capped the whole search, which is how 193,000/s came about. The doubling now ends only when
 results fall short of the offered rate.
 
-## Many connections: failed, cause not found
+## Many connections
 
-With 10,000 TLS connections from three 8-core machines, five replicas carried about 195,000/s with a p50 of 200 to 600 ms.
-The delay was mostly outside the replicas, whose commits took 6 to 30 ms at the median, so the generators were presumed to be
-the limit. With 200 one-core generators and seven replicas, the rate fell to about 1,500/s and the leader changed 20 times.
-The log reached 5.5 million commands for about 1.1 million results, so retries multiplied the load. The longest collection on
-the first leader was 40 ms, so that did not cause the elections.
+The collapse with 200 client machines has [an entry of its own](many-clients.md).
 
-Untested suspects: the tunnels' packet rate, which would also drop heartbeats; all clients choosing the leader, since a
-client with one request in flight sees no reason to spread; and second attempts without a retry budget.
+## Each operation
+
+`bench operations` on one machine with three replicas found every operation within twice the smallest of its kind (1.0 ms
+for a read, 1.75 for a command), except reading by id a booking on several departures, which takes two reads, and the
+manifest of 8,192 bookings: 21.5 ms, for nine pages that each cost a round trip and a scan. A page may now hold them all:
+6.0 ms, in a run whose smallest read took 0.7. The caller chooses, since such a page holds the departure for longer.
+Fetching pages concurrently with guessed cursors would keep the nine scans, and was not built.
 
 ## What remains
 

@@ -1,0 +1,68 @@
+# Many clients
+
+Seven replicas and 200 one-core generators with 1,600 clients fell to 1,500 commands/s, with 20 elections. Each client
+sends 125 commands/s, so nearly every command is a packet of its own.
+
+## What the network carries
+
+A TCP echo in C, with no Cinnabar code, into one 8-core machine; 150-byte requests, open loop, one run of 2 to 3 s each.
+The machines are connected by tunnels, and one thread on each carries all of its packets.
+
+| Senders | Requests/s | p50, p99 in ms |
+|---|---|---|
+| 4 machines, 1,600 connections | 1,000 | 1.8, 2.9 |
+| | 20,000 | 1.9, 6.4 |
+| | 40,000 | 3.8, 40 |
+| | 80,000 offered | about 50,000 answered; 1 s and growing |
+| 28 machines, 8 connections each | 7,000 | 2.3, 6.2 |
+| | 14,000 | 3.1, 11 |
+| | 28,000 | 8.0, 25 |
+| The same, sent in bursts every 4 or 8 ms (wait included) | 28,000 | 9.7, 20 and 7.7, 19 |
+| The same with CUBIC instead of BBR | 28,000 | 11, 29 |
+| 28 machines, 56 connections each | 28,000 | 14, 58 |
+| 28 machines, 1 connection each, four requests in a packet | 28,000 | 2.7, 7.7 |
+
+So one machine cannot take 200,000 packets a second, and a seventh of that already has a p99 above 20 ms for a single
+round trip, where a command needs three. A connection that is used less often than every 40 ms also sends each TCP
+acknowledgement in a packet of its own, which is the 56-connection row.
+
+## The cause
+
+A client chose the replica with the lowest latency. That is the leader **at any load**: a follower's latency includes a
+round trip to the leader, and so the leader's queue. No latency tells a client to leave. With three replicas and 480 clients
+at 66,000/s, the leader received 44,000 packets a second and its tunnel was saturated, while the followers received 14,000
+and 18,000. With 1,600 clients the queue grows past the election timeout, and the clients then find the next leader.
+
+Nothing lowered the packet rate either. The interval between frames was at most 2 ms, and a frame without an answer went to one
+more replica after each timeout.
+
+## The fix
+
+- Replicas announce whether they lead, and how many clients are active. A frame type of its own, which a client requests
+  with a bit that older replicas ignore, keeps both older clients and older replicas working.
+- From 64 active clients, each keeps to one follower. Rendezvous hashing needs no coordination. The second choice is still
+  measured once a second, so a slow or unlucky follower sheds clients.
+- The interval between a client's frames is its latency times a factor that grows with the replica's clients. Congestion
+  raises the latency and so lowers the packet rate, with no constant that depends on the hardware. A signal from the
+  client's own queueing delay was considered: it would also delay a lone client after every stall.
+- Each unanswered attempt doubles the wait for the next.
+
+Three replicas, 30 generators, 480 clients, 66,000/s, which gives each follower the load of the full case. One run of 10 s each:
+
+| Client | Packets/s into the leader; into a follower | p50, p99 in ms |
+|---|---|---|
+| Before | 44,000; 16,000 | 28, 68 |
+| Followers only; interval of up to 1 latency | 2,200; 24,000 | 21, 42 |
+| Up to 2 latencies, and no common choice among a process's clients | 2,300; 19,000 | 22, 43 |
+| Up to 3 latencies | 2,400; 14,000 | 21, 41 |
+
+The optimum is flat: a longer interval gives back in waiting what it saves in queueing.
+
+Not built: one connection shared by the clients of a process. It would give the last row of the first table, but an
+application gets that by using one client, and the benchmark's connections would be idle.
+
+## The generator
+
+A one-core generator had no idle time: C2 took a fifth of the core for the whole run, and the load thread woke every
+100 µs. It now sleeps until the next request is due, and these runs use `-XX:TieredStopAtLevel=1`. The first shards own
+the hottest departures, so the first two run on 8-core machines.
