@@ -8,8 +8,11 @@ public interface AccessHints {
     /** The first {@code byteCount} bytes of each part in {@code partMask}. */
     void addParts(long partMask, int byteCount);
 
-    /** A lookup of the id in a part that holds a {@code RecordTable}, and an insertion there. */
-    void addRecord(int part, long idHigh, long idLow);
+    /** A lookup that finds the id in a part that holds a {@code RecordTable}. */
+    void addLookup(int part, long idHigh, long idLow);
+
+    /** A lookup that does not find the id in such a part, and its insertion. */
+    void addInsertion(int part, long idHigh, long idLow);
 
     /** The length of the part's details, and an append of {@code byteCount} bytes, which may be 0. */
     void addDetails(int part, int byteCount);

@@ -12,7 +12,8 @@ import io.cinnabar.storage.LogEntry;
  * <pre>
  *  0  i64  origin: identifies the process that waits for the results
  *  8  i64  sequence: identifies the payload within its origin
- * 16  i32  command count
+ * 16  u16  command count
+ * 18  u16  {@link FormatVersion} minus 1
  * 20  envelopes
  * </pre>
  */
@@ -34,7 +35,11 @@ public final class CommandBatch {
     }
 
     public static int getCount(byte[] payload) {
-        return Bytes.getInt(payload, COUNT_OFFSET);
+        return FormatVersion.unpackValue(Bytes.getInt(payload, COUNT_OFFSET));
+    }
+
+    public static int getFormatVersion(byte[] payload) {
+        return FormatVersion.unpackVersion(Bytes.getInt(payload, COUNT_OFFSET));
     }
 
     /** Checks the layout and each envelope's header, but not the bodies; throws {@link MalformedMessageException}. */
@@ -43,10 +48,11 @@ public final class CommandBatch {
             throw new MalformedMessageException("payload length=%d is outside %d..%d"
                     .formatted(payload.length, HEADER_BYTES, LogEntry.MAX_PAYLOAD_BYTES));
         }
-        int count = getCount(payload);
-        if (count < 0 || count > MAX_COUNT) {
-            throw new MalformedMessageException("count=%d is outside 0..%d".formatted(count, MAX_COUNT));
+        if (getFormatVersion(payload) != FormatVersion.CURRENT) {
+            throw new MalformedMessageException("a new entry has formatVersion=%d, expected %d"
+                    .formatted(getFormatVersion(payload), FormatVersion.CURRENT));
         }
+        int count = getCount(payload);
         int offset = HEADER_BYTES;
         for (int index = 0; index < count; index++) {
             offset += Envelope.validate(payload, offset, payload.length, true);
@@ -94,7 +100,7 @@ public final class CommandBatch {
             byte[] payload = writer.toByteArray();
             Bytes.putLong(payload, 0, origin);
             Bytes.putLong(payload, SEQUENCE_OFFSET, sequence);
-            Bytes.putInt(payload, COUNT_OFFSET, count);
+            Bytes.putInt(payload, COUNT_OFFSET, FormatVersion.pack(count));
             writer.truncate(HEADER_BYTES);
             count = 0;
             return payload;

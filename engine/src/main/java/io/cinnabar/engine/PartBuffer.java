@@ -65,6 +65,11 @@ public final class PartBuffer {
         UnsafeApi.putLong(getAddress(offset, Long.BYTES), value);
     }
 
+    public void addInt(int offset, int delta) {
+        long position = getAddress(offset, Integer.BYTES);
+        UnsafeApi.putInt(position, UnsafeApi.getInt(position) + delta);
+    }
+
     public void getBytes(int offset, byte[] target, int targetOffset, int byteCount) {
         Objects.checkFromIndexSize(offset, byteCount, length);
         Objects.checkFromIndexSize(targetOffset, byteCount, target.length);
@@ -88,8 +93,14 @@ public final class PartBuffer {
 
     /** Loads the start of the part into the processor's cache, with overlapping misses, before a scan. */
     public void prefetch() {
+        prefetch(0, length);
+    }
+
+    /** Is {@link #prefetch()} for a range. */
+    public void prefetch(int startOffset, int endOffset) {
         int loaded = 0;
-        for (int offset = 0, end = Math.min(length, MAX_PREFETCH_BYTES); offset < end; offset += CACHE_LINE_BYTES) {
+        int end = Math.min(Math.min(endOffset, length), startOffset + MAX_PREFETCH_BYTES);
+        for (int offset = Math.max(0, startOffset) & -CACHE_LINE_BYTES; offset < end; offset += CACHE_LINE_BYTES) {
             loaded += UnsafeApi.getByte(address + offset);
         }
         prefetchSum += loaded;

@@ -9,7 +9,13 @@ import io.cinnabar.protocol.ByteWriter;
  * instead of copying, and that commands need not have in memory. A segment with only empty parts does not exist.
  */
 public interface SegmentAccess {
+    /** The parts from 1 to this one may have an index. */
+    int LAST_INDEXED_PART = 8;
+
     long getKey();
+
+    /** Returns the {@link FormatVersion} that the request's entry writes. */
+    int getFormatVersion();
 
     int getPartLength(int part);
 
@@ -21,6 +27,15 @@ public interface SegmentAccess {
 
     /** Sets the part's length in amortized constant time per byte, zeroes added bytes, and wraps it for writing. */
     void resizePart(int part, int length, PartBuffer view);
+
+    /**
+     * Points {@code view} at the part's index: bytes that the state machine derives from the part, and that reads may
+     * write too. They are not state, so an installed part has none, and no reply or stored byte may depend on them.
+     */
+    void wrapIndex(int part, PartBuffer view);
+
+    /** Replaces the index of a non-empty part by {@code length} zeros, and wraps it. A length of 0 frees it. */
+    void resetIndex(int part, int length, PartBuffer view);
 
     /** Returns the bytes in the part's details, including records that the state machine no longer refers to. */
     int getDetailsLength(int part);

@@ -45,6 +45,11 @@ public final class SynchronousEngine implements AutoCloseable {
         this.prefetcher = new Prefetcher(stateMachine);
     }
 
+    /** Sets the {@link FormatVersion} that later commands and sweeps write, to replay an old log. It is the current one. */
+    public void setFormatVersion(int formatVersion) {
+        context.setFormatVersion(formatVersion);
+    }
+
     /** Executes a valid command as an entry of its own, and appends its result. */
     public void executeCommand(byte[] array, int offset, long logTime, ByteWriter result) {
         executeCommand(array, offset, logTime, entryIndex + 1, 0, result);

@@ -26,24 +26,27 @@ final class RequestAccesses {
                 isCommand ? Envelope.getCommandBodyOffset(array, offset) : Envelope.getReadBodyOffset(array, offset);
         hints.addParts(Parts.HEADER_MASK, HEADER_BYTES);
         hints.addParts(COACH_PARTS_MASK, COACH_BYTES);
-        switch (OPCODES[array[bodyOffset]]) {
-            case HOLD, EXTEND, RELEASE -> addBooking(array, bodyOffset, hints);
-            case CANCEL, EXCHANGE, ERASE_DETAILS, GET_BOOKING ->
-                hints.addDetails(addBooking(array, bodyOffset, hints), 0);
-            case BUY, PURCHASE ->
-                hints.addDetails(
-                        addBooking(array, bodyOffset, hints),
-                        offset + Envelope.getLength(array, offset) - bodyOffset - ID_END);
+        Opcode opcode = OPCODES[array[bodyOffset]];
+        switch (opcode) {
+            case HOLD, BUY, PURCHASE, EXTEND, RELEASE, CANCEL, EXCHANGE, ERASE_DETAILS, GET_BOOKING ->
+                listBooking(opcode, array, bodyOffset, offset + Envelope.getLength(array, offset), hints);
             default -> {} // The other requests name no booking.
         }
     }
 
-    /** Returns the booking's part. */
-    private static int addBooking(byte[] array, int bodyOffset, AccessHints hints) {
+    private static void listBooking(Opcode opcode, byte[] array, int bodyOffset, int endOffset, AccessHints hints) {
         long idHigh = Bytes.getLong(array, bodyOffset + ID_OFFSET);
         long idLow = Bytes.getLong(array, bodyOffset + ID_OFFSET + Long.BYTES);
         int part = Parts.getBookingPart(idHigh, idLow);
-        hints.addRecord(part, idHigh, idLow);
-        return part;
+        if (opcode == Opcode.HOLD || opcode == Opcode.BUY) {
+            hints.addInsertion(part, idHigh, idLow);
+        } else {
+            hints.addLookup(part, idHigh, idLow);
+        }
+        switch (opcode) {
+            case HOLD, EXTEND, RELEASE -> {}
+            case BUY, PURCHASE -> hints.addDetails(part, endOffset - bodyOffset - ID_END);
+            default -> hints.addDetails(part, 0);
+        }
     }
 }

@@ -45,7 +45,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     public void listAccesses(byte[] array, int offset, int keyIndex, boolean isCommand, AccessHints hints) {
         if (isCommand && keyIndex == 0) {
             long idLow = Envelope.getRequestIdLow(array, offset);
-            hints.addRecord(Envelope.getResultPart(idLow), Envelope.getRequestIdHigh(array, offset), idLow);
+            hints.addInsertion(Envelope.getResultPart(idLow), Envelope.getRequestIdHigh(array, offset), idLow);
         }
         delegate.listAccesses(array, offset, keyIndex, isCommand, hints);
     }

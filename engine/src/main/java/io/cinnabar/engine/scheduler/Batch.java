@@ -1,5 +1,8 @@
 package io.cinnabar.engine.scheduler;
 
+import io.cinnabar.engine.CommandBatch;
+import io.cinnabar.engine.FormatVersion;
+import io.cinnabar.engine.SweepEntry;
 import io.cinnabar.engine.segment.Segment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -68,6 +71,7 @@ final class Batch {
     final long entryIndex;
     final long logTime;
     final long snapshotEpoch;
+    final int formatVersion;
     final @Nullable ResultCollector results;
 
     /** Set by the dispatcher once every segment of the batch is in the table. */
@@ -93,6 +97,11 @@ final class Batch {
         this.entryIndex = source.entryIndex();
         this.logTime = source.logTime();
         this.snapshotEpoch = source.snapshotEpoch();
+        this.formatVersion = switch (kind) {
+            case COMMANDS -> CommandBatch.getFormatVersion(array);
+            case SWEEP -> SweepEntry.getFormatVersion(array);
+            case READS, HANDOFF -> FormatVersion.CURRENT;
+        };
         this.results = results;
         this.isEmptied = kind == Kind.SWEEP ? new boolean[expectedAccessCount] : NO_FLAGS;
         this.words = new long[expectedAccessCount * RECORD_WORDS + TRAILER_WORDS];

@@ -73,6 +73,7 @@ final class OperationRunner {
             // The previous batch must not wait for this operation, which may be slow.
             flushCompletions();
         }
+        context.setFormatVersion(batch.formatVersion);
         switch (batch.kind) {
             case COMMANDS, READS -> executeRequest(batch, operation);
             case SWEEP -> {

@@ -1,19 +1,27 @@
 package io.cinnabar.engine.segment;
 
+import io.cinnabar.engine.SegmentAccess;
 import org.agrona.UnsafeApi;
 
 /**
  * The native directory of a segment, through which a request reaches a part without touching a Java object.
  *
  * <pre>
- *  0  i64  the cached hash of the head, then 8 unused bytes
+ *  0  i64  the cached hash of the head
+ *  8  i32  the format version of the last entry that wrote, then 4 unused bytes
  * 16  per part, an entry: i64 address, i32 length, i32 capacity
+ *     and if the part may have an index: i64 its address, i32 its length, 4 unused bytes
  * </pre>
  */
 final class PartDirectory {
+    static final long INDEXED_PART_MASK = (2L << SegmentAccess.LAST_INDEXED_PART) - 2;
+
     private static final int ENTRY_BYTES = 16;
     private static final int LENGTH_OFFSET = 8;
     private static final int CAPACITY_OFFSET = 12;
+    private static final int INDEX_ADDRESS_OFFSET = 16;
+    private static final int INDEX_LENGTH_OFFSET = 24;
+    private static final int FORMAT_VERSION_OFFSET = 8;
 
     /** The directory of every segment without contents. It is never written or freed. */
     static final long EMPTY = clear(UnsafeApi.allocateMemory(getByteCount(Long.SIZE)), Long.SIZE);
@@ -34,6 +42,14 @@ final class PartDirectory {
 
     static void setHash(long directory, long hash) {
         UnsafeApi.putLong(directory, hash);
+    }
+
+    static int getFormatVersion(long directory) {
+        return UnsafeApi.getInt(directory + FORMAT_VERSION_OFFSET);
+    }
+
+    static void setFormatVersion(long directory, int formatVersion) {
+        UnsafeApi.putInt(directory + FORMAT_VERSION_OFFSET, formatVersion);
     }
 
     static long getEntry(long directory, int part) {
@@ -61,12 +77,35 @@ final class PartDirectory {
         UnsafeApi.putInt(entry + CAPACITY_OFFSET, capacity);
     }
 
+    static long getIndexAddress(long entry) {
+        return UnsafeApi.getLong(entry + INDEX_ADDRESS_OFFSET);
+    }
+
+    static int getIndexLength(long entry) {
+        return UnsafeApi.getInt(entry + INDEX_LENGTH_OFFSET);
+    }
+
+    /** Frees the index of a part in {@link #INDEXED_PART_MASK}, and gives it {@code length} zeros. */
+    static void resetIndex(SegmentMemory memory, long key, long entry, int length) {
+        if (getIndexLength(entry) > 0) {
+            memory.free(key, getIndexAddress(entry), getIndexLength(entry));
+            UnsafeApi.putInt(entry + INDEX_LENGTH_OFFSET, 0);
+        }
+        if (length > 0) {
+            long address = memory.allocate(key, length);
+            UnsafeApi.setMemory(address, length, (byte) 0);
+            UnsafeApi.putLong(entry + INDEX_ADDRESS_OFFSET, address);
+            UnsafeApi.putInt(entry + INDEX_LENGTH_OFFSET, length);
+        }
+    }
+
     private static long clear(long directory, int partCount) {
         UnsafeApi.setMemory(directory, getByteCount(partCount), (byte) 0);
         return directory;
     }
 
     private static long getByteCount(int partCount) {
-        return (partCount + 1L) * ENTRY_BYTES;
+        return (1L + partCount + Long.bitCount(INDEXED_PART_MASK & ((1L << Math.min(partCount, Long.SIZE - 1)) - 1)))
+                * ENTRY_BYTES;
     }
 }

@@ -2,11 +2,12 @@ package io.cinnabar.engine.segment;
 
 import io.cinnabar.engine.AccessHints;
 import io.cinnabar.engine.StateMachine;
+import io.cinnabar.engine.table.IndexProbe;
+import io.cinnabar.engine.table.KeyedHash;
 import io.cinnabar.engine.table.RecordTable;
 import io.cinnabar.protocol.Envelope;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,14 +30,16 @@ public final class Prefetcher implements AccessHints {
 
     private final StateMachine stateMachine;
     private final CacheLines lines = new CacheLines();
-    private final LongConsumer lineCollector = lines::add;
+    private final IndexProbe probe = new IndexProbe();
     private final int[] recentSegmentIds = new int[RECENT_SEGMENT_COUNT];
 
     /** Directory entries, each with a byte count. */
     private final PairList partHints = new PairList();
 
     /** Directory entries, each with the hash of an id. */
-    private final PairList recordHints = new PairList();
+    private final PairList lookupHints = new PairList();
+
+    private final PairList insertionHints = new PairList();
 
     /** Segment ids, each with {@code part << 32 | byteCount}. */
     private final PairList detailsHints = new PairList();
@@ -73,16 +76,16 @@ public final class Prefetcher implements AccessHints {
     public void load(@Nullable Segment[] segmentsById) {
         lines.load();
         listParts();
-        listTableEnds();
+        listInsertions();
+        listLookups();
         loadDetails(segmentsById);
         lines.load();
-        listSlots();
         listDetailsEnds(segmentsById);
-        lines.load();
         listRecords();
         lines.load();
         partHints.clear();
-        recordHints.clear();
+        lookupHints.clear();
+        insertionHints.clear();
         detailsHints.clear();
     }
 
@@ -94,10 +97,13 @@ public final class Prefetcher implements AccessHints {
     }
 
     @Override
-    public void addRecord(int part, long idHigh, long idLow) {
-        if ((availableMask >>> part & 1) != 0) {
-            addEntry(recordHints, part, RecordTable.hashId(idHigh, idLow));
-        }
+    public void addLookup(int part, long idHigh, long idLow) {
+        addTable(lookupHints, part, idHigh, idLow);
+    }
+
+    @Override
+    public void addInsertion(int part, long idHigh, long idLow) {
+        addTable(insertionHints, part, idHigh, idLow);
     }
 
     @Override
@@ -111,6 +117,12 @@ public final class Prefetcher implements AccessHints {
         segmentId = id;
         directory = segment.getDirectory();
         availableMask = partMask & segment.getUsedPartMask();
+    }
+
+    private void addTable(PairList hints, int part, long idHigh, long idLow) {
+        if (((availableMask & PartDirectory.INDEXED_PART_MASK) >>> part & 1) != 0) {
+            addEntry(hints, part, KeyedHash.hashId(idHigh, idLow));
+        }
     }
 
     private void addEntry(PairList hints, int part, long argument) {
@@ -127,37 +139,45 @@ public final class Prefetcher implements AccessHints {
         }
     }
 
-    private void listTableEnds() {
-        for (int hint = 0; hint < recordHints.getCount(); hint++) {
-            long entry = recordHints.getFirst(hint);
-            long address = PartDirectory.getAddress(entry);
-            if (address != 0) {
-                int length = PartDirectory.getLength(entry);
-                int last = PartDirectory.getCapacity(entry) - 1;
-                lines.add(address);
-                lines.add(address + Math.min(last, length));
-                lines.add(address + Math.min(last, length + RECORD_BYTES));
-            }
+    private void listInsertions() {
+        for (int hint = 0; hint < insertionHints.getCount(); hint++) {
+            long entry = insertionHints.getFirst(hint);
+            listTable(entry, insertionHints.getSecond(hint));
+            int length = PartDirectory.getLength(entry);
+            lines.addRange(
+                    PartDirectory.getAddress(entry) + length,
+                    Math.min(RECORD_BYTES, PartDirectory.getCapacity(entry) - length));
         }
     }
 
-    private void listSlots() {
-        for (int hint = 0; hint < recordHints.getCount(); hint++) {
-            long entry = recordHints.getFirst(hint);
-            if (PartDirectory.getLength(entry) > 0) {
-                RecordTable.listSlotAddresses(
-                        PartDirectory.getAddress(entry), recordHints.getSecond(hint), lineCollector);
-            }
+    private void listLookups() {
+        for (int hint = 0; hint < lookupHints.getCount(); hint++) {
+            listTable(lookupHints.getFirst(hint), lookupHints.getSecond(hint));
+        }
+    }
+
+    private void listTable(long entry, long idHash) {
+        int indexLength = PartDirectory.getIndexLength(entry);
+        if (indexLength == 0) {
+            lines.addRange(
+                    PartDirectory.getAddress(entry),
+                    Math.min(PartDirectory.getLength(entry), RecordTable.MAX_SCAN_BYTES));
+        } else {
+            lines.add(PartDirectory.getAddress(entry));
+            lines.add(PartDirectory.getIndexAddress(entry) + IndexProbe.getBucketOffset(idHash, indexLength));
         }
     }
 
     private void listRecords() {
-        for (int hint = 0; hint < recordHints.getCount(); hint++) {
-            long entry = recordHints.getFirst(hint);
-            int length = PartDirectory.getLength(entry);
-            if (length > 0) {
-                RecordTable.listRecordAddresses(
-                        PartDirectory.getAddress(entry), length, recordHints.getSecond(hint), lineCollector);
+        for (int hint = 0; hint < lookupHints.getCount(); hint++) {
+            long entry = lookupHints.getFirst(hint);
+            int indexLength = PartDirectory.getIndexLength(entry);
+            if (indexLength > 0) {
+                int offset = probe.getRecordOffset(
+                        lookupHints.getSecond(hint), PartDirectory.getIndexAddress(entry), indexLength);
+                lines.addRange(
+                        PartDirectory.getAddress(entry) + offset,
+                        Math.min(RECORD_BYTES, PartDirectory.getLength(entry) - offset));
             }
         }
     }

@@ -1,6 +1,7 @@
 package io.cinnabar.engine.segment;
 
 import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.SegmentAccess;
 import java.util.Arrays;
 import java.util.Objects;
@@ -17,6 +18,7 @@ public final class RequestContext implements ExecutionContext {
     private int keyCount;
     private long logTime;
     private long generation;
+    private int formatVersion = FormatVersion.CURRENT;
     private boolean isWritable;
     private @Nullable Runnable firstWriteListener;
     private long mutableBytesDelta;
@@ -39,6 +41,11 @@ public final class RequestContext implements ExecutionContext {
         isWritable = newIsWritable;
         keyCount = 0;
         firstWriteListener = null;
+    }
+
+    /** Sets the version that this and later requests write. */
+    public void setFormatVersion(int newFormatVersion) {
+        formatVersion = newFormatVersion;
     }
 
     /** Replaces the array given to {@link #begin}, after the table has grown. */
@@ -90,6 +97,10 @@ public final class RequestContext implements ExecutionContext {
 
     CacheLines getCacheLines() {
         return cacheLines;
+    }
+
+    int getFormatVersion() {
+        return formatVersion;
     }
 
     long getGeneration() {

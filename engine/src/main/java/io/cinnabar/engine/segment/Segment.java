@@ -151,7 +151,7 @@ public final class Segment implements SegmentState {
         int capacity = 0;
         long address = 0;
         if (length > 0) {
-            long spareBytes = oldCapacity == 0 ? INITIAL_SPARE_BYTES : SPARE_BYTES + (length >> 3);
+            long spareBytes = oldCapacity == 0 ? INITIAL_SPARE_BYTES : SPARE_BYTES + length / 10;
             capacity = (int) Math.min(Integer.MAX_VALUE, NativeHeap.getBlockBytes(length + spareBytes));
             address = memory.allocate(key, capacity);
         }
@@ -224,7 +224,7 @@ public final class Segment implements SegmentState {
     private long writeHeader(byte @Nullable [] base, long offset) {
         long partMask = getPartMask();
         long detailsMask = getDetailsMask();
-        UnsafeApi.putByte(base, offset, SegmentHead.FORMAT_VERSION);
+        UnsafeApi.putByte(base, offset, (byte) PartDirectory.getFormatVersion(directory));
         UnsafeApi.putLong(base, offset + SegmentHead.PART_MASK_OFFSET, partMask);
         UnsafeApi.putLong(base, offset + SegmentHead.DETAILS_MASK_OFFSET, detailsMask);
         long position = offset + SegmentHead.DESCRIPTORS_OFFSET;
@@ -250,6 +250,9 @@ public final class Segment implements SegmentState {
         for (int part = 0; part < memory.getPartCount(); part++) {
             if (getPartAddress(part) != 0) {
                 reallocatePart(part, 0);
+            }
+            if ((PartDirectory.INDEXED_PART_MASK >>> part & 1) != 0) {
+                PartDirectory.resetIndex(memory, key, PartDirectory.getEntry(directory, part), 0);
             }
         }
         PartDirectory.free(memory, key, directory);

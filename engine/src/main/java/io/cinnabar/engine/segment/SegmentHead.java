@@ -1,6 +1,7 @@
 package io.cinnabar.engine.segment;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import java.util.ArrayList;
@@ -10,7 +11,7 @@ import java.util.List;
  * The canonical bytes of a non-empty segment, without the content of its details.
  *
  * <pre>
- *  0  u8   format version
+ *  0  u8   the {@link FormatVersion} of the last entry that wrote the segment
  *  1  i64  mask of the non-empty parts
  *  9  i64  mask of the parts with non-empty details
  * 17  for each details, by part: i64 generation, i32 length, i64 hash
@@ -25,7 +26,6 @@ public final class SegmentHead {
     /** Replaces no details hash in {@link #computeHash(SegmentState, long[], ByteWriter)}. */
     public static final long[] STORED_DETAILS_HASHES = {};
 
-    static final byte FORMAT_VERSION = 1;
     static final int PART_MASK_OFFSET = 1;
     static final int DETAILS_MASK_OFFSET = 9;
     static final int DESCRIPTORS_OFFSET = 17;
@@ -105,7 +105,10 @@ public final class SegmentHead {
 
     private static void validate(byte[] array, int offset, int length) {
         require(length >= DESCRIPTORS_OFFSET, "a truncated header", length);
-        require(array[offset] == FORMAT_VERSION, "an unknown format version", length);
+        require(
+                array[offset] >= FormatVersion.FIRST && array[offset] <= FormatVersion.CURRENT,
+                "an unknown format version",
+                length);
         long partMask = Bytes.getLong(array, offset + PART_MASK_OFFSET);
         long detailsMask = Bytes.getLong(array, offset + DETAILS_MASK_OFFSET);
         int partsOffset = getPartsOffset(partMask, detailsMask);

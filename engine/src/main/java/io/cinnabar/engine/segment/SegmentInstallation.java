@@ -106,6 +106,7 @@ public final class SegmentInstallation {
                     .formatted(key, partMask, detailsMask));
         }
         Segment segment = Segment.createEmpty(key, memory);
+        PartDirectory.setFormatVersion(segment.getDirectory(), head[offset]);
         int lengthPosition = offset + SegmentHead.getLengthsOffset(detailsMask);
         int partPosition = offset + SegmentHead.getPartsOffset(partMask, detailsMask);
         for (long mask = partMask; mask != 0; mask &= mask - 1, lengthPosition += Integer.BYTES) {

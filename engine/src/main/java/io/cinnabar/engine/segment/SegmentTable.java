@@ -1,5 +1,6 @@
 package io.cinnabar.engine.segment;
 
+import io.cinnabar.engine.table.KeyedHash;
 import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.collections.IntArrayList;
@@ -23,9 +24,13 @@ public final class SegmentTable {
     private final SegmentMemory memory;
     private final IntArrayList freeIds = new IntArrayList();
     private final @Nullable IntArrayList[] idsByBucket = new IntArrayList[SWEEP_BUCKET_COUNT];
+
+    /** By {@link KeyedHash#permuteKey}, since a command may name any key. */
     private Long2LongHashMap idsByKey = new Long2LongHashMap(INITIAL_CAPACITY, LOAD_FACTOR, ABSENT_ID);
+
     private @Nullable Segment[] segmentsById = new Segment[INITIAL_CAPACITY];
     private long[] keysById = new long[INITIAL_CAPACITY];
+    private int[] bucketIndexesById = new int[INITIAL_CAPACITY];
     private int idLimit = ABSENT_ID + 1;
 
     public SegmentTable(SegmentMemory memory) {
@@ -39,7 +44,7 @@ public final class SegmentTable {
 
     /** Returns the key's id, or {@link #ABSENT_ID}. */
     public int findId(long key) {
-        return (int) idsByKey.get(key);
+        return (int) idsByKey.get(KeyedHash.permuteKey(key));
     }
 
     /** Adds an empty segment for an absent key, and returns its id. */
@@ -55,8 +60,10 @@ public final class SegmentTable {
             segment.free();
         }
         long key = keysById[id];
-        idsByKey.remove(key);
-        getBucket(getSweepBucket(key)).fastUnorderedRemoveInt(id);
+        idsByKey.remove(KeyedHash.permuteKey(key));
+        IntArrayList bucket = getBucket(getSweepBucket(key));
+        bucketIndexesById[bucket.getInt(bucket.size() - 1)] = bucketIndexesById[id];
+        bucket.fastUnorderedRemove(bucketIndexesById[id]);
         segmentsById[id] = null;
         freeIds.addInt(id);
     }
@@ -116,18 +123,21 @@ public final class SegmentTable {
         if (id == keysById.length) {
             resize(id + (id >> 1));
         }
-        if (idsByKey.put(segment.getKey(), id) != ABSENT_ID) {
+        if (idsByKey.put(KeyedHash.permuteKey(segment.getKey()), id) != ABSENT_ID) {
             throw new IllegalArgumentException("key=%x is added twice".formatted(segment.getKey()));
         }
         segmentsById[id] = segment;
         keysById[id] = segment.getKey();
-        getBucket(getSweepBucket(segment.getKey())).addInt(id);
+        IntArrayList bucket = getBucket(getSweepBucket(segment.getKey()));
+        bucketIndexesById[id] = bucket.size();
+        bucket.addInt(id);
         return id;
     }
 
     private void resize(int capacity) {
         segmentsById = Arrays.copyOf(segmentsById, capacity);
         keysById = Arrays.copyOf(keysById, capacity);
+        bucketIndexesById = Arrays.copyOf(bucketIndexesById, capacity);
     }
 
     private IntArrayList getBucket(int bucket) {

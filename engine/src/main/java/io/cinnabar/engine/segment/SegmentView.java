@@ -43,6 +43,11 @@ final class SegmentView implements SegmentAccess {
     }
 
     @Override
+    public int getFormatVersion() {
+        return context.getFormatVersion();
+    }
+
+    @Override
     public int getPartLength(int part) {
         return PartDirectory.getLength(getEntryForRead(part));
     }
@@ -74,6 +79,23 @@ final class SegmentView implements SegmentAccess {
         if (addedBytes > 0) {
             view.clearBytes(length - addedBytes, addedBytes);
         }
+    }
+
+    @Override
+    public void wrapIndex(int part, PartBuffer view) {
+        long entry = getIndexedEntry(part);
+        view.wrap(PartDirectory.getIndexAddress(entry), PartDirectory.getIndexLength(entry));
+    }
+
+    @Override
+    public void resetIndex(int part, int length, PartBuffer view) {
+        long entry = getIndexedEntry(part);
+        if (length < 0 || (length > 0 && PartDirectory.getLength(entry) == 0)) {
+            throw new IllegalArgumentException(
+                    "index length=%d is negative, or part=%d is empty".formatted(length, part));
+        }
+        PartDirectory.resetIndex(memory, key, entry, length);
+        wrapIndex(part, view);
     }
 
     @Override
@@ -129,6 +151,11 @@ final class SegmentView implements SegmentAccess {
         return PartDirectory.getEntry(directory, part);
     }
 
+    private long getIndexedEntry(int part) {
+        checkPart(part, readableMask & PartDirectory.INDEXED_PART_MASK, "indexed");
+        return PartDirectory.getEntry(directory, part);
+    }
+
     private long getEntryForWrite(int part) {
         checkPart(part, writableMask, "writable");
         if (!isWritten) {
@@ -140,9 +167,12 @@ final class SegmentView implements SegmentAccess {
     private void beginWriting() {
         isWritten = true;
         context.announceWrite();
-        // The test keeps the cache line shared between workers that write different parts.
+        // The tests keep the cache line shared between workers that write different parts.
         if (PartDirectory.getHash(directory) != SegmentHead.ABSENT_HASH) {
             PartDirectory.setHash(directory, SegmentHead.ABSENT_HASH);
+        }
+        if (PartDirectory.getFormatVersion(directory) != getFormatVersion()) {
+            PartDirectory.setFormatVersion(directory, getFormatVersion());
         }
     }
 

@@ -7,6 +7,7 @@ import io.cinnabar.engine.segment.SegmentMemory;
 import io.cinnabar.engine.segment.SegmentState;
 import io.cinnabar.engine.segment.SegmentTable;
 import io.cinnabar.engine.segment.SegmentVersion;
+import io.cinnabar.engine.table.KeyedHash;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.LogPoint;
 import java.util.ArrayList;
@@ -145,7 +146,7 @@ public final class Snapshot implements AutoCloseable {
 
     /** Gives up one segment, which frees its copy or avoids making one. */
     public void release(long key) {
-        int id = (int) getKeyIndex().idsByKey().get(key);
+        int id = (int) getKeyIndex().idsByKey().get(KeyedHash.permuteKey(key));
         if (id != SegmentTable.ABSENT_ID && memory.enter()) {
             try {
                 releaseId(id);
@@ -251,7 +252,7 @@ public final class Snapshot implements AutoCloseable {
 
     /** Applies {@code reader} to the segment's state at the point, under the monitor that holds back its writers. */
     private <T> T readSegment(long key, T resultIfEmpty, Function<SegmentState, T> reader) {
-        int id = (int) getKeyIndex().idsByKey().get(key);
+        int id = (int) getKeyIndex().idsByKey().get(KeyedHash.permuteKey(key));
         enter(key);
         try {
             Segment segment = Objects.requireNonNull(segmentsById[id]);
@@ -303,7 +304,7 @@ public final class Snapshot implements AutoCloseable {
                 Segment segment = segmentsById[id];
                 if (segment != null) {
                     keys[idsByKey.size()] = segment.getKey();
-                    idsByKey.put(segment.getKey(), id);
+                    idsByKey.put(KeyedHash.permuteKey(segment.getKey()), id);
                 }
             }
             index = new KeyIndex(Arrays.copyOf(keys, idsByKey.size()), idsByKey);

@@ -1,5 +1,6 @@
 package io.cinnabar.inventory.state;
 
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.SegmentAccess;
 import io.cinnabar.engine.table.RecordTable;
 import io.cinnabar.protocol.ByteWriter;
@@ -101,7 +102,7 @@ public final class BookingTable {
     void compactDetailsIfDue() {
         int liveBytes = records.getCounter();
         int garbageBytes = getSegment().getDetailsLength(part) - liveBytes;
-        if (liveBytes == 0 || (garbageBytes >= MIN_GARBAGE_BYTES && 2 * garbageBytes > liveBytes)) {
+        if (liveBytes == 0 || (garbageBytes >= getMinGarbageBytes() && 2 * garbageBytes > liveBytes)) {
             compactDetails();
         }
     }
@@ -112,6 +113,10 @@ public final class BookingTable {
             return;
         }
         records.prepareForWrite();
+        if (records.getCounter() == 0) {
+            getSegment().compactDetails(part, detailsOffsets, 0);
+            return;
+        }
         records.getBuffer().prefetch();
         int count = 0;
         for (int record = records.findFirst(); record != RecordTable.NOT_FOUND; record = records.findNext(record)) {
@@ -137,7 +142,7 @@ public final class BookingTable {
     }
 
     void clear() {
-        getSegment().resizePart(part, 0, records.getBuffer());
+        records.clear();
         compactDetails();
     }
 
@@ -180,6 +185,13 @@ public final class BookingTable {
     /** Returns the bytes that details occupy with their length prefix; empty details are not stored. */
     static int getStoredBytes(int detailsLength) {
         return detailsLength == 0 ? 0 : Integer.BYTES + detailsLength;
+    }
+
+    /** A compaction scans the table too, which on a busy departure is mostly remembered holds. */
+    private int getMinGarbageBytes() {
+        return getSegment().getFormatVersion() == FormatVersion.FIRST
+                ? MIN_GARBAGE_BYTES
+                : Math.max(MIN_GARBAGE_BYTES, records.getBuffer().getLength());
     }
 
     private SegmentAccess getSegment() {

@@ -16,14 +16,14 @@ public record ClientHello(UUID clusterId, String token) {
     public static final int ACCEPTS_LOAD = 1;
 
     public static ClientHello decode(byte[] payload) {
-        ByteReader reader = Frame.openHandshake(payload);
+        ByteReader reader = Frame.openHandshake(payload, Frame.VERSION);
         ClientHello hello = new ClientHello(new UUID(reader.readLong(), reader.readLong()), reader.readString());
         reader.requireEnd();
         return hello;
     }
 
     public byte[] encode() {
-        return Frame.beginHandshake()
+        return Frame.beginHandshake(Frame.VERSION)
                 .writeLong(clusterId.getMostSignificantBits())
                 .writeLong(clusterId.getLeastSignificantBits())
                 .writeString(token)

@@ -16,6 +16,10 @@ import io.cinnabar.protocol.MalformedMessageException;
  */
 public final class Frame {
     public static final int VERSION = 1;
+
+    /** Of the protocol between replicas. Those of different versions cannot execute each other's entries. */
+    public static final int PEER_VERSION = 2;
+
     public static final int HEADER_BYTES = 9;
     public static final int TYPE_OFFSET = 4;
     public static final int ID_OFFSET = 5;
@@ -43,22 +47,22 @@ public final class Frame {
     private Frame() {}
 
     /** Starts a handshake payload. These six bytes, and the frame header, are the same in every version. */
-    static ByteWriter beginHandshake() {
-        return new ByteWriter().writeInt(MAGIC).writeShort(VERSION);
+    static ByteWriter beginHandshake(int version) {
+        return new ByteWriter().writeInt(MAGIC).writeShort(version);
     }
 
     /** Checks what {@link #beginHandshake} wrote, and returns a reader of the rest. */
-    static ByteReader openHandshake(byte[] payload) {
+    static ByteReader openHandshake(byte[] payload, int expectedVersion) {
         ByteReader reader = new ByteReader(payload);
         int magic = reader.readInt();
         if (magic != MAGIC) {
             throw new MalformedMessageException("expected magic=%08x, but magic=%08x".formatted(MAGIC, magic));
         }
         int version = reader.readUnsignedShort();
-        if (version != VERSION) {
+        if (version != expectedVersion) {
             throw new ConnectionException(
                     ConnectionError.Code.UNSUPPORTED_VERSION,
-                    "expected protocol version=%d, but version=%d".formatted(VERSION, version));
+                    "expected protocol version=%d, but version=%d".formatted(expectedVersion, version));
         }
         return reader;
     }

@@ -13,7 +13,7 @@ import java.util.UUID;
 public record PeerHello(
         UUID clusterId, int senderId, int receiverId, int laneIndex, long processId, String senderAddress) {
     public static PeerHello decode(byte[] payload) {
-        ByteReader reader = Frame.openHandshake(payload);
+        ByteReader reader = Frame.openHandshake(payload, Frame.PEER_VERSION);
         PeerHello hello = new PeerHello(
                 new UUID(reader.readLong(), reader.readLong()),
                 reader.readUnsignedByte(),
@@ -26,7 +26,7 @@ public record PeerHello(
     }
 
     public byte[] encode() {
-        return Frame.beginHandshake()
+        return Frame.beginHandshake(Frame.PEER_VERSION)
                 .writeLong(clusterId.getMostSignificantBits())
                 .writeLong(clusterId.getLeastSignificantBits())
                 .writeByte(senderId)

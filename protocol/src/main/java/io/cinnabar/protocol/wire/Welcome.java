@@ -16,7 +16,7 @@ public record Welcome(UUID clusterId, int replicaId, Role role, ServingState sta
     }
 
     public static Welcome decode(byte[] payload) {
-        ByteReader reader = Frame.openHandshake(payload);
+        ByteReader reader = Frame.openHandshake(payload, Frame.VERSION);
         return new Welcome(
                 new UUID(reader.readLong(), reader.readLong()),
                 reader.readUnsignedByte(),
@@ -26,7 +26,7 @@ public record Welcome(UUID clusterId, int replicaId, Role role, ServingState sta
     }
 
     public byte[] encode() {
-        ByteWriter writer = Frame.beginHandshake()
+        ByteWriter writer = Frame.beginHandshake(Frame.VERSION)
                 .writeLong(clusterId.getMostSignificantBits())
                 .writeLong(clusterId.getLeastSignificantBits())
                 .writeByte(replicaId)

@@ -20,7 +20,8 @@ public record BackupHeader(UUID clusterId, LogPoint point, long digest, int segm
     /** "CNBACKUP" in ASCII. */
     private static final long MAGIC = 0x50554B4341424E43L;
 
-    private static final int VERSION = 1;
+    /** Differs from version 1 only in that heads may have format version 2. */
+    private static final int VERSION = 2;
 
     static BackupHeader decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
@@ -28,9 +29,9 @@ public record BackupHeader(UUID clusterId, LogPoint point, long digest, int segm
             throw new MalformedMessageException("it is not a Cinnabar backup");
         }
         int version = reader.readInt();
-        if (version != VERSION) {
+        if (version < 1 || version > VERSION) {
             throw new MalformedMessageException(
-                    "it has format version=%d, but this release reads version=%d".formatted(version, VERSION));
+                    "it has format version=%d, but this release reads versions 1 to %d".formatted(version, VERSION));
         }
         BackupHeader header = new BackupHeader(
                 new UUID(reader.readLong(), reader.readLong()),

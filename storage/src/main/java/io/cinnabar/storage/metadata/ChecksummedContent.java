@@ -32,7 +32,7 @@ record ChecksummedContent(int magic, int version) {
     /**
      * Returns a reader of the body, or null if the file is damaged.
      *
-     * @throws StorageException if the file is intact but has another version
+     * @throws StorageException if the file is intact but has a later version
      */
     @Nullable
     ByteReader read(FileSystem fileSystem, String name) {
@@ -52,11 +52,20 @@ record ChecksummedContent(int magic, int version) {
             return null;
         }
         int actualVersion = reader.readInt();
-        if (actualVersion != version) {
+        if (actualVersion < 1 || actualVersion > version) {
             throw new StorageException("file=%s has an unknown format: expected version=%d, actual version=%d"
                     .formatted(fileSystem.getPath(name), version, actualVersion));
         }
         return reader;
+    }
+
+    /** Returns whether an intact file has an earlier version. */
+    boolean isOutdated(FileSystem fileSystem, String name) {
+        byte[] header = new byte[HEADER_BYTES];
+        try (FileHandle file = fileSystem.open(name)) {
+            file.readFully(0, header, 0, HEADER_BYTES);
+        }
+        return Bytes.getInt(header, Integer.BYTES) < version;
     }
 
     private static int computeChecksum(byte[] content, int length) {

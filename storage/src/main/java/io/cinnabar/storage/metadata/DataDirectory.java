@@ -27,8 +27,8 @@ public final class DataDirectory implements AutoCloseable {
     private static final String LOCK_NAME = "lock";
     private static final String IDENTITY_NAME = "identity";
 
-    /** Its version is that of the whole directory. */
-    private static final ChecksummedContent FORMAT = new ChecksummedContent(0x4e4e_4943, 1);
+    /** Its version is that of the whole directory. From 2, entries and heads may have the state format 2. */
+    private static final ChecksummedContent FORMAT = new ChecksummedContent(0x4e4e_4943, 2);
 
     private static final int IDENTITY_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
 
@@ -64,6 +64,10 @@ public final class DataDirectory implements AutoCloseable {
                 ? "file=%s is damaged or missing"
                         .formatted(fileSystem.getPath(hasIdentityFile ? MetadataFile.NAME : IDENTITY_NAME))
                 : null;
+        if (hasIdentityFile && FORMAT.isOutdated(fileSystem, IDENTITY_NAME)) {
+            // An earlier release must refuse the directory once this one may have written to it.
+            writeIdentity(fileSystem, identity);
+        }
         // After a process crash, the last rename of the metadata file may be visible but not durable.
         fileSystem.syncDirectory();
     }
@@ -84,7 +88,7 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     /**
-     * Locks and examines the directory. It creates at most the lock file.
+     * Locks and examines the directory. It creates at most the lock file, and raises an earlier version.
      *
      * @throws StorageException if the directory is locked, belongs to another replica or has an unknown version
      */

@@ -145,12 +145,27 @@ class DataDirectoryTests {
 
     @Test
     void unknownVersionIsRefusedUnmodified() {
-        ChecksummedContent futureFormat = new ChecksummedContent(0x4e4e_4943, 2);
+        ChecksummedContent futureFormat = new ChecksummedContent(0x4e4e_4943, 3);
         fileSystem.replaceFile("identity", futureFormat.finish(futureFormat.begin()));
 
         assertThatThrownBy(() -> DataDirectory.open(fileSystem, IDENTITY))
-                .hasMessageContainingAll("/data/identity", "expected version=1", "actual version=2");
+                .hasMessageContainingAll("/data/identity", "expected version=2", "actual version=3");
         assertThat(fileSystem.listFiles()).containsExactly("identity");
+    }
+
+    @Test
+    void openingVersion1MakesItsReleaseRefuseTheDirectory() {
+        DataDirectory.format(fileSystem, IDENTITY);
+        ChecksummedContent oldFormat = new ChecksummedContent(0x4e4e_4943, 1);
+        fileSystem.replaceFile(
+                "identity",
+                oldFormat.finish(
+                        oldFormat.begin().writeLong(1).writeLong(2).writeInt(2).writeInt(5)));
+
+        assertThat(readCondition(fileSystem)).isEqualTo(Condition.INTACT);
+        fileSystem.losePower();
+        assertThat(readCondition(fileSystem)).isEqualTo(Condition.INTACT);
+        assertThatThrownBy(() -> oldFormat.read(fileSystem, "identity")).hasMessageContaining("actual version=2");
     }
 
     @Test
