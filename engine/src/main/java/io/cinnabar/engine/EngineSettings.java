@@ -25,7 +25,7 @@ public record EngineSettings(
     public static final int MAX_WORKER_COUNT = 127;
 
     public static final EngineSettings DEFAULT = new EngineSettings(
-            /* scheduler= */ SchedulerKind.EARLY,
+            /* scheduler= */ SchedulerKind.CHAIN,
             /* workerCount= */ 8,
             /* quantum= */ 4096,
             /* spinCount= */ 500,
@@ -37,7 +37,7 @@ public record EngineSettings(
 
     /** For simulations: small allocations, every worker in use, and an interleaving point after each step. */
     public static final EngineSettings TINY = new EngineSettings(
-            /* scheduler= */ SchedulerKind.EARLY,
+            /* scheduler= */ SchedulerKind.CHAIN,
             /* workerCount= */ 3,
             /* quantum= */ 1,
             /* spinCount= */ 0,

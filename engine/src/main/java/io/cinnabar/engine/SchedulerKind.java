@@ -7,5 +7,7 @@ public enum SchedulerKind {
     /** Each segment is mapped to one worker at a time, and the mapping follows the load. */
     EARLY,
     /** Dependency chains per part feed work-stealing workers, so disjoint parts of one segment run in parallel. */
-    LATE
+    LATE,
+    /** Dependency chains per segment; a worker follows a chain for as long as it waits for nothing else. */
+    CHAIN
 }

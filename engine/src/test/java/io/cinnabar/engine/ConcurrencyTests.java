@@ -49,7 +49,7 @@ final class ConcurrencyTests {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"EARLY", "LATE"})
+    @EnumSource(names = {"EARLY", "LATE", "CHAIN"})
     void commandsOnDifferentSegmentsOverlap(SchedulerKind kind) {
         startEngine(kind, tag -> awaitOtherCommand());
 
@@ -61,7 +61,7 @@ final class ConcurrencyTests {
 
     /** The snapshot's point must match its content although a two-segment command before it is half done. */
     @ParameterizedTest
-    @EnumSource(names = {"EARLY", "LATE"})
+    @EnumSource(names = {"EARLY", "LATE", "CHAIN"})
     void snapshotWaitsForHalfExecutedCommandAndExcludesLaterOnes(SchedulerKind kind) {
         startEngine(kind, this::blockIfTagged);
         byte[] twoSegments = encodeCommand(BLOCKING_TAG, 1, Envelope.ALL_PARTS, 2, Envelope.ALL_PARTS);

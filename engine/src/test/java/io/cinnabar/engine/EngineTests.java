@@ -45,7 +45,7 @@ final class EngineTests {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"EARLY", "LATE"})
+    @EnumSource(names = {"EARLY", "LATE", "CHAIN"})
     void laterCommandCompletesWhileEarlierOnesWaitForTheirSegment(SchedulerKind kind) {
         SegmentInstaller installer = startLoading(EngineSettings.TINY.withScheduler(kind, 1));
         install(2);

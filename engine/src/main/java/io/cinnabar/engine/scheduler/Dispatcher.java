@@ -76,6 +76,7 @@ public final class Dispatcher {
         this.scheduler = switch (settings.scheduler()) {
             case SEQUENTIAL -> new SequentialScheduler(environment);
             case EARLY -> new EarlyScheduler(environment, window, activity);
+            case CHAIN -> new ChainScheduler(environment, window, activity);
             case LATE -> new LateScheduler(environment, window, activity);
         };
     }

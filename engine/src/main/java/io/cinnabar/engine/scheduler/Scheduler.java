@@ -1,7 +1,7 @@
 package io.cinnabar.engine.scheduler;
 
 /** Runs each operation once, after the earlier operations that conflict with it and after its other dependencies. */
-sealed interface Scheduler permits SequentialScheduler, EarlyScheduler, LateScheduler {
+sealed interface Scheduler permits SequentialScheduler, EarlyScheduler, LateScheduler, ChainScheduler {
     /** Takes over a non-empty batch. Called on core, in dispatch order. */
     void schedule(Batch batch);
 

@@ -50,6 +50,11 @@ abstract class Worker {
         return true;
     }
 
+    /** Returns whether the task is submitted or running. It then calls {@link #hasWork} again before it ends. */
+    final boolean isAwake() {
+        return flags.getVolatile(IS_SUBMITTED) != 0;
+    }
+
     private void runQuantum() {
         if (!memory.enter()) {
             return;

@@ -180,7 +180,7 @@ final class RecordIndex {
     }
 
     private static int getTag(long hash) {
-        return 1 + (((int) hash & 0xFFFF) * 255 >>> 16);
+        return 1 + ((((int) hash & 0xFFFF) * 255) >>> 16);
     }
 
     private static long hashRecord(PartBuffer records, int record) {

@@ -20,8 +20,9 @@ import org.junit.jupiter.api.Test;
 class ExecutionScenarioTests {
     @ForEachClusterSize
     void checkpointBehindABlockedWorkerIsTheStateAtItsIndex(int replicaCount) {
-        for (int seed = 0; seed < 12; seed++) {
-            SchedulerKind scheduler = seed % 2 == 0 ? SchedulerKind.EARLY : SchedulerKind.LATE;
+        for (int seed = 0; seed < 18; seed++) {
+            SchedulerKind scheduler =
+                    seed >= 12 ? SchedulerKind.CHAIN : seed % 2 == 0 ? SchedulerKind.EARLY : SchedulerKind.LATE;
             TestProfile profile = new TestProfile().setScheduler(scheduler, 3).setCheckpointMillis(60_000);
             try (Scenario scenario = new Scenario(replicaCount, profile, seed)) {
                 SimulatedMachine follower = scenario.listFollowers().getFirst();
@@ -45,7 +46,9 @@ class ExecutionScenarioTests {
             for (SimulatedMachine machine : scenario.getMachines()) {
                 machine.kill();
                 machine.setProfile(new TestProfile()
-                        .setScheduler(SchedulerKind.values()[machine.getId() % 3], machine.getId())
+                        .setScheduler(
+                                SchedulerKind.values()[machine.getId() % SchedulerKind.values().length],
+                                machine.getId())
                         .build());
             }
             scenario.startAll();
