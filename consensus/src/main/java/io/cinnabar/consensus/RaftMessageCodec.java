@@ -13,6 +13,7 @@ import io.cinnabar.consensus.RaftMessage.VoteRequest;
 import io.cinnabar.consensus.RaftMessage.VoteResponse;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.storage.LogEntry;
 import java.util.List;
@@ -20,7 +21,7 @@ import java.util.List;
 /** Encodes a {@link RaftMessage} as {@code u8 version, u8 type}, then the record's components in order. */
 public final class RaftMessageCodec {
     private static final int VERSION = 1;
-    private static final int APPEND_HEADER_BYTES = 2 + 8 * Long.BYTES + Integer.BYTES;
+
     private static final Type[] TYPES = Type.values();
     private static final VotePhase[] VOTE_PHASES = VotePhase.values();
     private static final VotingState[] VOTING_STATES = VotingState.values();
@@ -42,25 +43,27 @@ public final class RaftMessageCodec {
     private RaftMessageCodec() {}
 
     public static byte[] encode(RaftMessage message) {
-        ByteWriter writer = new ByteWriter(getMaxEncodedLength(message));
-        encode(message, writer);
-        return writer.finish();
+        return Bytes.concatenate(encodeParts(message, new ByteWriter()));
     }
 
-    /** Returns an upper bound that is exact for an {@link AppendRequest}, so that its entries are copied once. */
-    public static int getMaxEncodedLength(RaftMessage message) {
-        int length = APPEND_HEADER_BYTES;
-        if (message instanceof AppendRequest request) {
-            for (LogEntry entry : request.entries()) {
-                length += entry.getEncodedLength();
-            }
+    /** Returns what {@code writer} holds and then the message, in parts that share the entries' payloads. */
+    public static byte[][] encodeParts(RaftMessage message, ByteWriter writer) {
+        encodeFields(message, writer);
+        List<LogEntry> entries = message instanceof AppendRequest request ? request.entries() : List.of();
+        byte[][] parts = new byte[1 + 2 * entries.size()][];
+        int partCount = 0;
+        parts[partCount++] = writer.finish();
+        for (LogEntry entry : entries) {
+            parts[partCount++] =
+                    entry.encodeHeader(new ByteWriter(LogEntry.HEADER_BYTES)).finish();
+            parts[partCount++] = entry.payload();
         }
-        return length;
+        return parts;
     }
 
-    public static void encode(RaftMessage message, ByteWriter writer) {
+    private static void encodeFields(RaftMessage message, ByteWriter writer) {
         switch (message) {
-            case AppendRequest request -> {
+            case AppendRequest request ->
                 writeHeader(writer, Type.APPEND_REQUEST, message)
                         .writeLong(request.round())
                         .writeLong(request.previousIndex())
@@ -70,10 +73,7 @@ public final class RaftMessageCodec {
                         .writeLong(request.joinIncarnation())
                         .writeLong(request.joinIndex())
                         .writeInt(request.entries().size());
-                for (LogEntry entry : request.entries()) {
-                    entry.encode(writer);
-                }
-            }
+
             case AppendResponse response ->
                 writeHeader(writer, Type.APPEND_RESPONSE, message)
                         .writeLong(response.incarnation())

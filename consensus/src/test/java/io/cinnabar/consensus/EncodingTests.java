@@ -37,7 +37,6 @@ class EncodingTests {
         byte[] bytes = RaftMessageCodec.encode(message);
 
         assertThat(RaftMessageCodec.decode(bytes)).usingRecursiveComparison().isEqualTo(message);
-        assertThat(bytes.length).isLessThanOrEqualTo(RaftMessageCodec.getMaxEncodedLength(message));
     }
 
     @ParameterizedTest

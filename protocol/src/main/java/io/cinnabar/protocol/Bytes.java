@@ -35,4 +35,20 @@ public final class Bytes {
     public static void putLong(byte[] array, int offset, long value) {
         LONG.set(array, offset, value);
     }
+
+    public static int sumLengths(byte[]... parts) {
+        int length = 0;
+        for (byte[] part : parts) {
+            length += part.length;
+        }
+        return length;
+    }
+
+    public static byte[] concatenate(byte[]... parts) {
+        ByteWriter writer = new ByteWriter(sumLengths(parts));
+        for (byte[] part : parts) {
+            writer.writeBytes(part);
+        }
+        return writer.finish();
+    }
 }

@@ -25,11 +25,16 @@ public record LogEntry(long index, long term, long logTime, EntryType type, byte
     }
 
     public void encode(ByteWriter writer) {
-        writer.writeLong(index)
+        encodeHeader(writer).writeBytes(payload);
+    }
+
+    /** Writes what precedes the payload. */
+    public ByteWriter encodeHeader(ByteWriter writer) {
+        return writer.writeLong(index)
                 .writeLong(term)
                 .writeLong(logTime)
                 .writeEnum(type)
-                .writeSizedBytes(payload);
+                .writeInt(payload.length);
     }
 
     public int getEncodedLength() {

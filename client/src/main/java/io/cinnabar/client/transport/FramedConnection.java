@@ -1,5 +1,6 @@
 package io.cinnabar.client.transport;
 
+import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.wire.ConnectionError;
 import io.cinnabar.protocol.wire.ConnectionException;
@@ -50,10 +51,7 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
     /** Appends a frame with the first {@code length} bytes of {@code payload}, and returns {@code target}. */
     public static ByteBuf encodeFrame(ByteBuf target, FrameType type, int frameId, byte[] payload, int length) {
-        return target.writeIntLE(length)
-                .writeByte(type.ordinal())
-                .writeIntLE(frameId)
-                .writeBytes(payload, 0, length);
+        return encodeHeader(target, type, frameId, length).writeBytes(payload, 0, length);
     }
 
     /** Returns the error that closed the connection, or null if there was none. */
@@ -76,24 +74,23 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
         return decoder.getBufferedBytes() + unsentBytes;
     }
 
-    public final void writeFrame(FrameType type, int frameId, byte[] payload) {
-        writeFrame(type, frameId, payload, payload.length);
+    /** Writes a frame whose payload is the concatenation of {@code parts}. */
+    public final void writeFrame(FrameType type, int frameId, byte[]... parts) {
+        ByteBuf target = beginFrame(type, frameId, Bytes.sumLengths(parts));
+        if (target != null) {
+            for (byte[] part : parts) {
+                target.writeBytes(part);
+            }
+            scheduleFlush();
+        }
     }
 
     /** Copies the first {@code length} bytes of {@code payload} to the output. Does nothing on a closed connection. */
-    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes unsentBytes.
     public final void writeFrame(FrameType type, int frameId, byte[] payload, int length) {
-        if (isClosing || !channel.isActive()) {
-            return;
-        }
-        int frameBytes = Frame.HEADER_BYTES + length;
-        encodeFrame(reserveOutput(frameBytes), type, frameId, payload, length);
-        unsentBytes += frameBytes;
-        if (!isFlushScheduled) {
-            isFlushScheduled = true;
-            if (!Transport.tryExecute(channel.eventLoop(), flushTask)) {
-                flush();
-            }
+        ByteBuf target = beginFrame(type, frameId, length);
+        if (target != null) {
+            target.writeBytes(payload, 0, length);
+            scheduleFlush();
         }
     }
 
@@ -180,6 +177,29 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
             }
         }
         return failure;
+    }
+
+    private static ByteBuf encodeHeader(ByteBuf target, FrameType type, int frameId, int length) {
+        return target.writeIntLE(length).writeByte(type.ordinal()).writeIntLE(frameId);
+    }
+
+    /** Returns the buffer that takes the frame's payload, or null if the connection is closed. */
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes unsentBytes.
+    private @Nullable ByteBuf beginFrame(FrameType type, int frameId, int length) {
+        if (isClosing || !channel.isActive()) {
+            return null;
+        }
+        unsentBytes += Frame.HEADER_BYTES + length;
+        return encodeHeader(reserveOutput(Frame.HEADER_BYTES + length), type, frameId, length);
+    }
+
+    private void scheduleFlush() {
+        if (!isFlushScheduled) {
+            isFlushScheduled = true;
+            if (!Transport.tryExecute(channel.eventLoop(), flushTask)) {
+                flush();
+            }
+        }
     }
 
     private ByteBuf reserveOutput(int frameBytes) {

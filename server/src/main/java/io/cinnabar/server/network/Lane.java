@@ -2,6 +2,7 @@ package io.cinnabar.server.network;
 
 import io.cinnabar.client.transport.Backoff;
 import io.cinnabar.client.transport.Transport;
+import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.wire.FrameType;
 import io.cinnabar.server.replica.PeerTransport;
 import io.netty.channel.Channel;
@@ -39,7 +40,7 @@ final class Lane {
     private final List<PeerConnection> connections = new ArrayList<>();
 
     /** Lanes connect moments apart. Messages for this one wait here while another is up, until a dial fails. */
-    private final List<byte[]> awaitingConnection = new ArrayList<>();
+    private final List<byte[][]> awaitingConnection = new ArrayList<>();
 
     /** The bytes of accepted messages that no connection has taken yet. */
     private final AtomicLong queuedBytes = new AtomicLong();
@@ -66,21 +67,22 @@ final class Lane {
         return sender != null;
     }
 
-    /** Thread-safe. Drops the message if the peer is disconnected or the queue is full. */
-    void send(byte[] message) {
-        if (message.length > PeerTransport.MAX_MESSAGE_BYTES) {
+    /** Thread-safe. Drops the message, which consists of {@code parts}, if the peer is disconnected or the queue is full. */
+    void send(byte[]... parts) {
+        int length = Bytes.sumLengths(parts);
+        if (length > PeerTransport.MAX_MESSAGE_BYTES) {
             throw new IllegalArgumentException(
-                    "message length=%d exceeds %d".formatted(message.length, PeerTransport.MAX_MESSAGE_BYTES));
+                    "message length=%d exceeds %d".formatted(length, PeerTransport.MAX_MESSAGE_BYTES));
         }
         PeerConnection connection = sender;
         if (connection == null && !peer.hasConnectedLane()) {
             return;
         }
         long unsentBytes = connection == null ? 0 : connection.getUnsentBytes();
-        if (queuedBytes.addAndGet(message.length) + unsentBytes
+        if (queuedBytes.addAndGet(length) + unsentBytes
                         > transport.getSettings().maxQueuedBytes()
-                || !Transport.tryExecute(eventLoop, () -> write(message))) {
-            queuedBytes.addAndGet(-message.length);
+                || !Transport.tryExecute(eventLoop, () -> write(parts))) {
+            queuedBytes.addAndGet(-length);
         }
     }
 
@@ -126,7 +128,7 @@ final class Lane {
     void handleDialFailure(@Nullable Throwable cause) {
         isDialPending = false;
         dialFailureCount++;
-        awaitingConnection.forEach(message -> queuedBytes.addAndGet(-message.length));
+        awaitingConnection.forEach(parts -> queuedBytes.addAndGet(-Bytes.sumLengths(parts)));
         awaitingConnection.clear();
         // A peer that is down is normal. Anything else is likely a wrong address or certificate, and is logged once.
         if (index == CONTROL_INDEX && cause != null && !(cause instanceof ConnectException)) {
@@ -144,14 +146,14 @@ final class Lane {
         scheduleDial();
     }
 
-    private void write(byte[] message) {
+    private void write(byte[][] parts) {
         PeerConnection connection = sender;
         if (connection == null) {
-            awaitingConnection.add(message);
+            awaitingConnection.add(parts);
             return;
         }
-        connection.writeFrame(FrameType.PEER_MESSAGE, 0, message);
-        queuedBytes.addAndGet(-message.length);
+        connection.writeFrame(FrameType.PEER_MESSAGE, 0, parts);
+        queuedBytes.addAndGet(-Bytes.sumLengths(parts));
     }
 
     private void closeConnectionsToOldProcess() {

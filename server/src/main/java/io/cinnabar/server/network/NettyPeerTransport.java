@@ -79,7 +79,12 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
 
     @Override
     public void sendControl(int peerId, byte[] message) {
-        getPeer(peerId).getLane(Lane.CONTROL_INDEX).send(message);
+        sendControlParts(peerId, message);
+    }
+
+    @Override
+    public void sendControlParts(int peerId, byte[]... parts) {
+        getPeer(peerId).getLane(Lane.CONTROL_INDEX).send(parts);
     }
 
     @Override

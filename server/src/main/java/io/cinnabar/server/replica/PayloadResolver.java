@@ -64,8 +64,8 @@ final class PayloadResolver {
     /** Answers a follower that lacks a payload, unless {@code entry} is null because it has left Raft's cache. */
     void sendPayload(int peerId, @Nullable LogEntry entry) {
         if (entry != null && entry.type() == EntryType.COMMANDS) {
-            ByteWriter message = new ByteWriter(1 + entry.payload().length).writeEnum(PeerMessageType.PAYLOAD);
-            transport.sendControl(peerId, message.writeBytes(entry.payload()).finish());
+            transport.sendControlParts(
+                    peerId, new ByteWriter(1).writeEnum(PeerMessageType.PAYLOAD).finish(), entry.payload());
         }
     }
 

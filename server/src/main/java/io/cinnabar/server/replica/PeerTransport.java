@@ -1,5 +1,7 @@
 package io.cinnabar.server.replica;
 
+import io.cinnabar.protocol.Bytes;
+
 /**
  * Sends messages to other replicas. Thread-safe and non-blocking; a message is dropped if the peer is disconnected or
  * its queue is full. The caller does not modify a message after sending it.
@@ -9,6 +11,11 @@ public interface PeerTransport {
 
     /** Sends on the control connection, which bulk traffic never delays. */
     void sendControl(int peerId, byte[] message);
+
+    /** Is {@link #sendControl} for the concatenation of {@code parts}, which a transport need not build on the heap. */
+    default void sendControlParts(int peerId, byte[]... parts) {
+        sendControl(peerId, Bytes.concatenate(parts));
+    }
 
     /** Is {@link #sendControl} to every replica but {@code senderId}. */
     default void broadcastControl(int senderId, int replicaCount, byte[] message) {

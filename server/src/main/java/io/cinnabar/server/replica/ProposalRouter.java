@@ -68,23 +68,23 @@ final class ProposalRouter {
 
     private void forward(int leaderId, EntryType type, byte[] payload) {
         boolean isShared = type == EntryType.COMMANDS && payload.length >= sharedPayloadBytes;
-        byte[] message = new ByteWriter(HEADER_BYTES + payload.length)
+        byte[] header = new ByteWriter(HEADER_BYTES)
                 .writeEnum(isShared ? PeerMessageType.SHARED_PROPOSAL : PeerMessageType.PROPOSAL)
                 .writeLong(raft.getTerm())
                 .writeLong(incarnation)
                 .writeLong(++sentCount)
                 .writeEnum(type)
-                .writeSizedBytes(payload)
+                .writeInt(payload.length)
                 .finish();
         if (isShared) {
             payloads.addPayload(payload);
             for (int peerId = 1; peerId <= replicaCount; peerId++) {
                 if (peerId != replicaId && peerId != leaderId) {
-                    transport.sendControl(peerId, message);
+                    transport.sendControlParts(peerId, header, payload);
                 }
             }
         }
-        transport.sendControl(leaderId, message);
+        transport.sendControlParts(leaderId, header, payload);
     }
 
     /** Decodes a peer's proposal on the calling thread, and returns the task that handles it on the core thread. */

@@ -99,9 +99,10 @@ final class RaftEffects implements RaftOutput {
     @Override
     public void send(int to, RaftMessage message) {
         RaftMessage sent = message instanceof AppendRequest request ? payloads.insertReferences(request) : message;
-        ByteWriter writer = new ByteWriter(1 + RaftMessageCodec.getMaxEncodedLength(sent));
-        RaftMessageCodec.encode(sent, writer.writeEnum(PeerMessageType.RAFT));
-        environment.transport().sendControl(to, writer.finish());
+        environment
+                .transport()
+                .sendControlParts(
+                        to, RaftMessageCodec.encodeParts(sent, new ByteWriter().writeEnum(PeerMessageType.RAFT)));
     }
 
     @Override
