@@ -30,6 +30,10 @@ public final class Timeline {
         return sum;
     }
 
+    public double getThroughput(Window window) {
+        return window.toRate(summarize(window).getThroughputCount());
+    }
+
     /** Returns the lowest throughput of any second in {@code window}, sliding by 100 ms, over the offered rate. */
     public double getWorstSecondShare(Window window) {
         long intervalCount = (window.endNanos() - window.startNanos()) / INTERVAL_NANOS;

@@ -48,6 +48,16 @@ public final class LoadSummary {
         return report.putAll(describeMix(sum));
     }
 
+    /** Compares an overloaded {@code window} with the rate of commands at saturation. */
+    public static Report describeOverload(Timeline timeline, Window window, double peakRate) {
+        Interval sum = timeline.summarize(window);
+        return new Report()
+                .put("peak_commands_per_second", Math.round(peakRate))
+                .put("peak_share", timeline.getThroughput(window) / Math.max(1, peakRate))
+                .put("completed_share", window.toRate(sum.getCompletedCount()) / window.offeredRate())
+                .put("refusal_p99_ms", sum.getPercentileMillis(Latency.FAILED_COMMAND, 99));
+    }
+
     /** Describes the achieved skew, given the busiest departures' command counts in descending order. */
     public static Report describeSkew(List<Long> topCounts, long totalCount) {
         Report report = new Report();

@@ -31,6 +31,7 @@ public record ShardResult(
         Map<Long, Interval.Encoded> intervals) {
     public static final int VERSION = 1;
     public static final int TOP_DEPARTURE_COUNT = 100;
+    public static final String OVERLOAD_SCENARIO = "overload";
     public static final String VIOLATION_COUNT = "violation_count";
     public static final String VERIFIED_BOOKINGS = "verified_bookings";
 
@@ -70,7 +71,14 @@ public record ShardResult(
         }
         Report report = Report.copyOf(first.fields);
         Window window = first.window.scaleRate(1 / first.loadShare);
-        if (!first.steps.isEmpty()) {
+        boolean isOverload = OVERLOAD_SCENARIO.equals(first.fields.get("scenario"));
+        if (isOverload && !first.steps.isEmpty()) {
+            double peakRate = first.steps.stream()
+                    .mapToDouble(step -> timeline.getThroughput(step.window()))
+                    .max()
+                    .orElseThrow();
+            report.putAll(LoadSummary.describeOverload(timeline, window, peakRate));
+        } else if (!first.steps.isEmpty()) {
             List<RateStep> steps = first.steps.stream()
                     .map(step -> step.scaleRates(1 / first.loadShare))
                     .toList();
@@ -78,7 +86,7 @@ public record ShardResult(
             report.putAll(RateStep.describeSearch(steps, best, timeline));
             window = best.window();
         }
-        return report.putAll(LoadSummary.describeWindow(timeline, window, false))
+        return report.putAll(LoadSummary.describeWindow(timeline, window, isOverload))
                 .putAll(mergeSkew(shards))
                 .putValue(
                         Report.VERIFIED,

@@ -2,11 +2,11 @@ package io.cinnabar.benchmark.scenario;
 
 import io.cinnabar.benchmark.load.LoadGenerator;
 import io.cinnabar.benchmark.metrics.EpochClock;
-import io.cinnabar.benchmark.metrics.Interval;
 import io.cinnabar.benchmark.metrics.Latency;
 import io.cinnabar.benchmark.metrics.Timeline;
 import io.cinnabar.benchmark.metrics.Window;
-import io.cinnabar.benchmark.report.Report;
+import io.cinnabar.benchmark.report.LoadSummary;
+import io.cinnabar.benchmark.report.ShardResult;
 import io.cinnabar.benchmark.workload.GeneratedTimetable;
 import io.cinnabar.benchmark.workload.Workload;
 import io.cinnabar.benchmark.workload.WorkloadSettings;
@@ -20,13 +20,14 @@ import java.time.Duration;
  */
 public record Overload(RateSearch saturationSearch, double factor, Duration duration) implements Scenario {
     private static final Duration RAMP_DURATION = Duration.ofSeconds(2);
+    private static final Duration FIXED_RATE_PAUSE = Duration.ofSeconds(8);
     private static final int LIGHT_TRAIN_COUNT = 20;
     private static final double LIGHT_RATE = 1000;
     private static final double MAX_PEAK_ERROR = 1.1;
 
     @Override
     public String getName() {
-        return "overload";
+        return ShardResult.OVERLOAD_SCENARIO;
     }
 
     @Override
@@ -36,55 +37,70 @@ public record Overload(RateSearch saturationSearch, double factor, Duration dura
 
     @Override
     public Measurement measure(BenchmarkRun run) {
-        Window saturation = saturationSearch.measure(run).window();
-        double peakRate = getThroughput(run, saturation);
+        Measurement saturation = saturationSearch.measure(run);
         run.getGenerator().drain();
         long residentBytesBefore = run.getResidentBytes();
+        Measurement overload = run.getSettings().workload().shardIndex() == 0
+                ? measureBesideLightClient(run, saturation)
+                : overloadCluster(run, saturation);
+        overload.fields().put("resident_bytes_before", residentBytesBefore);
+        return overload;
+    }
 
+    private Measurement measureBesideLightClient(BenchmarkRun run, Measurement saturation) {
         WorkloadSettings lightSettings =
                 WorkloadSettings.createStandard(run.getSettings().workload().seed() + 1);
         Workload light = new Workload(
                 GeneratedTimetable.generate("BENCH-LIGHT", LIGHT_TRAIN_COUNT, lightSettings), lightSettings, 1);
         run.loadDepartures(light);
         Timeline lightTimeline = new Timeline();
-        Window window;
+        Measurement overload;
         try (LoadGenerator lightGenerator =
                 new LoadGenerator(light, lightTimeline, _ -> run.getSystem().openSession(0))) {
             lightGenerator.setCommandRate(LIGHT_RATE);
-            window = offerRate(run, factor * peakRate);
-            // The search is bounded by latency. If the cluster did clearly more now, that was not saturation.
-            while (getThroughput(run, window) > MAX_PEAK_ERROR * peakRate) {
-                peakRate = getThroughput(run, window);
-                window = offerRate(run, factor * peakRate);
-            }
-            run.setRate(0);
+            overload = overloadCluster(run, saturation);
             lightGenerator.drain();
         }
         Benchmark.verifyWorkload(run.getSystem(), light);
         light.getViolations().getMessages().forEach(run.getWorkload().getViolations()::add);
-
-        Interval sum = run.getTimeline().summarize(window);
-        Interval lightSum = lightTimeline.summarize(window);
-        Report fields = new Report()
-                .put("peak_commands_per_second", Math.round(peakRate))
-                .put("peak_share", getThroughput(run, window) / Math.max(1, peakRate))
-                .put("completed_share", window.toRate(sum.getCompletedCount()) / window.offeredRate())
-                .put("refusal_p99_ms", sum.getPercentileMillis(Latency.FAILED_COMMAND, 99))
-                .put("light_client_share", window.toRate(lightSum.getThroughputCount()) / LIGHT_RATE)
-                .put("light_client_p99_ms", lightSum.getPercentileMillis(Latency.COMMAND, 99))
-                .put("resident_bytes_before", residentBytesBefore);
-        return new Measurement(window, fields);
+        overload.fields()
+                .put("light_client_share", lightTimeline.getThroughput(overload.window()) / LIGHT_RATE)
+                .put(
+                        "light_client_p99_ms",
+                        lightTimeline.summarize(overload.window()).getPercentileMillis(Latency.COMMAND, 99));
+        return overload;
     }
 
-    private Window offerRate(BenchmarkRun run, double rate) {
+    private Measurement overloadCluster(BenchmarkRun run, Measurement saturation) {
+        Timeline timeline = run.getTimeline();
+        double peakRate = timeline.getThroughput(saturation.window());
+        Window window;
+        if (saturation.steps().isEmpty()) {
+            window = offerRate(run, factor * peakRate, EpochClock.getNanos());
+            // The search is bounded by latency. If the cluster did clearly more now, that was not saturation.
+            while (timeline.getThroughput(window) > MAX_PEAK_ERROR * peakRate) {
+                peakRate = timeline.getThroughput(window);
+                window = offerRate(run, factor * peakRate, EpochClock.getNanos());
+            }
+        } else {
+            // Shards must agree on the rate and the time, so the last fixed rate counts as saturation.
+            Window lastStep = saturation.steps().getLast().window();
+            peakRate = Math.max(peakRate, timeline.getThroughput(lastStep));
+            window = offerRate(
+                    run,
+                    factor * saturationSearch.fixedRates().getLast(),
+                    lastStep.endNanos() + FIXED_RATE_PAUSE.toNanos());
+        }
+        run.setRate(0);
+        return new Measurement(window, LoadSummary.describeOverload(timeline, window, peakRate), saturation.steps());
+    }
+
+    private Window offerRate(BenchmarkRun run, double rate, long rampStartNanos) {
+        EpochClock.sleepUntil(rampStartNanos);
         run.log("Offering %,.0f commands/s", rate);
         run.setRate(rate);
         run.getGenerator().setOverloadRate(rate);
-        long startNanos = EpochClock.getNanos() + RAMP_DURATION.toNanos();
+        long startNanos = rampStartNanos + RAMP_DURATION.toNanos();
         return run.waitForWindow(startNanos, startNanos + duration.toNanos());
-    }
-
-    private static double getThroughput(BenchmarkRun run, Window window) {
-        return window.toRate(run.getTimeline().summarize(window).getThroughputCount());
     }
 }
