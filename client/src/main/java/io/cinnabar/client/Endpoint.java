@@ -57,6 +57,10 @@ final class Endpoint {
     State state = State.DISCONNECTED;
     long stateEndNanos;
     int consecutiveFailureCount;
+
+    /** Whether the latest answer was a refusal for overload. */
+    boolean isOverloaded;
+
     ReplicaLoad load = ReplicaLoad.IDLE_FOLLOWER;
 
     /** Null while connected, and until the first connection has failed. */
@@ -102,17 +106,21 @@ final class Endpoint {
 
     /** Follows a refusal for overload, after its attempt has been removed. */
     void shrinkWindow() {
-        windowBytes = Math.max(MIN_WINDOW_BYTES, Math.min(windowBytes, inFlightBytes));
+        // Repeated refusals mean that many clients compete, and each then probes with a single frame.
+        long minBytes = Math.max(1, MIN_WINDOW_BYTES >> Math.min(Integer.SIZE, 2 * consecutiveFailureCount));
+        windowBytes = Math.max(minBytes, Math.min(windowBytes, inFlightBytes));
     }
 
     void recordResults(Attempt attempt, long nowNanos) {
         consecutiveFailureCount = 0;
+        isOverloaded = false;
         long sampleNanos = nowNanos - attempt.sendNanos();
         // One sample stands for all the time in which the replica was not used.
         latencyNanos += (sampleNanos - latencyNanos) / (nowNanos >= latencyExpiryNanos ? 1 : LATENCY_SAMPLE_COUNT);
         latencyExpiryNanos = nowNanos + MAX_LATENCY_AGE_NANOS;
+        int byteCount = attempt.batch().payload.length;
         windowBytes = Math.min(
-                Frame.MAX_IN_FLIGHT_BYTES, windowBytes + 1 + attempt.batch().payload.length / WINDOW_GROWTH_DIVISOR);
+                Frame.MAX_IN_FLIGHT_BYTES, Math.max(windowBytes, byteCount) + 1 + byteCount / WINDOW_GROWTH_DIVISOR);
     }
 
     /**
@@ -129,7 +137,16 @@ final class Endpoint {
     }
 
     boolean canTake(Batch batch) {
-        return state == State.SERVING && hasCapacity() && (batch.attemptMask & (1L << index)) == 0;
+        return state == State.SERVING && hasCapacity() && !hasAttemptOf(batch);
+    }
+
+    /** Returns whether the replica works, but has no room for this client. */
+    boolean isBusy() {
+        return state == State.SERVING ? !hasCapacity() : state == State.SUSPENDED && isOverloaded;
+    }
+
+    boolean hasAttemptOf(Batch batch) {
+        return (batch.attemptMask & (1L << index)) != 0;
     }
 
     void enterState(State newState, long endNanos) {

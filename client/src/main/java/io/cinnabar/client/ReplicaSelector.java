@@ -70,12 +70,21 @@ final class ReplicaSelector {
     /** Takes the first available endpoint in the affinity order, unless the second is a much faster follower. */
     private @Nullable Endpoint chooseByAffinity(Batch batch, long nowNanos) {
         Endpoint first = findPreferred(batch, null);
+        if (first != null && first.load.isLeader() && hasBusyFollower(batch)) {
+            return null;
+        }
         Endpoint second = findPreferred(batch, first);
         boolean isSecondBetter = first != null
                 && second != null
                 && !second.load.isLeader()
                 && ALTERNATE_COST_FACTOR * second.estimateCost(nowNanos) < first.estimateCost(nowNanos);
         return isSecondBetter ? second : first;
+    }
+
+    /** Overload must not spill over to the leader, whose heartbeats share its network. */
+    private boolean hasBusyFollower(Batch batch) {
+        return endpoints.stream()
+                .anyMatch(endpoint -> !endpoint.load.isLeader() && endpoint.isBusy() && !endpoint.hasAttemptOf(batch));
     }
 
     private @Nullable Endpoint findPreferred(Batch batch, @Nullable Endpoint excluded) {

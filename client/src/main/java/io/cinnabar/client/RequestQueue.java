@@ -30,6 +30,7 @@ final class RequestQueue {
     private final long requestIdHigh;
     private long nextRequestIdLow;
     private List<Batch> sealed = new ArrayList<>();
+    private int maxInFlightCount;
     private int inFlightCount;
     private long inFlightBytes;
     private boolean isDrainScheduled;
@@ -39,11 +40,12 @@ final class RequestQueue {
     RequestQueue(ClientSettings settings, Runnable drainScheduler) {
         this.settings = settings;
         this.drainScheduler = drainScheduler;
+        this.maxInFlightCount = settings.maxInFlightRequests();
         this.backpressure = new CinnabarException(
                 Reason.BACKPRESSURE,
                 false,
                 null,
-                "reached maxInFlightRequests=%d or maxInFlightBytes=%d"
+                "reached maxInFlightRequests=%d, maxInFlightBytes=%d, or the limit for an overloaded cluster"
                         .formatted(settings.maxInFlightRequests(), settings.maxInFlightBytes()));
         UUID firstRequestId = UUID.randomUUID();
         requestIdHigh = firstRequestId.getMostSignificantBits();
@@ -100,6 +102,10 @@ final class RequestQueue {
         inFlightBytes -= byteCount;
     }
 
+    synchronized void setMaxInFlightCount(int count) {
+        maxInFlightCount = count;
+    }
+
     /** Refuses all further requests. */
     synchronized void close() {
         isClosed = true;
@@ -133,8 +139,7 @@ final class RequestQueue {
         if (isClosed) {
             return new CinnabarException(Reason.CLOSED, false, null, "the client is closed");
         }
-        boolean isFull =
-                inFlightCount >= settings.maxInFlightRequests() || inFlightBytes >= settings.maxInFlightBytes();
+        boolean isFull = inFlightCount >= maxInFlightCount || inFlightBytes >= settings.maxInFlightBytes();
         return isFull ? backpressure : null;
     }
 

@@ -37,6 +37,7 @@ final class Router {
     private final Membership membership;
     private final ReplicaSelector selector;
     private final AttemptTimeout attemptTimeout;
+    private final BacklogLimit backlogLimit;
     private final FramePacer pacer = new FramePacer();
     private final LogClock logClock = new LogClock();
     private final TreeSet<Batch> unfinished = new TreeSet<>();
@@ -55,6 +56,7 @@ final class Router {
         this.queue = queue;
         this.membership = new Membership(settings, random);
         this.selector = new ReplicaSelector(membership.getEndpoints(), affinitySeed, random);
+        this.backlogLimit = new BacklogLimit(settings.maxInFlightRequests());
         this.attemptTimeout = new AttemptTimeout(settings);
     }
 
@@ -121,12 +123,17 @@ final class Router {
                 handleStateEnd(endpoint, nowNanos);
             }
         }
+        shedLateBatches(nowNanos);
         while (!awaitingReplica.isEmpty() && trySend(awaitingReplica.first(), nowNanos)) {
             awaitingReplica.pollFirst();
         }
         Failure permanentFailure = membership.findPermanentFailure();
         while (permanentFailure != null && !(awaitingReplica.isEmpty() && awaitingHandshake.isEmpty())) {
             fail((awaitingReplica.isEmpty() ? awaitingHandshake : awaitingReplica).first(), permanentFailure);
+        }
+        if (unfinished.isEmpty() && backlogLimit.isReduced()) {
+            backlogLimit.reset();
+            queue.setMaxInFlightCount(backlogLimit.getCount());
         }
         return computeNextDueNanos();
     }
@@ -135,6 +142,15 @@ final class Router {
     void close() {
         while (!unfinished.isEmpty()) {
             fail(unfinished.first(), new Failure(Reason.CLOSED, "the client is closed"));
+        }
+    }
+
+    /** An overloaded cluster should not spend its time on results that would come too late. */
+    private void shedLateBatches(long nowNanos) {
+        while (backlogLimit.isReduced()
+                && !awaitingReplica.isEmpty()
+                && awaitingReplica.first().expiryNanos - nowNanos < attemptTimeout.getNanos()) {
+            fail(awaitingReplica.first(), new Failure(Reason.BACKPRESSURE, "the cluster is overloaded"));
         }
     }
 
@@ -176,7 +192,8 @@ final class Router {
             Refusal refusal = reader.readEnum(Refusal.values());
             endpoint.removeAttempt(attempt);
             batch.recordRefusal(refusal);
-            if (refusal == Refusal.OVERLOADED || refusal == Refusal.DISK_FULL) {
+            endpoint.isOverloaded = refusal == Refusal.OVERLOADED;
+            if (endpoint.isOverloaded || refusal == Refusal.DISK_FULL) {
                 endpoint.shrinkWindow();
             }
             suspend(endpoint, nowNanos);
@@ -194,15 +211,22 @@ final class Router {
             logClock.observe(reader.readLong(), nowNanos);
             BitSet skipped = batch.findSkippedReads(reader);
             endpoint.removeAttempt(attempt);
-            endpoint.recordResults(attempt, nowNanos);
-            attemptTimeout.recordLatency(nowNanos - attempt.sendNanos());
-            pacer.recordResults(nowNanos - attempt.sendNanos(), endpoint.load.activeClientCount());
-            selector.recordLoad(endpoint.load, membership.getMembers().size(), nowNanos);
+            recordResults(endpoint, attempt, nowNanos);
             finishExcept(batch, skipped, nowNanos);
             batch.completeWithResults(reader);
         } else {
             throw new MalformedMessageException("frame type=%s does not answer type=%s".formatted(type, batch.type));
         }
+    }
+
+    private void recordResults(Endpoint endpoint, Attempt attempt, long nowNanos) {
+        long latencyNanos = nowNanos - attempt.sendNanos();
+        endpoint.recordResults(attempt, nowNanos);
+        attemptTimeout.recordLatency(latencyNanos);
+        pacer.recordResults(latencyNanos, endpoint.load.activeClientCount());
+        selector.recordLoad(endpoint.load, membership.getMembers().size(), nowNanos);
+        backlogLimit.recordResults(attempt.batch().getCount(), !awaitingReplica.isEmpty(), nowNanos);
+        queue.setMaxInFlightCount(backlogLimit.getCount());
     }
 
     private static List<InvalidRequest> decodeInvalidRequests(ByteReader reader, int requestCount) {

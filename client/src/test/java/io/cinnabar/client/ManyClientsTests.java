@@ -56,6 +56,16 @@ final class ManyClientsTests {
     }
 
     @Test
+    void overloadDoesNotSpillOverToTheLeader() {
+        fixture.announceLoad(200);
+        exchangeRequest(fixture, NORMAL_MILLIS);
+        fixture.submit(true);
+        fixture.refuse(fixture.takeRequest(), Refusal.OVERLOADED);
+        fixture.refuse(fixture.takeRequest(), Refusal.OVERLOADED);
+        assertThat(fixture.requests).isEmpty();
+    }
+
+    @Test
     void frameIntervalFollowsLastingLatencyButNotOneStall() {
         fixture.announceLoad(96);
         findUsualReplicaId(fixture, NORMAL_MILLIS);

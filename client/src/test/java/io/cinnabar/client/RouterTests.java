@@ -180,6 +180,27 @@ final class RouterTests {
     }
 
     @Test
+    void lastingOverloadRefusesTheExcessAtOnceButNotALaterBurst() {
+        for (int index = 0; index < 4 * Frame.MAX_IN_FLIGHT_COUNT; index++) {
+            fixture.enqueue(true);
+        }
+        fixture.submit(true);
+        for (int index = 0; index < 12; index++) {
+            fixture.passMillis(100);
+            fixture.answer(fixture.takeRequest(), ResultCode.EXECUTED);
+        }
+        assertFailure(fixture.submit(true), Reason.BACKPRESSURE, false);
+
+        while (!fixture.requests.isEmpty()) {
+            fixture.answer(fixture.takeRequest(), ResultCode.EXECUTED);
+            fixture.recoverEndpoints();
+        }
+        for (int index = 0; index < Frame.MAX_IN_FLIGHT_COUNT; index++) {
+            assertThat(fixture.enqueue(true)).isNotDone();
+        }
+    }
+
+    @Test
     void everyCommandEndsAndNoneThatMayBeAppliedIsReportedAsNotApplied() {
         Set<String> outcomes = new HashSet<>();
         for (int seed = 0; seed < 3000; seed++) {

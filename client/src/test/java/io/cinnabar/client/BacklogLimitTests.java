@@ -1,0 +1,40 @@
+package io.cinnabar.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+final class BacklogLimitTests {
+    private static final int MAX_COUNT = 100_000;
+    private static final long STEP_NANOS = BacklogLimit.PERIOD_NANOS / 10;
+
+    private final BacklogLimit limit = new BacklogLimit(MAX_COUNT);
+    private long nowNanos;
+
+    @Test
+    void standingBacklogLimitsRequestsToOnePeriodOfResultsUntilItEnds() {
+        recordSteps(30, 1000, true);
+        assertThat(limit.getCount()).isEqualTo(10_000);
+        recordSteps(20, 1, true);
+        assertThat(limit.getCount()).isEqualTo(BacklogLimit.MIN_COUNT);
+        recordSteps(60, 1, false);
+        assertThat(limit.isReduced()).isFalse();
+    }
+
+    @Test
+    void backlogOfAnOutageDoesNotLowerTheLimit() {
+        recordSteps(10, 1000, false);
+        nowNanos += 6 * BacklogLimit.PERIOD_NANOS;
+        recordSteps(9, 1000, true);
+        assertThat(limit.isReduced()).isFalse();
+        recordSteps(2, 1000, false);
+        assertThat(limit.isReduced()).isFalse();
+    }
+
+    private void recordSteps(int stepCount, int requestCount, boolean hasBacklog) {
+        for (int step = 0; step < stepCount; step++) {
+            nowNanos += STEP_NANOS;
+            limit.recordResults(requestCount, hasBacklog, nowNanos);
+        }
+    }
+}
