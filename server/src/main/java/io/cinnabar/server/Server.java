@@ -60,7 +60,7 @@ public final class Server implements AutoCloseable {
             ReplicaThreads threads =
                     new ReplicaThreads(configuration.settings().engine().workerCount(), this::onTaskFailure);
             closeActions.add(threads::close);
-            Executor background = threads.getExecutors().background();
+            Executor background = threads.getBackground();
             FileSystem fileSystem = new DiskFileSystem(configuration.dataDirectory(), new SpaceReclaimer()::tryReclaim);
             // The disk and the network stack each take about a tenth of a second to start, so they start together.
             CompletableFuture<ReplicaStorage> openingStorage = CompletableFuture.supplyAsync(
@@ -89,7 +89,7 @@ public final class Server implements AutoCloseable {
                     stateMachines,
                     fileSystem,
                     transport,
-                    threads.getExecutors(),
+                    threads.startExecutors(transport.getControlExecutor()),
                     System::nanoTime,
                     System::currentTimeMillis,
                     runtime.getUptime(),

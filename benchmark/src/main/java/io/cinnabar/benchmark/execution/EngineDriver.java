@@ -34,7 +34,7 @@ final class EngineDriver implements AutoCloseable {
     EngineDriver(SchedulerKind scheduler, int workerCount) {
         settings = EngineSettings.DEFAULT.withScheduler(scheduler, workerCount);
         threads = new ReplicaThreads(workerCount, (_, cause) -> failure.completeExceptionally(cause));
-        ReplicaExecutors executors = threads.getExecutors();
+        ReplicaExecutors executors = threads.startExecutors(threads.startSerialExecutor("core"));
         core = executors.core();
         engine = new Engine(
                 InventoryStateMachine::create,

@@ -9,8 +9,10 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -20,6 +22,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
@@ -44,9 +47,18 @@ public final class Transport {
     /** Creates daemon threads, each of which starts on its first task. */
     public static EventLoopGroup createEventLoops(String name, int threadCount) {
         return new MultiThreadIoEventLoopGroup(
-                threadCount,
+                threadCount, new DefaultThreadFactory(name, true), createIoHandlerFactory());
+    }
+
+    /** Creates one loop that polls its channels every millisecond, even if its queue of tasks is never empty. */
+    public static EventLoop createSharedEventLoop(String name) {
+        return new SingleThreadIoEventLoop(
+                null,
                 new DefaultThreadFactory(name, true),
-                HAS_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                createIoHandlerFactory(),
+                /* maxPendingTasks= */ Integer.MAX_VALUE,
+                RejectedExecutionHandlers.reject(),
+                /* maxTaskProcessingQuantumMs= */ 1);
     }
 
     /** Closes the channels of {@code eventLoops} and waits for its threads, unless called on one of them. */
@@ -120,5 +132,9 @@ public final class Transport {
         if (serverChannel != null && serverChannel.isOpen()) {
             serverChannel.close().awaitUninterruptibly();
         }
+    }
+
+    private static IoHandlerFactory createIoHandlerFactory() {
+        return HAS_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 }

@@ -11,6 +11,7 @@ import io.cinnabar.server.replica.PeerTransport;
 import io.cinnabar.server.security.ServerSecurity;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -18,13 +19,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Connects a replica to each peer by one control lane and {@link #BULK_LANE_COUNT} bulk lanes. Control lanes have
- * threads of their own, so that neither the bytes nor the encryption of a state transfer delays a commit.
+ * a thread of their own, so that neither the bytes nor the encryption of a state transfer delays a commit.
  */
 public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     /** Part of the protocol: both sides must have the same lanes. */
@@ -34,7 +36,7 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     private final int replicaId;
     private final ServerSecurity security;
     private final PeerSettings settings;
-    private final EventLoopGroup controlLoops;
+    private final EventLoop controlLoop;
     private final EventLoopGroup bulkLoops;
     private final Map<Integer, Peer> peers = new HashMap<>();
     private final long processId = ThreadLocalRandom.current().nextLong() ^ System.currentTimeMillis();
@@ -55,11 +57,11 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
         this.replicaId = replicaId;
         this.security = security;
         this.settings = settings;
-        this.controlLoops = Transport.createEventLoops("peer-control", settings.controlThreadCount());
+        this.controlLoop = Transport.createSharedEventLoop("core");
         this.bulkLoops = Transport.createEventLoops("peer-bulk", settings.bulkThreadCount());
         for (int peerId = 1; peerId <= configuration.getReplicaCount(); peerId++) {
             if (peerId != replicaId) {
-                peers.put(peerId, new Peer(this, peerId, configuration.getAddress(peerId), controlLoops, bulkLoops));
+                peers.put(peerId, new Peer(this, peerId, configuration.getAddress(peerId), controlLoop, bulkLoops));
             }
         }
     }
@@ -75,6 +77,14 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
                     }
                 });
         peers.values().forEach(Peer::start);
+    }
+
+    /**
+     * Returns the thread of the control lanes. Running the replica's core on it saves two wake-ups for each message.
+     * Tasks that arrive after {@link #close} are dropped.
+     */
+    public Executor getControlExecutor() {
+        return task -> Transport.tryExecute(controlLoop, task);
     }
 
     @Override
@@ -97,7 +107,7 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
         isClosed = true;
         Transport.stopListening(serverChannel);
         Transport.shutDown(bulkLoops);
-        Transport.shutDown(controlLoops);
+        Transport.shutDown(controlLoop);
     }
 
     /** Returns the address that each replica last announced, or else its configured one. Element 0 is replica 1. */

@@ -1,6 +1,7 @@
 package io.cinnabar.server.network;
 
 import io.cinnabar.server.config.ReplicaAddress;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -20,14 +21,13 @@ final class Peer {
             NettyPeerTransport transport,
             int id,
             ReplicaAddress address,
-            EventLoopGroup controlLoops,
+            EventLoop controlLoop,
             EventLoopGroup bulkLoops) {
         this.id = id;
         this.address = address;
         proxyAddress = transport.getSettings().dialAddresses().get(id);
         for (int index = 0; index <= NettyPeerTransport.BULK_LANE_COUNT; index++) {
-            lanes.add(
-                    new Lane(transport, this, index, (index == Lane.CONTROL_INDEX ? controlLoops : bulkLoops).next()));
+            lanes.add(new Lane(transport, this, index, index == Lane.CONTROL_INDEX ? controlLoop : bulkLoops.next()));
         }
     }
 

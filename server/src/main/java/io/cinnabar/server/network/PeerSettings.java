@@ -12,13 +12,11 @@ import java.util.Map;
  * @param dialAddresses by replica id, where to dial a peer instead of at its own peer port, as through a proxy
  */
 public record PeerSettings(
-        int controlThreadCount,
         int bulkThreadCount,
         int maxQueuedBytes,
         Duration silenceTimeout,
         Map<Integer, InetSocketAddress> dialAddresses) {
     public static final PeerSettings DEFAULT = new PeerSettings(
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2),
             Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8),
             32 * 1024 * 1024,
             Duration.ofSeconds(3),
@@ -29,6 +27,6 @@ public record PeerSettings(
     }
 
     public PeerSettings withDialAddresses(Map<Integer, InetSocketAddress> addresses) {
-        return new PeerSettings(controlThreadCount, bulkThreadCount, maxQueuedBytes, silenceTimeout, addresses);
+        return new PeerSettings(bulkThreadCount, maxQueuedBytes, silenceTimeout, addresses);
     }
 }

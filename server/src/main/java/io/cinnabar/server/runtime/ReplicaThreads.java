@@ -29,7 +29,7 @@ public final class ReplicaThreads implements AutoCloseable {
     private final Thread.UncaughtExceptionHandler failureHandler;
     private final List<SerialExecutor> serialExecutors = new ArrayList<>();
     private final ThreadPoolExecutor background;
-    private final ReplicaExecutors executors;
+    private final int workerCount;
     private volatile LongSupplier expectedCopyBytes = () -> 0;
     private volatile boolean isClosed;
 
@@ -43,19 +43,24 @@ public final class ReplicaThreads implements AutoCloseable {
                 new LinkedBlockingQueue<>(),
                 createFactory("background-"),
                 new ThreadPoolExecutor.DiscardPolicy());
-        executors = new ReplicaExecutors(
-                startSerialExecutor("core"),
+        this.workerCount = workerCount;
+        createFactory("prefault-").newThread(this::prefaultState).start();
+    }
+
+    public Executor getBackground() {
+        return background;
+    }
+
+    /** Starts the serial executors. The core's tasks run on {@code coreThread}, which the caller must stop first. */
+    public ReplicaExecutors startExecutors(Executor coreThread) {
+        return new ReplicaExecutors(
+                new FailStopExecutor(coreThread, failureHandler),
                 startSerialExecutor("log"),
                 startSerialExecutor("metadata"),
                 IntStream.range(0, workerCount)
                         .mapToObj(index -> startSerialExecutor("worker-" + index))
                         .toList(),
                 background);
-        createFactory("prefault-").newThread(this::prefaultState).start();
-    }
-
-    public ReplicaExecutors getExecutors() {
-        return executors;
     }
 
     /** Keeps that many more bytes prefaulted, for the burst of copies that follows a snapshot. */
@@ -96,7 +101,8 @@ public final class ReplicaThreads implements AutoCloseable {
         }
     }
 
-    private Executor startSerialExecutor(String name) {
+    /** Starts a thread that runs tasks in order until {@link #close}. */
+    public Executor startSerialExecutor(String name) {
         SerialExecutor executor = new SerialExecutor(name, failureHandler);
         serialExecutors.add(executor);
         return executor;

@@ -58,7 +58,7 @@ final class PeerTransportTests {
                 replicas.get(senderId - 1).transport().sendControl(receiverId, message);
                 replicas.get(senderId - 1).transport().sendBulk(receiverId, random.nextInt(), message);
                 RecordingListener listener = replicas.get(receiverId - 1).listener();
-                assertDelivery(listener.controlMessages.take(), senderId, message, "peer-control");
+                assertDelivery(listener.controlMessages.take(), senderId, message, "core");
                 assertDelivery(listener.bulkMessages.take(), senderId, message, "peer-bulk");
             }
         }
@@ -162,7 +162,7 @@ final class PeerTransportTests {
     }
 
     private static PeerSettings createSettings(int maxQueuedBytes, Duration silenceTimeout) {
-        return new PeerSettings(1, 1, maxQueuedBytes, silenceTimeout, Map.of());
+        return new PeerSettings(1, maxQueuedBytes, silenceTimeout, Map.of());
     }
 
     private List<Replica> startReplicas(boolean useTls) throws IOException {
