@@ -20,7 +20,8 @@ public final class NativeHeap {
         SHORT
     }
 
-    private static final int ARENA_COUNT = 32;
+    private static final int ARENA_BITS = 5;
+    private static final int ARENA_COUNT = 1 << ARENA_BITS;
 
     private final PageAllocator pages = new PageAllocator();
     private final Arena[] arenas = new Arena[Lifetime.values().length * ARENA_COUNT];
@@ -73,7 +74,9 @@ public final class NativeHeap {
     }
 
     private Arena getArena(long ownerKey, Lifetime lifetime) {
-        // A sweep's segments share their lowest bits.
-        return arenas[lifetime.ordinal() * ARENA_COUNT + (Long.hashCode(ownerKey) & (ARENA_COUNT - 1))];
+        // A sweep's segments share their lowest bits, and a transfer's their highest. A checkpoint frees copies in key
+        // order, so choosing by the highest bits empties one arena after another for the copies that are still to come.
+        int hash = lifetime == Lifetime.LONG ? Long.hashCode(ownerKey) : (int) (ownerKey >>> (Long.SIZE - ARENA_BITS));
+        return arenas[lifetime.ordinal() * ARENA_COUNT + (hash & (ARENA_COUNT - 1))];
     }
 }
