@@ -189,7 +189,7 @@ class EndToEndTests {
     @Test
     void smallerCoachConflictsWithASoldSeat() throws IOException {
         succeed("buy 10@ --seats 2/72");
-        Path compositions = Files.writeString(directory.resolve("compositions.csv"), "train,coach,layout\n10,2,first");
+        Path compositions = Files.writeString(directory.resolve("compositions.csv"), "train,coach,layout\n*,2,first");
         assertThat(importFeed(TRAIN_10 + TRAIN_20, "--compositions " + compositions)
                         .assertExitCode(ExitCodes.REJECTED)
                         .getText("/differences/0/conflicts/0/reason"))

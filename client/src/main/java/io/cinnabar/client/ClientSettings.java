@@ -81,7 +81,7 @@ public record ClientSettings(
                 String value = properties.getProperty(key).strip();
                 switch (key) {
                     case "addresses" -> builder.addresses(List.of(value.split("\\s*,\\s*")));
-                    case "cluster-id" -> builder.clusterId(UUID.fromString(value));
+                    case "cluster-id" -> builder.clusterId(parseClusterId(value));
                     case "certificate-authority" -> builder.certificateAuthority(file.resolveSibling(value));
                     case "token" -> builder.token(value);
                     case "request-timeout-millis" -> builder.requestTimeout(Duration.ofMillis(Long.parseLong(value)));
@@ -91,6 +91,14 @@ public record ClientSettings(
             return builder.build();
         } catch (IllegalArgumentException invalid) {
             throw new IllegalArgumentException(file + ": " + invalid.getMessage(), invalid);
+        }
+    }
+
+    private static UUID parseClusterId(String value) {
+        try {
+            return UUID.fromString(value);
+        } catch (IllegalArgumentException invalid) {
+            throw new IllegalArgumentException("cluster-id='%s' is not a UUID".formatted(value), invalid);
         }
     }
 

@@ -39,7 +39,8 @@ public final class ReplicaReplacer {
             String content = Files.readString(file);
             if (content.contains(cluster.clusterId().toString())) {
                 String addresses = Matcher.quoteReplacement(cluster.formatAddresses());
-                PrivateFiles.writeFile(file, content.replaceAll("(?m)^(addresses|replicas)=.*$", "$1=" + addresses));
+                PrivateFiles.writeFile(
+                        file, content.replaceAll("(?m)^\\h*(addresses|replicas)\\h*[=:].*$", "$1=" + addresses));
             }
         }
     }

@@ -39,13 +39,16 @@ public record TokenEntry(String name, Role role, String hash) {
     }
 
     static List<TokenEntry> parseFile(String content) {
-        List<String> lines = content.lines().toList();
+        List<String> lines = content.lines().map(String::strip).toList();
         if (lines.isEmpty() || !lines.getFirst().equals(FILE_HEADER)) {
             throw new IllegalArgumentException("expected '%s' as line 1 of the tokens file".formatted(FILE_HEADER));
         }
         List<TokenEntry> entries = new ArrayList<>();
         for (int index = 1; index < lines.size(); index++) {
-            String[] fields = lines.get(index).split(" ", -1);
+            if (lines.get(index).isEmpty()) {
+                continue;
+            }
+            String[] fields = lines.get(index).split("\\s+", -1);
             if (fields.length != 3) {
                 throw new IllegalArgumentException(
                         "expected 'NAME ROLE HASH' as line %d of the tokens file".formatted(index + 1));

@@ -30,6 +30,13 @@ class CredentialFuzzTests {
     }
 
     @Test
+    void tokensFileMayHaveBlankLinesAndTrailingSpaces() {
+        List<TokenEntry> entries = List.of(new TokenEntry("sell", Role.SELL, TokenEntry.hashToken("a")));
+        assertThat(TokenEntry.parseFile(TokenEntry.formatFile(entries).replace("\n", " \r\n\n")))
+                .isEqualTo(entries);
+    }
+
+    @Test
     void mutatedCredentialIsLoadedOrRefused() throws IOException, GeneralSecurityException {
         Reloadable.Parser<Credential> parser = texts -> Credential.parse(texts.getFirst());
         String pem = CertificateAuthority.generate(new UUID(1, 2)).credential().encode();

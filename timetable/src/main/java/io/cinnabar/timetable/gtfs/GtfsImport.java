@@ -5,7 +5,6 @@ import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Stop;
 import io.cinnabar.timetable.csv.InputException;
-import io.cinnabar.timetable.csv.Location;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -20,7 +19,6 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Reads and validates a whole feed. It needs no cluster, and throws {@link InputException} for an unusable feed. */
 public final class GtfsImport {
@@ -48,10 +46,12 @@ public final class GtfsImport {
 
     private Timetable read(Feed feed) {
         ZoneId zone = readTimeZone(feed);
-        Stream.of("calendar.txt", "calendar_dates.txt", "frequencies.txt")
-                .filter(feed::isEmptyFile)
-                .forEach(fileName -> warnings.add(
-                        new Location(fileName, 1), "header", "", "is missing, so the file counts as absent"));
+        for (String fileName : List.of("calendar.txt", "calendar_dates.txt", "frequencies.txt")) {
+            if (feed.isEmptyFile(fileName)) {
+                throw new InputException(
+                        fileName + " is empty, as a failed export leaves it; delete it if the feed has no such rows");
+            }
+        }
         ServiceCalendar.checkValidity(feed, settings.dates(), warnings);
         TripReader tripReader = new TripReader(feed, warnings);
         scheduleRuns(tripReader.readRuns(settings), zone);
@@ -71,6 +71,8 @@ public final class GtfsImport {
         }
         Set<String> trains = new HashSet<>(tripReader.getTrainNumbers());
         scheduledRuns.forEach(scheduled -> trains.add(scheduled.id().getTrain()));
+        // Definitions are built on demand, so a train without coaches must fail here, before anything is sent.
+        scheduledRuns.forEach(this::getCoaches);
         settings.rollingStock()
                 .reportUnusedCompositions(
                         trains, (location, train) -> warnings.add(location, "train", train, "is not in the feed"));
@@ -170,6 +172,11 @@ public final class GtfsImport {
                 warnings.listMessages());
     }
 
+    private List<Coach> getCoaches(ScheduledRun scheduled) {
+        return settings.rollingStock()
+                .getCoaches(scheduled.id().getTrain(), scheduled.run().number());
+    }
+
     private DepartureDefinition createDefinition(ScheduledRun scheduled) {
         Run run = scheduled.run();
         Instant origin = scheduled.origin().plusSeconds(run.shiftSeconds());
@@ -188,7 +195,7 @@ public final class GtfsImport {
         return new DepartureDefinition(
                 scheduled.id(),
                 stops,
-                settings.rollingStock().getCoaches(scheduled.id().getTrain(), run.number()),
+                getCoaches(scheduled),
                 closeBefore == null
                         ? null
                         : origin.plusSeconds(findLastPickupSeconds(run.calls())).minus(closeBefore),

@@ -64,6 +64,7 @@ final class ServiceCalendar {
             }
         });
         Set<String> weeklyServices = Set.copyOf(services.keySet());
+        SimilarIds similarServices = new SimilarIds(CALENDAR_FILE, weeklyServices);
         Map<Map.Entry<String, LocalDate>, Integer> exceptions = new HashMap<>();
         feed.readOptionalFile(EXCEPTIONS_FILE, EXCEPTION_COLUMNS, row -> {
             String serviceId = row.requireText("service_id");
@@ -72,6 +73,7 @@ final class ServiceCalendar {
             BitSet days = services.computeIfAbsent(serviceId, _ -> new BitSet());
             if (dates.contains(date)) {
                 if (type == EXCEPTION_REMOVED && !weeklyServices.contains(serviceId)) {
+                    similarServices.requireNoSimilarId(row, "service_id");
                     warnings.add(
                             row.getLocation(),
                             "service_id",

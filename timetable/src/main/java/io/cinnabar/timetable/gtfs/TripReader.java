@@ -33,6 +33,7 @@ final class TripReader {
     private final Feed feed;
     private final Warnings warnings;
     private final Map<String, Trip> trips = new LinkedHashMap<>();
+    private final SimilarIds similarTrips = new SimilarIds("trips.txt", trips.keySet());
     private final Map<String, List<StopTime>> stopTimesByTrip = new HashMap<>();
     /** Only for trips in {@code frequencies.txt}. */
     private final Map<String, Set<Integer>> startTimesByTrip = new HashMap<>();
@@ -115,6 +116,7 @@ final class TripReader {
     private boolean isImported(CsvRow row, String tripId) {
         Trip trip = trips.get(tripId);
         if (trip == null) {
+            similarTrips.requireNoSimilarId(row, "trip_id");
             warnings.add(row.getLocation(), "trip_id", tripId, "is not in trips.txt, so the row is ignored");
         }
         return trip != null && !trip.days().isEmpty();

@@ -27,7 +27,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The coaches of each train. The user's files add to the built-in layouts and default composition, or replace them. */
+/** The coaches of each train. The user's layouts add to the built-in ones, and the compositions replace the default. */
 public final class RollingStock {
     private static final String ANY_TRAIN = "*";
     private static final int MAX_ROW_COUNT = 500_000;
@@ -52,8 +52,9 @@ public final class RollingStock {
         if (layoutsFile != null) {
             stock.readLayouts(layoutsFile.toString(), openFile(layoutsFile), encoding);
         }
-        stock.readCompositions("built-in compositions", openResource("compositions.csv"), UTF_8);
-        if (compositionsFile != null) {
+        if (compositionsFile == null) {
+            stock.readCompositions("built-in compositions", openResource("compositions.csv"), UTF_8);
+        } else {
             stock.readCompositions(compositionsFile.toString(), openFile(compositionsFile), encoding);
         }
         return stock;
@@ -65,7 +66,12 @@ public final class RollingStock {
         if (composition == null) {
             composition = compositions.getOrDefault(normalizeTrain(number), compositions.get(ANY_TRAIN));
         }
-        return requireNonNull(composition).coaches();
+        if (composition == null) {
+            throw new InputException(
+                    "the compositions have no row for train=%s; add its coaches, or rows for train '%s'"
+                            .formatted(InputException.quote(train), ANY_TRAIN));
+        }
+        return composition.coaches();
     }
 
     /** Reports each composition for a train that is not in {@code trains}, because a typo would select the default. */

@@ -130,14 +130,26 @@ class GtfsImportTests {
 
     @Test
     void warnsOfWhatMayHideOrInventADeparture() throws IOException {
-        feed.put("frequencies.txt", "")
-                .put("calendar_dates.txt", "service_id,date,exception_type\nDaily,20260216,2")
+        feed.put("calendar_dates.txt", "service_id,date,exception_type\nformer,20260216,2")
                 .putTrips("rail,daily,t1,10", "rail,dayly,t2,11");
         assertThat(String.join("\n", read(MONDAY, MONDAY).summary().warnings()))
-                .contains(
-                        "frequencies.txt line 1",
-                        "calendar_dates.txt line 2: service_id='Daily'",
-                        "trips.txt line 3: service_id='dayly'");
+                .contains("calendar_dates.txt line 2: service_id='former'", "trips.txt line 3: service_id='dayly'");
+    }
+
+    @Test
+    void refusesWhatWouldSellACancelledTrain() {
+        assertError(new FeedBuilder().put("calendar_dates.txt", ""), "calendar_dates.txt is empty");
+        for (String serviceId : List.of("7a", "499.0", "0499")) {
+            assertError(
+                    new FeedBuilder()
+                            .put(
+                                    "calendar.txt",
+                                    FeedBuilder.CALENDAR_HEADER
+                                            + "499,1,1,1,1,1,1,1,20260101,20261231\n7A,1,1,1,1,1,1,1,20260101,20261231")
+                            .put("calendar_dates.txt", "service_id,date,exception_type\n" + serviceId + ",20260216,2"),
+                    "calendar_dates.txt line 2: service_id='%s' is not in calendar.txt, which spells"
+                            .formatted(serviceId));
+        }
     }
 
     @Test

@@ -36,10 +36,12 @@ class RollingStockTests {
 
     @Test
     void prefersTheTrainThenItsNumberThenTheDefault() throws IOException {
-        RollingStock stock = load("small,2,,2,", "7,A,small\n7-0800,B,small\n99,C,sleeper");
+        RollingStock stock = load("small,2,,2,", "7,A,small\n7-0800,B,small\n99,C,sleeper\n*,D,first");
         assertThat(stock.getCoaches("7-0800", "7")).extracting(Coach::label).containsExactly("B");
         assertThat(stock.getCoaches("007-0900", "007")).extracting(Coach::label).containsExactly("A");
-        assertThat(stock.getCoaches("8", "8")).extracting(Coach::label).containsExactly("1", "2", "3", "4", "5", "6");
+        assertThat(stock.getCoaches("8", "8")).extracting(Coach::label).containsExactly("D");
+        assertThatThrownBy(() -> load("small,2,,2,", "7,A,small").getCoaches("8", "8"))
+                .hasMessageContaining("no row for train='8'");
         List<String> unusedTrains = new ArrayList<>();
         stock.reportUnusedCompositions(Set.of("007", "7-0800"), (_, train) -> unusedTrains.add(train));
         assertThat(unusedTrains).containsExactly("99");

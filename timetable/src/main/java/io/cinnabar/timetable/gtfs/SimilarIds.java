@@ -1,0 +1,43 @@
+package io.cinnabar.timetable.gtfs;
+
+import io.cinnabar.timetable.csv.CsvRow;
+import io.cinnabar.timetable.csv.InputException;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Tells a leftover row, which real feeds have, from a reference whose spelling has changed, as a spreadsheet turns 007
+ * into 7 and 499 into 499.0. Ignoring the latter would sell a cancelled train.
+ */
+final class SimilarIds {
+    private static final Pattern NUMBER_PADDING = Pattern.compile("^0+(?=\\d)|(?<=\\d)[.,]0+$");
+
+    private final String fileName;
+    private final Set<String> knownIds;
+    private final Map<String, String> knownIdsByFoldedId = new HashMap<>();
+
+    /** {@code knownIds} are those of {@code fileName}, and must be complete by the first check. */
+    SimilarIds(String fileName, Set<String> knownIds) {
+        this.fileName = fileName;
+        this.knownIds = knownIds;
+    }
+
+    /** Throws if the unknown id in {@code column} differs from a known one only in case or in the padding of a number. */
+    void requireNoSimilarId(CsvRow row, String column) {
+        if (knownIdsByFoldedId.isEmpty()) {
+            knownIds.forEach(id -> knownIdsByFoldedId.put(foldId(id), id));
+        }
+        String similarId = knownIdsByFoldedId.get(foldId(row.getText(column)));
+        if (similarId != null) {
+            throw row.createError(
+                    column, "is not in %s, which spells it %s".formatted(fileName, InputException.quote(similarId)));
+        }
+    }
+
+    private static String foldId(String id) {
+        return NUMBER_PADDING.matcher(id).replaceAll("").toLowerCase(Locale.ROOT);
+    }
+}
