@@ -39,6 +39,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Tests tagged "full" run only under bin/test with its full option. -->
     <excludedGroups>full</excludedGroups>
+    <!-- How many classes of integration tests run at a time. -->
+    <it.forkCount>1</it.forkCount>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:ReferenceEquality:OFF -XepOpt:NullAway:AnnotatedPackages=io.cinnabar -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine</errorprone.options>
   </properties>
 

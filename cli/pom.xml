@@ -76,6 +76,10 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>@${maven.multiModuleProjectDirectory}/bin/jvm.options -Xmx1g</argLine>
+          <forkCount>${it.forkCount}</forkCount>
+          <systemPropertyVariables>
+            <fork.name>fork-${surefire.forkNumber}</fork.name>
+          </systemPropertyVariables>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
         </configuration>
         <executions>

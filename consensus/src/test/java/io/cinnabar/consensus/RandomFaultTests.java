@@ -3,6 +3,8 @@ package io.cinnabar.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.consensus.RandomFaultRun.Profile;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,21 +34,21 @@ class RandomFaultTests {
     }
 
     private static void runSeeds(Profile profile, int firstSeed, int endSeed) {
-        long electionCount = 0;
-        long pullCount = 0;
-        long snapshotCount = 0;
-        for (int seed = firstSeed; seed < endSeed; seed++) {
+        LongAdder electionCount = new LongAdder();
+        LongAdder pullCount = new LongAdder();
+        LongAdder snapshotCount = new LongAdder();
+        IntStream.range(firstSeed, endSeed).parallel().forEach(seed -> {
             try {
                 TestCluster cluster = new RandomFaultRun(profile, seed).run();
-                electionCount += cluster.history.getElectionCount();
-                pullCount += cluster.pullCount;
-                snapshotCount += cluster.snapshotCount;
+                electionCount.add(cluster.history.getElectionCount());
+                pullCount.add(cluster.pullCount);
+                snapshotCount.add(cluster.snapshotCount);
             } catch (AssertionError | RuntimeException failure) {
                 throw new AssertionError("profile=%s seed=%d".formatted(profile, seed), failure);
             }
-        }
-        assertThat(electionCount).isGreaterThan(2L * (endSeed - firstSeed));
-        assertThat(pullCount).isPositive();
-        assertThat(snapshotCount).isPositive();
+        });
+        assertThat(electionCount.sum()).isGreaterThan(2L * (endSeed - firstSeed));
+        assertThat(pullCount.sum()).isPositive();
+        assertThat(snapshotCount.sum()).isPositive();
     }
 }

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -41,10 +42,10 @@ final class SchedulerEquivalenceTests {
     }
 
     private static void checkSeededInterleavings(SchedulerKind kind, int firstSeed, int endSeed) {
-        for (int seed = firstSeed; seed < endSeed; seed++) {
+        IntStream.range(firstSeed, endSeed).parallel().forEach(seed -> {
             EngineSettings settings = drawSettings(kind, new SplittableRandom(seed), 0);
             check(seed, new Script(seed, 150, 12), settings, new TaskRunner.Seeded(seed, settings.workerCount()));
-        }
+        });
     }
 
     private static void checkThreads(SchedulerKind kind, int firstSeed, int endSeed) {

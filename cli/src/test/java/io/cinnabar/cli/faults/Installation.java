@@ -13,13 +13,13 @@ final class Installation {
     static final int REPLICA_HEAP_BYTES = 256 << 20;
 
     private static final Path BUILD_DIRECTORY = Path.of(System.getProperty("basedir"), "target");
-    private static final Path HOME = BUILD_DIRECTORY.resolve("installation");
+    private static final Path HOME = BUILD_DIRECTORY.resolve("installation-" + System.getProperty("fork.name"));
 
     private static boolean isInstalled;
 
     private Installation() {}
 
-    /** Returns the launcher, which {@code LocalCluster} then uses too. All tests share it, and so its AOT cache. */
+    /** Returns the launcher, which {@code LocalCluster} then uses too. A fork's tests share its AOT cache. */
     static synchronized Path installLauncher() throws IOException {
         if (!isInstalled) {
             Directories.delete(HOME);

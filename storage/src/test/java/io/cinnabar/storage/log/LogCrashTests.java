@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -59,7 +60,7 @@ class LogCrashTests {
     }
 
     private static void runSeeds(int seedCount, LogSettings settings, int maxPayloadLength) {
-        for (long seed = 0; seed < seedCount; seed++) {
+        LongStream.range(0, seedCount).parallel().forEach(seed -> {
             Simulation simulation = new Simulation(seed, settings, maxPayloadLength);
             SplittableRandom random = simulation.fixture.random;
             for (int restartCount = 0; restartCount < 20; restartCount++) {
@@ -76,7 +77,7 @@ class LogCrashTests {
                     simulation.fixture.fileSystem.losePower();
                 }
             }
-        }
+        });
     }
 
     /** The entries above {@code base}. */

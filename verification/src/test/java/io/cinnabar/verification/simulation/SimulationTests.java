@@ -70,7 +70,7 @@ class SimulationTests {
 
     private static void checkSeeds(int seedCount) throws InterruptedException {
         SimulationRunner.Report report = SimulationRunner.runSeeds(
-                1, seedCount, Math.min(8, Runtime.getRuntime().availableProcessors()));
+                1, seedCount, Math.min(16, Runtime.getRuntime().availableProcessors()));
 
         assertThat(report.failures()).isEmpty();
         assertThat(report.seedCount()).isEqualTo(seedCount);
