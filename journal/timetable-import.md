@@ -45,7 +45,7 @@ With `-Xmx64m`, a 1 MB zip that expands to 1 GB is refused in 0.8 s, and an endl
 ## Timings
 
 Five replicas and the command shared one 32-core machine with other work (load average 40 to 60), so the figures are
-noisy. [The manual](../docs/cli.md#timings) has all commands.
+noisy. [The manual](../docs/performance.md) has all commands.
 
 The first load of 72,000 departures took 13.1 s and its repeat 4.6 s. The load kept 128 commands in flight, sized for the
 largest possible definition, and each round trip waits for a sync. The window is now sized by the timetable's own largest
