@@ -33,7 +33,7 @@ public class NativeHeapStress {
     private static boolean exerciseHeap(long marker) {
         long[] addresses = new long[BYTE_COUNTS.length];
         for (int index = 0; index < addresses.length; index++) {
-            addresses[index] = HEAP.allocate(OWNER_KEY, BYTE_COUNTS[index]);
+            addresses[index] = HEAP.allocate(OWNER_KEY, NativeHeap.Lifetime.LONG, BYTE_COUNTS[index]);
             UnsafeApi.putLong(addresses[index], marker);
             UnsafeApi.putLong(addresses[index] + BYTE_COUNTS[index] - Long.BYTES, marker);
         }
@@ -42,7 +42,7 @@ public class NativeHeapStress {
         for (int index = 0; index < addresses.length; index++) {
             isIntact &= UnsafeApi.getLong(addresses[index]) == marker
                     && UnsafeApi.getLong(addresses[index] + BYTE_COUNTS[index] - Long.BYTES) == marker;
-            HEAP.free(OWNER_KEY, addresses[index], BYTE_COUNTS[index]);
+            HEAP.free(OWNER_KEY, NativeHeap.Lifetime.LONG, addresses[index], BYTE_COUNTS[index]);
         }
         return isIntact;
     }
