@@ -12,7 +12,7 @@ import org.agrona.collections.IntArrayList;
  * A state machine whose every write and result depends on all that the request may read, so any reordering of
  * conflicting requests shows. The body of a request is an i64 tag.
  */
-class ChaoticMachine implements StateMachine {
+class ChaoticMachine extends StubStateMachine {
     static final int PART_COUNT = 10;
     static final int DETAILS_PART = 5;
     static final long DETAILS_PART_MASK = 0b11L << DETAILS_PART;
@@ -27,6 +27,7 @@ class ChaoticMachine implements StateMachine {
 
     /** {@code midCommandHook} gets a command's tag after the writes to its first segment. */
     ChaoticMachine(LongConsumer midCommandHook) {
+        super(PART_COUNT, DETAILS_PART_MASK);
         this.midCommandHook = midCommandHook;
     }
 
@@ -37,24 +38,6 @@ class ChaoticMachine implements StateMachine {
 
     static byte[] encodeRead(long... keysAndMasks) {
         return encode(false, 0, keysAndMasks);
-    }
-
-    @Override
-    public int getPartCount() {
-        return PART_COUNT;
-    }
-
-    @Override
-    public long getDetailsPartMask() {
-        return DETAILS_PART_MASK;
-    }
-
-    @Override
-    public void validate(byte[] array, int offset, boolean isCommand) {}
-
-    @Override
-    public boolean isAdministrative(byte[] array, int offset) {
-        return false;
     }
 
     @Override

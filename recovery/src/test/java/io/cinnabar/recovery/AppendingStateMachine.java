@@ -3,14 +3,14 @@ package io.cinnabar.recovery;
 import io.cinnabar.engine.ExecutionContext;
 import io.cinnabar.engine.PartBuffer;
 import io.cinnabar.engine.SegmentAccess;
-import io.cinnabar.engine.StateMachine;
+import io.cinnabar.engine.StubStateMachine;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Envelope;
 import java.util.Arrays;
 
 /** Folds each command into a part of its segments, and appends details, so that any missed command shows. */
-final class AppendingStateMachine implements StateMachine {
+final class AppendingStateMachine extends StubStateMachine {
     private static final int PART = Envelope.FIRST_APPLICATION_PART;
     private static final int COMPACTION_INTERVAL = 23;
 
@@ -28,22 +28,8 @@ final class AppendingStateMachine implements StateMachine {
         return writer.toByteArray();
     }
 
-    @Override
-    public int getPartCount() {
-        return PART + 1;
-    }
-
-    @Override
-    public long getDetailsPartMask() {
-        return 1L << PART;
-    }
-
-    @Override
-    public void validate(byte[] array, int offset, boolean isCommand) {}
-
-    @Override
-    public boolean isAdministrative(byte[] array, int offset) {
-        return false;
+    AppendingStateMachine() {
+        super(PART + 1, 1L << PART);
     }
 
     @Override
@@ -65,10 +51,4 @@ final class AppendingStateMachine implements StateMachine {
             }
         }
     }
-
-    @Override
-    public void executeRead(byte[] array, int offset, ExecutionContext context, ByteWriter result) {}
-
-    @Override
-    public void sweep(ExecutionContext context) {}
 }

@@ -3,7 +3,7 @@ package io.cinnabar.stress;
 import io.cinnabar.engine.ExecutionContext;
 import io.cinnabar.engine.PartBuffer;
 import io.cinnabar.engine.SegmentAccess;
-import io.cinnabar.engine.StateMachine;
+import io.cinnabar.engine.StubStateMachine;
 import io.cinnabar.engine.segment.DetailsRecords;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
@@ -12,7 +12,7 @@ import io.cinnabar.protocol.Envelope;
  * Keeps a decimal number in each segment. A command appends its digit to the number of each of its keys, and a record
  * to its details, so the number shows the order of execution. A read returns the number.
  */
-final class DigitMachine implements StateMachine {
+final class DigitMachine extends StubStateMachine {
     static final int PART = Envelope.FIRST_APPLICATION_PART;
 
     /** Each record fills an extent, so each append changes the list of extents that snapshots read. */
@@ -22,22 +22,8 @@ final class DigitMachine implements StateMachine {
 
     private final PartBuffer view = new PartBuffer();
 
-    @Override
-    public int getPartCount() {
-        return PART + 1;
-    }
-
-    @Override
-    public long getDetailsPartMask() {
-        return 1L << PART;
-    }
-
-    @Override
-    public void validate(byte[] array, int offset, boolean isCommand) {}
-
-    @Override
-    public boolean isAdministrative(byte[] array, int offset) {
-        return false;
+    DigitMachine() {
+        super(PART + 1, 1L << PART);
     }
 
     @Override
@@ -55,7 +41,4 @@ final class DigitMachine implements StateMachine {
         context.getSegment(0).wrapForRead(PART, view);
         result.writeLong(view.getLength() == 0 ? 0 : view.getLong(0));
     }
-
-    @Override
-    public void sweep(ExecutionContext context) {}
 }

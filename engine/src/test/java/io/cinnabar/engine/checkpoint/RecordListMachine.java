@@ -3,14 +3,14 @@ package io.cinnabar.engine.checkpoint;
 import io.cinnabar.engine.ExecutionContext;
 import io.cinnabar.engine.PartBuffer;
 import io.cinnabar.engine.SegmentAccess;
-import io.cinnabar.engine.StateMachine;
+import io.cinnabar.engine.StubStateMachine;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
 import java.util.SplittableRandom;
 
 /** Each part is a list of the offsets of its details records. A command changes one part of each of its segments. */
-final class RecordListMachine implements StateMachine {
+final class RecordListMachine extends StubStateMachine {
     private static final int FIRST_PART = Envelope.FIRST_APPLICATION_PART;
     private static final int PART_COUNT = FIRST_PART + 2;
 
@@ -32,22 +32,8 @@ final class RecordListMachine implements StateMachine {
         Envelope.end(writer, offset);
     }
 
-    @Override
-    public int getPartCount() {
-        return PART_COUNT;
-    }
-
-    @Override
-    public long getDetailsPartMask() {
-        return 0b11L << FIRST_PART;
-    }
-
-    @Override
-    public void validate(byte[] array, int offset, boolean isCommand) {}
-
-    @Override
-    public boolean isAdministrative(byte[] array, int offset) {
-        return false;
+    RecordListMachine() {
+        super(PART_COUNT, 0b11L << FIRST_PART);
     }
 
     @Override
@@ -76,9 +62,6 @@ final class RecordListMachine implements StateMachine {
     public void executeRead(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
         throw new UnsupportedOperationException("this state machine has no reads");
     }
-
-    @Override
-    public void sweep(ExecutionContext context) {}
 
     private void append(SegmentAccess segment, int part, byte[] content) {
         int detailsOffset = segment.appendDetails(part, content, 0, content.length);

@@ -3,7 +3,7 @@ package io.cinnabar.engine.deduplication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.engine.ExecutionContext;
-import io.cinnabar.engine.StateMachine;
+import io.cinnabar.engine.StubStateMachine;
 import io.cinnabar.engine.SynchronousEngine;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
@@ -20,37 +20,17 @@ class DeduplicatingStateMachineTests {
     private static final int CAPACITY_BYTES = 64 * 1024;
 
     /** Replies with the number of executions so far, so a second execution shows in the reply. */
-    private static final class ExecutionCounter implements StateMachine {
+    private static final class ExecutionCounter extends StubStateMachine {
         private int executionCount;
 
-        @Override
-        public int getPartCount() {
-            return Envelope.FIRST_APPLICATION_PART;
-        }
-
-        @Override
-        public long getDetailsPartMask() {
-            return 0;
-        }
-
-        @Override
-        public void validate(byte[] array, int offset, boolean isCommand) {}
-
-        @Override
-        public boolean isAdministrative(byte[] array, int offset) {
-            return false;
+        ExecutionCounter() {
+            super(Envelope.FIRST_APPLICATION_PART, 0);
         }
 
         @Override
         public void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
             result.writeInt(++executionCount);
         }
-
-        @Override
-        public void executeRead(byte[] array, int offset, ExecutionContext context, ByteWriter result) {}
-
-        @Override
-        public void sweep(ExecutionContext context) {}
     }
 
     private record Reply(ResultCode code, int executionNumber) {}

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.management.ThreadMXBean;
 import io.cinnabar.engine.ExecutionContext;
 import io.cinnabar.engine.PartBuffer;
-import io.cinnabar.engine.StateMachine;
+import io.cinnabar.engine.StubStateMachine;
 import io.cinnabar.engine.SynchronousEngine;
 import io.cinnabar.engine.segment.SegmentHead;
 import io.cinnabar.engine.snapshot.HashMode;
@@ -110,23 +110,9 @@ class SnapshotEncoderTests {
     }
 
     /** Fills the parts and one details record with random bytes, seeded by the log time. */
-    private static final class FillingStateMachine implements StateMachine {
-        @Override
-        public int getPartCount() {
-            return PART_LENGTHS.length;
-        }
-
-        @Override
-        public long getDetailsPartMask() {
-            return 1;
-        }
-
-        @Override
-        public void validate(byte[] array, int offset, boolean isCommand) {}
-
-        @Override
-        public boolean isAdministrative(byte[] array, int offset) {
-            return false;
+    private static final class FillingStateMachine extends StubStateMachine {
+        FillingStateMachine() {
+            super(PART_LENGTHS.length, 1);
         }
 
         @Override
@@ -141,11 +127,5 @@ class SnapshotEncoderTests {
             }
             context.getSegment(0).appendDetails(0, array, 0, array.length);
         }
-
-        @Override
-        public void executeRead(byte[] array, int offset, ExecutionContext context, ByteWriter result) {}
-
-        @Override
-        public void sweep(ExecutionContext context) {}
     }
 }

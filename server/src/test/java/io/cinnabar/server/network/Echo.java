@@ -1,7 +1,6 @@
 package io.cinnabar.server.network;
 
-import io.cinnabar.engine.ExecutionContext;
-import io.cinnabar.engine.StateMachine;
+import io.cinnabar.engine.StubStateMachine;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
@@ -53,7 +52,11 @@ record Echo(boolean isCommand, long value, int paddingBytes) implements Operatio
     }
 
     /** Only validates; the listener must never execute. */
-    static final class Validator implements StateMachine {
+    static final class Validator extends StubStateMachine {
+        Validator() {
+            super(1, 0);
+        }
+
         @Override
         public void validate(byte[] array, int offset, boolean isCommand) {
             int bodyOffset = isCommand
@@ -69,31 +72,6 @@ record Echo(boolean isCommand, long value, int paddingBytes) implements Operatio
         @Override
         public boolean isAdministrative(byte[] array, int offset) {
             return getValue(array, offset, true) == ADMINISTRATIVE_VALUE;
-        }
-
-        @Override
-        public int getPartCount() {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public long getDetailsPartMask() {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void executeRead(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void sweep(ExecutionContext context) {
-            throw new UnsupportedOperationException();
         }
     }
 }
