@@ -18,6 +18,11 @@ public final class CheckpointReader {
     /** Reading this many unneeded bytes costs less than another request to the disk. */
     private static final int MAX_GAP_BYTES = 32 * 1024;
 
+    /** Larger heads are read one at a time in the process: eight of 200 MiB would exhaust the Java heap. */
+    private static final int MAX_CONCURRENT_READ_BYTES = 32 << 20;
+
+    private static final Object LARGE_READ_LOCK = new Object();
+
     private final Checkpoint checkpoint;
     private final Manifest manifest;
     private final CRC32C checksum = new CRC32C();
@@ -122,24 +127,35 @@ public final class CheckpointReader {
                 }
                 end = Math.max(end, extentEnd);
             }
-            DataFile file = fillBuffer(start, (int) (end - start));
-            for (; first < next; first++) {
-                int row = rows[positions[first]];
-                long location = extents.get(row, EXTENT_LOCATION);
-                int offset = (int) (location - start);
-                int length = extents.getHighInt(row, EXTENT_LENGTH_AND_CHECKSUM);
-                checksum.reset();
-                checksum.update(buffer, offset, length);
-                if ((int) checksum.getValue() != extents.getLowInt(row, EXTENT_LENGTH_AND_CHECKSUM)) {
-                    throw file.reportDamage(
-                            Location.getOffset(location), "checksum mismatch in an extent of length=" + length);
-                }
-                consumer.accept(positions[first], buffer, offset, length);
+            int[] runPositions = Arrays.copyOfRange(positions, first, next);
+            int byteCount = (int) (end - start);
+            synchronized (byteCount > MAX_CONCURRENT_READ_BYTES ? LARGE_READ_LOCK : this) {
+                readRun(extents, rows, runPositions, start, byteCount, consumer);
             }
-            // If every reader kept room for the largest head that it has met, they could fill the heap.
-            if (buffer.length > ioBytes) {
-                buffer = new byte[0];
+            first = next;
+        }
+    }
+
+    /** Passes on the extents at {@code positions} of {@code rows}, which lie in the bytes from {@code start}. */
+    private void readRun(
+            Table extents, int[] rows, int[] positions, long start, int byteCount, BytesConsumer consumer) {
+        DataFile file = fillBuffer(start, byteCount);
+        for (int position : positions) {
+            int row = rows[position];
+            long location = extents.get(row, EXTENT_LOCATION);
+            int offset = (int) (location - start);
+            int length = extents.getHighInt(row, EXTENT_LENGTH_AND_CHECKSUM);
+            checksum.reset();
+            checksum.update(buffer, offset, length);
+            if ((int) checksum.getValue() != extents.getLowInt(row, EXTENT_LENGTH_AND_CHECKSUM)) {
+                throw file.reportDamage(
+                        Location.getOffset(location), "checksum mismatch in an extent of length=" + length);
             }
+            consumer.accept(position, buffer, offset, length);
+        }
+        // If every reader kept room for the largest head that it has met, they could fill the heap.
+        if (buffer.length > checkpoint.getSettings().ioBytes()) {
+            buffer = new byte[0];
         }
     }
 
