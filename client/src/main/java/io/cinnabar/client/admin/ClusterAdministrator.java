@@ -26,6 +26,9 @@ public final class ClusterAdministrator {
     /** A paused replica accepts a request and never answers, which must not hide the status of the others. */
     private static final long STATUS_TIMEOUT_MILLIS = 2000;
 
+    private static final long MIN_RESEND_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MAX_CHECKPOINT_ATTEMPTS = 3;
+
     private final CinnabarClient client;
     private final Duration timeout;
 
@@ -104,12 +107,26 @@ public final class ClusterAdministrator {
 
     /** Returns the ids of the replicas that have not stored a new checkpoint within the timeout. */
     public List<Integer> storeCheckpoint() throws InterruptedException {
-        long earlierIndex = sendToLeader(AdminRequest.CHECKPOINT);
-        Predicate<ReplicaStatus> isStored = status -> status.checkpointIndex() > earlierIndex;
-        return pollUntil(members -> streamAnswers(members).allMatch(isStored)).stream()
-                .filter(member -> member.status() == null || !isStored.test(member.status()))
-                .map(MemberStatus::replicaId)
-                .toList();
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        for (int attempt = 1; ; attempt++) {
+            long earlierIndex = sendToLeader(AdminRequest.CHECKPOINT);
+            long resendNanos = System.nanoTime() + MIN_RESEND_NANOS;
+            boolean mayResend = attempt < MAX_CHECKPOINT_ATTEMPTS;
+            Predicate<ReplicaStatus> isStored = status -> status.checkpointIndex() > earlierIndex;
+            // A replica skips the marker while its previous checkpoint runs. All take one that finds them idle.
+            Predicate<List<MemberStatus>> needsResend = members -> mayResend
+                    && System.nanoTime() - resendNanos >= 0
+                    && streamAnswers(members).noneMatch(ReplicaStatus::isCheckpointing)
+                    && streamAnswers(members).filter(ReplicaStatus::isServing).anyMatch(isStored.negate());
+            List<MemberStatus> members = pollUntil(
+                    polled -> streamAnswers(polled).allMatch(isStored) || needsResend.test(polled), deadlineNanos);
+            if (!needsResend.test(members) || System.nanoTime() - deadlineNanos >= 0) {
+                return members.stream()
+                        .filter(member -> member.status() == null || !isStored.test(member.status()))
+                        .map(MemberStatus::replicaId)
+                        .toList();
+            }
+        }
     }
 
     /** Makes every replica compute its digest at one new position. */
@@ -167,7 +184,11 @@ public final class ClusterAdministrator {
 
     /** Returns the first statuses that meet {@code condition}, or the last ones at the timeout. */
     private List<MemberStatus> pollUntil(Predicate<List<MemberStatus>> condition) throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        return pollUntil(condition, System.nanoTime() + timeout.toNanos());
+    }
+
+    private List<MemberStatus> pollUntil(Predicate<List<MemberStatus>> condition, long deadlineNanos)
+            throws InterruptedException {
         List<MemberStatus> members = getStatuses();
         while (!condition.test(members) && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(POLL_INTERVAL_MILLIS);
