@@ -2,6 +2,7 @@ package io.cinnabar.server;
 
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.segment.HashWarmUp;
+import io.cinnabar.server.backup.BackupLinkPurger;
 import io.cinnabar.server.config.ServerConfiguration;
 import io.cinnabar.server.http.HttpSettings;
 import io.cinnabar.server.http.api.HttpApi;
@@ -13,7 +14,6 @@ import io.cinnabar.server.network.PeerSettings;
 import io.cinnabar.server.replica.MemoryLimit;
 import io.cinnabar.server.replica.Replica;
 import io.cinnabar.server.replica.ReplicaEnvironment;
-import io.cinnabar.server.replica.ReplicaObserver;
 import io.cinnabar.server.replica.ReplicaStorage;
 import io.cinnabar.server.runtime.MachineMemory;
 import io.cinnabar.server.runtime.ReplicaThreads;
@@ -94,7 +94,11 @@ public final class Server implements AutoCloseable {
                     System::currentTimeMillis,
                     runtime.getUptime(),
                     incarnation.join());
-            replica = Replica.start(environment, configuration.settings(), storage, ReplicaObserver.NONE);
+            replica = Replica.start(
+                    environment,
+                    configuration.settings(),
+                    storage,
+                    new BackupLinkPurger(configuration.dataDirectory(), background));
             closeActions.remove(closeStorage);
             closeActions.addLast(replica::close);
             threads.startTimer(replica::tick, replica::isIdle);

@@ -33,7 +33,7 @@ final class LinkedCheckpoint implements AutoCloseable {
         try {
             store = openStore();
         } catch (IOException | RuntimeException e) {
-            removeLinks();
+            removeLinks(links);
             lock.close();
             throw e;
         }
@@ -47,6 +47,17 @@ final class LinkedCheckpoint implements AutoCloseable {
         return new LinkedCheckpoint(dataDirectory);
     }
 
+    /** Removes the links of a backup that was killed, with blocking I/O. A running backup holds the lock and keeps its own. */
+    static void removeAbandonedLinks(Path dataDirectory) {
+        Path directory = dataDirectory.resolve(LINK_DIRECTORY);
+        if (Files.isDirectory(directory)) {
+            FileSystem abandoned = new DiskFileSystem(directory);
+            try (FileSystem.DirectoryLock _ = abandoned.lock(LOCK_NAME)) {
+                removeLinks(abandoned);
+            }
+        }
+    }
+
     Checkpoint getCheckpoint() {
         return checkpoint;
     }
@@ -55,13 +66,13 @@ final class LinkedCheckpoint implements AutoCloseable {
     public void close() {
         checkpoint.close();
         store.close();
-        removeLinks();
+        removeLinks(links);
         lock.close();
     }
 
     private CheckpointStore openStore() throws IOException {
         for (int attempt = 1; ; attempt++) {
-            removeLinks();
+            removeLinks(links);
             linkFile(CheckpointStore.MANIFEST_NAME);
             for (String name : new DiskFileSystem(dataDirectory).listFiles()) {
                 if (CheckpointStore.isDataFile(name)) {
@@ -92,7 +103,7 @@ final class LinkedCheckpoint implements AutoCloseable {
         Files.createLink(dataDirectory.resolve(LINK_DIRECTORY).resolve(name), dataDirectory.resolve(name));
     }
 
-    private void removeLinks() {
+    private static void removeLinks(FileSystem links) {
         links.listFiles().stream().filter(name -> !name.equals(LOCK_NAME)).forEach(links::delete);
     }
 }
