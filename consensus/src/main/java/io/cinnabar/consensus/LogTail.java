@@ -211,6 +211,10 @@ final class LogTail {
         }
     }
 
+    boolean isResetPending() {
+        return isResetPending;
+    }
+
     long getDurableCommitIndex() {
         return Math.min(commitIndex, syncedIndex);
     }

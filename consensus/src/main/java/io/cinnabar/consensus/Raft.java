@@ -309,6 +309,14 @@ public final class Raft {
         return log.getSyncedIndex();
     }
 
+    /**
+     * Returns the index through which the stored log is known to hold committed entries. It is 0 while a reset waits for
+     * the metadata, because the stored entries below the snapshot may be those of a deposed leader.
+     */
+    public long getStoredCommitIndex() {
+        return log.isResetPending() ? 0 : log.getDurableCommitIndex();
+    }
+
     /** Returns the highest index known to be committed, in the local log or by any leader that was heard. */
     public long getLeaderCommitIndex() {
         return Math.max(context.getLeaderCommitIndex(), getCommitIndex());

@@ -79,7 +79,7 @@ final class RaftEffects implements RaftOutput {
             isLogStarted = true;
             storage.log().start(this::executeLogTask, environment.executors().background(), this::onLogSynced);
         }
-        storage.log().advanceCommitIndex(Math.min(raft.getCommitIndex(), raft.getSyncedIndex()));
+        storage.log().advanceCommitIndex(raft.getStoredCommitIndex());
     }
 
     private void executeLogTask(Runnable task) {

@@ -11,6 +11,8 @@ import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.verification.simulation.check.TrackedCommand;
 import io.cinnabar.verification.simulation.client.Workload;
+import io.cinnabar.verification.simulation.cluster.EventQueue;
+import io.cinnabar.verification.simulation.cluster.ExecutorKind;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +22,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,6 +55,34 @@ class RecoveryScenarioTests {
                 .flatMap(replicaCount -> Stream.of(RouteChoice.REPLAY, RouteChoice.TRANSFER)
                         .flatMap(route ->
                                 Stream.of(Victim.values()).map(victim -> Arguments.of(replicaCount, route, victim))));
+    }
+
+    @Test
+    void sourceServesNoUncommittedEntryWhileItsLogResetWaitsForTheMetadata() {
+        try (Scenario scenario = new Scenario(5, new TestProfile().setRoute(RouteChoice.TRANSFER))) {
+            SimulatedMachine deposed = scenario.getLeader();
+            SimulatedMachine behind = scenario.listFollowers().getFirst();
+            SimulatedMachine successor = scenario.listFollowers().getLast();
+            behind.kill();
+            scenario.network.isolate(List.of(deposed));
+            scenario.send(deposed, scenario.track(scenario.createPurchase(0)));
+            Command.Buy committed = scenario.buySeat(successor, 0);
+            scenario.startLoad();
+            scenario.runMillis(3000);
+            scenario.stopLoad();
+            long endIndex = scenario.getLastIndex();
+
+            deposed.stall(ExecutorKind.METADATA, 10 * EventQueue.SECOND);
+            scenario.network.heal();
+            scenario.waitUntil(() -> deposed.getStatus().checkpointIndex() >= endIndex);
+            scenario.network.isolate(List.of(deposed, behind));
+            behind.setProfile(new TestProfile().setRoute(RouteChoice.REPLAY).build());
+            behind.start();
+            scenario.runMillis(3000);
+
+            scenario.network.heal();
+            scenario.checkPurchased(committed);
+        }
     }
 
     @ParameterizedTest
