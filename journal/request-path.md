@@ -109,7 +109,43 @@ measured on another machine. The rest is heartbeats, the pings of 20 connections
 Two stalls at the first rate capped the whole search, which is how 193,000/s came about. The doubling now ends only when
 results fall short of the offered rate.
 
+## Latency on separate machines
+
+These experiments switched variants every 2 s within one run, in shuffled order after the first, because the machines'
+speed drifts by more than any of the effects. 200,000 commands/s; about 10 s for each variant.
+
+A command through the leader took 5.0 ms at the client: 1.7 for the round trip to it, 0.5 in queues, 2.35 for the commit
+(a round trip and a sync of 0.25) and 0.45 for the execution. A follower adds 2.1 ms. No hop can be removed: the client
+does not broadcast, and a read uses no lease. The leader's tunnel, with 9,000 to 16,000 packets a second in each direction,
+is what stretches each round trip, so the experiments tried to send fewer packets or to wake threads sooner.
+
+| Change | p50 with it and without, ms, in each run | Kept |
+|---|---|---|
+| A commit notice only to followers that wait for it | 6.46, 6.82; 9.79, 10.18 | Yes |
+| Read rounds only with entries or after the previous round, beside 400,000 reads/s; p50 of reads | 10.4, 10.0; 21.9, 20.6 | No; commit b92ddd2 has it |
+| One append response instead of two when a round carries entries | 12.2, 11.9; 23.2, 24.8 | No |
+| No pacing in the replica | 6.50, 6.46; 9.0, 9.3; 10.2, 10.4 | No: within the noise, and many clients need it |
+| Twice as many frames from the client | 10.8, 10.4 | No |
+| Half as many batches in the replica | 10.4, 9.3 | No |
+| Choosing a replica by latency alone | 9.6, 9.3; 10.4, 9.8 | No |
+| CUBIC instead of BBR | 6.56, 6.46 | No |
+| Workers at nice 10; `SCHED_IDLE`; pinned | 9.6; 9.2; 9.15, against 9.3 | No |
+| A short time slice for the core and I/O threads | 9.7, 9.3 | No |
+| An eighth as many active workers | 10.4, 9.3 | No |
+
+The wrong guess was that message counts decide: halving the commit notices gained 5%, and the rest nothing. The same build
+had a p50 of 9 ms beside the reads in one run and 24 ms minutes later, when the host withheld up to 2.3 of a replica's cores.
+
+## Allocation
+
+Nothing allocates an object for a command, but each payload is copied on the heap. The leader allocated about 800 bytes for
+each command, half of it to encode the payload once for each follower. Messages are now sent as parts that share the
+payload: 395 bytes on the leader, and 280 to 360 on a follower (the frame, the entry, and the scheduler's records). That is a
+young collection of 3 to 5 ms every 3 s. Removing the rest needs pooled, reference-counted payloads through Raft, the log
+and the engine, for 0.15% of the time; it was not built.
+
 ## Many connections
+
 
 The collapse with 200 client machines has [an entry of its own](many-clients.md).
 

@@ -30,9 +30,7 @@ final class Leader implements RoleState {
 
     private long round;
     private boolean isBroadcastDue = true;
-    private boolean isReadRoundDue;
-    private long lastReadRound;
-    private long flushedIndex;
+
     private long broadcastMillis;
     private long appendMillis;
     private long previousTickLastIndex;
@@ -103,7 +101,7 @@ final class Leader implements RoleState {
     void handleReadIndexRequest(int from, ReadIndexRequest request) {
         if (unconfirmedReads.size() < MAX_UNCONFIRMED_READS) {
             unconfirmedReads.add(new UnconfirmedRead(from, request, round + 1));
-            isReadRoundDue = true;
+            isBroadcastDue = true;
         }
     }
 
@@ -142,7 +140,7 @@ final class Leader implements RoleState {
             follower.awaitCommit(previousTickLastIndex);
         }
         previousTickLastIndex = log.getLastIndex();
-        isBroadcastDue |= isReadRoundDue || nowMillis - broadcastMillis >= settings.heartbeatMillis();
+        isBroadcastDue |= nowMillis - broadcastMillis >= settings.heartbeatMillis();
         boolean isIdle =
                 nowMillis - appendMillis >= settings.timeEntryMillis() && log.getCommitIndex() == log.getLastIndex();
         if (isIdle && canPropose()) {
@@ -170,10 +168,14 @@ final class Leader implements RoleState {
         if (quorumIndex >= firstIndexOfTerm) {
             log.commitThrough(quorumIndex);
         }
-        if (isBroadcastDue || (isReadRoundDue && canStartReadRound())) {
-            startRound();
+        if (isBroadcastDue) {
+            isBroadcastDue = false;
+            broadcastMillis = context.getNowMillis();
+            round++;
+            for (FollowerProgress follower : followers) {
+                follower.requestHeartbeat();
+            }
         }
-        flushedIndex = log.getLastIndex();
         confirmReads();
         for (FollowerProgress follower : followers) {
             follower.flush(round);
@@ -181,33 +183,11 @@ final class Leader implements RoleState {
         completeTransfer();
     }
 
-    /** While a round is under way, the next one goes with new entries or a tick, so more reads add few messages. */
-    private boolean canStartReadRound() {
-        return log.getLastIndex() > flushedIndex || getConfirmedRound() >= lastReadRound;
-    }
-
-    private void startRound() {
-        round++;
-        if (isReadRoundDue) {
-            lastReadRound = round;
-        }
-        isBroadcastDue = false;
-        isReadRoundDue = false;
-        broadcastMillis = context.getNowMillis();
-        for (FollowerProgress follower : followers) {
-            follower.requestHeartbeat();
-        }
-    }
-
-    private long getConfirmedRound() {
-        return getQuorumValue(round, FollowerProgress::getVotingRound);
-    }
-
     private void confirmReads() {
         if (unconfirmedReads.isEmpty() || log.getCommitIndex() < firstIndexOfTerm) {
             return;
         }
-        long confirmedRound = getConfirmedRound();
+        long confirmedRound = getQuorumValue(round, FollowerProgress::getVotingRound);
         while (!unconfirmedReads.isEmpty() && unconfirmedReads.getFirst().round() <= confirmedRound) {
             UnconfirmedRead read = unconfirmedReads.removeFirst();
             ReadIndexResponse response = new ReadIndexResponse(

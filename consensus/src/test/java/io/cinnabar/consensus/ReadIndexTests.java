@@ -2,14 +2,10 @@ package io.cinnabar.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cinnabar.consensus.RaftMessage.AppendRequest;
 import io.cinnabar.consensus.RaftMessage.AppendResponse;
 import io.cinnabar.consensus.RaftMessage.ReadIndexRequest;
 import io.cinnabar.consensus.RaftMessage.ReadIndexResponse;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -83,28 +79,5 @@ class ReadIndexTests {
 
         assertThat(followers)
                 .allSatisfy(follower -> assertThat(follower.readResults.get(1L)).isGreaterThan(index));
-    }
-
-    @Test
-    void readsThatArriveDuringARoundShareTheNext() {
-        TestCluster cluster = new TestCluster(5);
-        TestReplica leader = cluster.waitUntilStable();
-        cluster.commit(leader);
-        Set<Long> rounds = new HashSet<>();
-        cluster.hold(packet -> {
-            if (packet.message() instanceof AppendRequest request) {
-                rounds.add(request.round());
-            }
-            return false;
-        });
-
-        for (int index = 0; index < 10; index++) {
-            leader.requestRead();
-            leader.raft.flush();
-        }
-        assertThat(rounds).hasSize(1);
-
-        assertThat(cluster.runUntil(() -> leader.getPendingReadCount() == 0)).isLessThanOrEqualTo(3);
-        assertThat(rounds).hasSize(2);
     }
 }

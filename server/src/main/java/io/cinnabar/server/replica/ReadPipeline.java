@@ -1,7 +1,6 @@
 package io.cinnabar.server.replica;
 
 import io.cinnabar.consensus.Raft;
-import io.cinnabar.consensus.Role;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.protocol.Refusal;
 import java.util.ArrayDeque;
@@ -45,9 +44,7 @@ final class ReadPipeline {
     }
 
     void requestReadIndex(Raft raft, long nowNanos) {
-        // On the leader a request is no message, and Raft paces the rounds.
-        boolean isPaced = !unconfirmedByRoundId.isEmpty() && raft.getRole() != Role.LEADER;
-        if (!unrequested.isEmpty() && pacer.tryStartBatch(isPaced, nowNanos)) {
+        if (!unrequested.isEmpty() && pacer.tryStartBatch(!unconfirmedByRoundId.isEmpty(), nowNanos)) {
             unconfirmedByRoundId.put(++lastRoundId, unrequested);
             unrequested = new ArrayList<>();
             raft.requestReadIndex(lastRoundId);
