@@ -22,6 +22,11 @@ public record Rejoin(RejoinSettings settings) implements Scenario {
                 cycles.add(new RejoinCycle(run, settings, disk).measure());
             }
         }
+        return combineCycles(cycles);
+    }
+
+    /** Returns the slowest cycle's fields, with the worst shares of all cycles and a row for each. */
+    static Measurement combineCycles(List<Measurement> cycles) {
         Measurement worst = cycles.stream()
                 .max(Comparator.comparingDouble(cycle -> cycle.fields().getNumber(RejoinObservation.REJOIN_SECONDS)))
                 .orElseThrow();

@@ -5,15 +5,18 @@ import io.cinnabar.benchmark.rejoin.RejoinMeter;
 import io.cinnabar.benchmark.report.Report;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * The {@code rejoin} scenario on a running cluster, whose operator kills and restarts {@code replicaId}. Shard 0
- * measures, and takes the start of the clock from the replica's status. Every shard offers load for {@code duration}.
+ * The {@code rejoin} scenario on a running cluster, whose operator kills and restarts {@code replicaId},
+ * {@code cycleCount} times. Shard 0 measures, and takes the start of the clock from the replica's status.
+ * Every shard offers load for {@code duration}.
  */
-public record RemoteRejoin(int replicaId, Duration duration, Duration window) implements Scenario {
+public record RemoteRejoin(int replicaId, int cycleCount, Duration duration, Duration window) implements Scenario {
     @Override
     public String getName() {
         return "rejoin";
@@ -26,15 +29,18 @@ public record RemoteRejoin(int replicaId, Duration duration, Duration window) im
         if (run.getSettings().workload().shardIndex() > 0) {
             return new Measurement(run.waitForWindow(startNanos, endNanos), new Report());
         }
-        Measurement measurement = observeRejoin(run, endNanos);
+        List<Measurement> cycles = new ArrayList<>();
+        while (cycles.size() < cycleCount) {
+            cycles.add(observeRejoin(run, endNanos));
+        }
         if (run.getSettings().workload().shardCount() > 1) {
-            if (measurement.window().endNanos() > endNanos) {
+            if (cycles.getLast().window().endNanos() > endNanos) {
                 throw new IllegalStateException(
                         "the other shards stopped before the rejoin was measured; raise duration=" + duration);
             }
             run.waitForWindow(startNanos, endNanos);
         }
-        return measurement;
+        return Rejoin.combineCycles(cycles);
     }
 
     private Measurement observeRejoin(BenchmarkRun run, long endNanos) {

@@ -80,7 +80,7 @@ final class RejoinCommand extends ScenarioCommand {
     @Override
     Scenario createScenario() {
         if (clientPropertiesFile != null) {
-            return new RemoteRejoin(replicaId, duration, window);
+            return new RemoteRejoin(replicaId, repeatCount, duration, window);
         }
         return new Rejoin(new RejoinSettings(
                 disks,
