@@ -77,7 +77,7 @@ public final class StartCommand implements Callable<Integer> {
         LogLayout.selectFormat(logFormat, replica.replicaId);
         Server server = startServer();
         server.startHttp(HttpSettings.DEFAULT);
-        JavaHeapPrefaulter.start();
+        JavaHeapPrefaulter.start(server.getReplica()::isServing);
         // The disk is consistent at every instant, so the process ends without freeing anything.
         server.getFailure().thenRun(() -> Runtime.getRuntime().halt(ExitCode.SOFTWARE));
         Runtime.getRuntime().addShutdownHook(new Thread(server::drain, "shutdown"));

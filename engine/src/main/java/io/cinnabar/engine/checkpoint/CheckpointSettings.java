@@ -69,7 +69,8 @@ public record CheckpointSettings(
         return new CheckpointSettings(
                 stepBytes,
                 writeBytesPerSecond,
-                maxDuration.dividedBy(STAGGER_DIVISOR).multipliedBy(replicaId - 1L),
+                // Duration's own arithmetic initializes BigDecimal, which delays a start by 10 ms.
+                Duration.ofNanos(maxDuration.toNanos() / STAGGER_DIVISOR * (replicaId - 1L)),
                 maxDuration,
                 maxRetainedPercent,
                 urgentWriteTaskCount,

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
@@ -21,8 +22,7 @@ import org.slf4j.LoggerFactory;
  * but delays every restart. This needs Linux 5.14, and does nothing elsewhere.
  */
 public final class JavaHeapPrefaulter {
-    /** Lets a restarted replica load its state first. */
-    private static final Duration START_DELAY = Duration.ofSeconds(3);
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
     private static final int MADV_POPULATE_WRITE = 23;
 
@@ -38,10 +38,13 @@ public final class JavaHeapPrefaulter {
 
     private JavaHeapPrefaulter() {}
 
-    public static void start() {
+    /** Begins once {@code isServing}, because a rejoin needs the processors more. */
+    public static void start(BooleanSupplier isServing) {
         Thread.ofPlatform().name("prefault-heap").daemon().start(() -> {
             try {
-                Thread.sleep(START_DELAY);
+                do {
+                    Thread.sleep(POLL_INTERVAL);
+                } while (!isServing.getAsBoolean());
                 for (AddressRange range : findHeapRanges(Files.readAllLines(Path.of("/proc/self/maps")))) {
                     populatePages(range);
                 }

@@ -34,6 +34,16 @@ public sealed interface ServerSecurity extends AutoCloseable permits LoopbackSec
         return new LoopbackSecurity();
     }
 
+    /**
+     * Starts the slow initialization of TLS on other threads, if {@link #load} will need it. Loading BoringSSL, the JDK's
+     * TLS provider and the tables of its curve each take about 0.1 s in a new process.
+     */
+    static void preload(Path directory) {
+        if (Files.exists(directory.resolve(SecurityFiles.REPLICA_CREDENTIAL))) {
+            TlsContexts.preload();
+        }
+    }
+
     /** Returns false also for a name that does not resolve. */
     static boolean isLoopback(String host) {
         try {

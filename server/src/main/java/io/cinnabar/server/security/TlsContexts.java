@@ -1,9 +1,12 @@
 package io.cinnabar.server.security;
 
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.security.GeneralSecurityException;
+import java.security.KeyPairGenerator;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLException;
@@ -13,6 +16,24 @@ import javax.security.auth.x500.X500Principal;
 record TlsContexts(SslContext forClients, SslContext forAcceptedPeers, SslContext forDialledPeers) {
     private static final String PROTOCOL = "TLSv1.3";
 
+    /** Netty passes the key through a store in memory. The default type would stretch an empty password for 0.1 s. */
+    private static final String KEY_STORE_TYPE = "JKS";
+
+    static void preload() {
+        Thread.Builder threads = Thread.ofPlatform().name("tls-preload-", 0).daemon();
+        threads.start(OpenSsl::isAvailable);
+        threads.start(() -> {
+            try {
+                KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+                generator.initialize(256);
+                generator.generateKeyPair();
+            } catch (GeneralSecurityException ignored) {
+                // Checking the certificate reports it.
+            }
+        });
+        threads.start(() -> SslProvider.isTlsv13Supported(SslProvider.JDK));
+    }
+
     /** Checks first that peers would accept {@code credential} as {@code expectedSubject}. */
     static TlsContexts create(Credential credential, X509Certificate authority, X500Principal expectedSubject)
             throws GeneralSecurityException, SSLException {
@@ -21,21 +42,25 @@ record TlsContexts(SslContext forClients, SslContext forAcceptedPeers, SslContex
             throw new CertificateException("expected subject='%s', but subject='%s'"
                     .formatted(expectedSubject, certificate.getSubjectX500Principal()));
         }
+
         certificate.checkValidity();
         certificate.verify(authority.getPublicKey());
         return new TlsContexts(
                 SslContextBuilder.forServer(credential.key(), certificate)
                         .protocols(PROTOCOL)
+                        .keyStoreType(KEY_STORE_TYPE)
                         .trustManager(authority)
                         .build(),
                 SslContextBuilder.forServer(credential.key(), certificate)
                         .protocols(PROTOCOL)
+                        .keyStoreType(KEY_STORE_TYPE)
                         .trustManager(authority)
                         .clientAuth(ClientAuth.REQUIRE)
                         .build(),
                 SslContextBuilder.forClient()
                         .keyManager(credential.key(), certificate)
                         .protocols(PROTOCOL)
+                        .keyStoreType(KEY_STORE_TYPE)
                         .trustManager(authority)
                         // The subject identifies a replica, so that it can move to another host.
                         .endpointIdentificationAlgorithm(null)
