@@ -58,7 +58,7 @@ final class CatchUp implements Transfer.Listener {
     private long earliestPlanNanos;
     private long lastLeaderNanos;
     private long routeStartNanos;
-    private long routeBytes;
+    private @Nullable Gap routeGap;
     private double entryBytes;
 
     private enum Mode {
@@ -160,6 +160,7 @@ final class CatchUp implements Transfer.Listener {
             startPlanning(0);
         } else if (transfer != null) {
             transfer.tick();
+            reviewTransfer();
         } else if (puller != null && puller.isStalled()) {
             isReplayStalled = true;
             startPlanning(0);
@@ -190,7 +191,7 @@ final class CatchUp implements Transfer.Listener {
             throw new IllegalStateException("a transfer committed without a state, at point=" + point);
         }
         report.addChangedBytes(transfer.getChangedBytes());
-        planner.recordRecovery(Route.TRANSFER, transfer.getChangedBytes(), context.getNanos() - routeStartNanos);
+
         host.installSnapshot(sources.getHighestTerm(), point);
         transfer = null;
         mode = Mode.REPLAYING;
@@ -198,7 +199,7 @@ final class CatchUp implements Transfer.Listener {
         isRepairNeeded = false;
         isCheckpointTrusted = true;
         transferFailureCount = 0;
-        routeBytes = 0;
+        routeGap = null;
         state.getFeed().enableLocalLog();
         puller.enableAppend();
         scheduler.setSuppliers(List.of(puller));
@@ -260,17 +261,17 @@ final class CatchUp implements Transfer.Listener {
         }
         // A record's first toString takes 50 ms, so the gap is logged by its fields.
         LOGGER.info(
-                "catching up by route={} from commitIndex={}: replayBytes={} missedLogBytes={} transferBytes={}",
+                "catching up by route={} from commitIndex={}: replayCommandCount={} missedLogBytes={} transferBytes={}",
                 route,
                 host.getCommitIndex(),
-                gap.getReplayBytes(),
+                gap.replayCommandCount(),
                 gap.missedLogBytes(),
                 gap.getTransferBytes());
         report.recordPlan(route);
         host.setCatchingUp(true);
         isReplayStalled = false;
         routeStartNanos = context.getNanos();
-        routeBytes = gap.getReplayBytes();
+        routeGap = gap;
         entryBytes = sources.estimateEntryBytes(host.getCommitIndex() + 1);
         if (route == Route.REPLAY) {
             mode = Mode.REPLAYING;
@@ -284,12 +285,30 @@ final class CatchUp implements Transfer.Listener {
         }
     }
 
+    /** The network's rate is unknown until a transfer has run for a while. */
+    private void reviewTransfer() {
+        Transfer running = transfer;
+        if (running == null || routeGap == null) {
+            return;
+        }
+        boolean isReplayFaster = planner.reviewTransfer(
+                routeGap, running.getChangedBytes(), running.getInstalledShare(), running.getDownloadNanos());
+        if (isReplayFaster
+                && transferFailureCount < MAX_TRANSFER_FAILURES
+                && !isRepairNeeded
+                && sources.hasEntry(host.getCommitIndex() + 1)
+                && running.cancel()) {
+            LOGGER.info("the transfer yields to a replay, after changedBytes={}", running.getChangedBytes());
+            transferFailureCount = MAX_TRANSFER_FAILURES;
+            abandonState();
+            startPlanning(0);
+        }
+    }
+
     private Gap measureGap() {
         try (Checkpoint checkpoint = stateFactory.store().acquire()) {
-            long executedIndex = state != null && isStateUsable
-                    ? state.getDispatchedIndex()
-                    : checkpoint.getPoint().index();
-            return Gap.measure(sources, stateFactory.log(), checkpoint, executedIndex, host.getCommitIndex());
+            LogPoint executed = state != null && isStateUsable ? state.getAppliedPoint() : checkpoint.getPoint();
+            return Gap.measure(sources, stateFactory.log(), checkpoint, executed.position(), host.getCommitIndex());
         }
     }
 
@@ -299,7 +318,9 @@ final class CatchUp implements Transfer.Listener {
                 host.getLeaderId() == RecoveryHost.NO_LEADER ? !isPeerAhead() : !host.isBehindLeaderTail();
         long nextIndex = activePuller.getNextIndex();
         if (isWithinReach && !activePuller.hasUnappendedEntries()) {
-            planner.recordRecovery(Route.REPLAY, routeBytes, context.getNanos() - routeStartNanos);
+            if (routeGap != null) {
+                planner.recordReplay(routeGap, context.getNanos() - routeStartNanos);
+            }
             report.getTimeline().recordEvent("log_pulled");
             startFollowing();
         } else if (nextIndex <= sources.getHighestCommitIndex() && !sources.hasEntry(nextIndex)) {

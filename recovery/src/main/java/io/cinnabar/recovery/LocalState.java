@@ -106,6 +106,10 @@ public final class LocalState {
         return feed.getNextIndex() - 1;
     }
 
+    LogPoint getAppliedPoint() {
+        return engine.getAppliedPoint();
+    }
+
     long getAppliedIndex() {
         return engine.getAppliedPoint().index();
     }
@@ -121,6 +125,7 @@ public final class LocalState {
 
     /** Dispatches available entries while the engine has room, and returns whether it stopped only to yield. */
     boolean dispatchEntries() {
+
         for (int byteCount = 0; byteCount < MAX_DISPATCH_BYTES; ) {
             LogEntry entry = engine.hasCapacity() ? feed.pollEntry() : null;
             if (entry == null) {

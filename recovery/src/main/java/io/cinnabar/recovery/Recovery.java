@@ -40,9 +40,13 @@ public final class Recovery implements AutoCloseable {
     /** Details that would load in this long at the paced rate are not paced. */
     private static final int UNPACED_DETAILS_SECONDS = 4;
 
+    /** Even an idle leader commits an entry every 100 ms. */
+    private static final long MAX_COMMIT_AGE_NANOS = 200_000_000;
+
     private final RecoveryContext context;
     private final RecoveryHost host;
     private final Log log;
+    private final CheckpointStore store;
     private final SourceSet sources;
     private final PeerProbe probe;
     private final FetchScheduler scheduler;
@@ -57,11 +61,16 @@ public final class Recovery implements AutoCloseable {
     private long rejoinIndexNanos;
     private boolean isExecutionCurrent;
     private boolean isPollScheduled;
+    private long observedCommitIndex;
+    private long commitNanos;
 
     public Recovery(RecoveryContext context, Log log, CheckpointStore store, CheckpointSettings checkpointSettings) {
         this.context = context;
         this.host = context.host();
         this.log = log;
+        this.store = store;
+        observedCommitIndex = host.getLeaderCommitIndex();
+        commitNanos = context.getNanos() - MAX_COMMIT_AGE_NANOS;
         sources = new SourceSet(context.replicaId(), context.replicaCount(), context.settings());
         probe = new PeerProbe(context, sources);
         scheduler = new FetchScheduler(context, sources);
@@ -81,6 +90,10 @@ public final class Recovery implements AutoCloseable {
 
     /** Handles timeouts and pacing. Call it every few milliseconds. */
     public void tick() {
+        if (host.getLeaderCommitIndex() > observedCommitIndex) {
+            observedCommitIndex = host.getLeaderCommitIndex();
+            commitNanos = context.getNanos();
+        }
         scheduler.expireRequests();
         catchUp.tick();
         snapshotLeases.tick();
@@ -190,9 +203,25 @@ public final class Recovery implements AutoCloseable {
         return report.isOpen() && !isExecutionCurrent;
     }
 
-    /** Returns whether a checkpoint of the current engine may start. */
-    public boolean isCheckpointAllowed() {
+    /** Returns whether the entry that was just dispatched is recent, so that a digest or checkpoint there is useful. */
+    public boolean isDispatchCurrent() {
         return !isRecovering() && getDispatchedIndex() <= host.getCommitIndex();
+    }
+
+    /**
+     * Returns whether a checkpoint of the current engine may start. A replica that is behind skips checkpoints, until it
+     * has executed {@code maxLogBytes} since the last, which it could otherwise never discard.
+     */
+    public boolean isCheckpointAllowed(long maxLogBytes) {
+        return isDispatchCurrent()
+                || (isLogDiscardable()
+                        && getDispatchedIndex() <= host.getCommitIndex()
+                        && log.estimateBytes(store.getPoint().index() + 1, getDispatchedIndex()) > maxLogBytes);
+    }
+
+    /** Returns whether the state continues the stored checkpoint, so that the log before that is not needed here. */
+    public boolean isLogDiscardable() {
+        return catchUp.isStateUsable() && catchUp.getTransfer() == null;
     }
 
     public RecoveryStatus getStatus() {
@@ -249,7 +278,9 @@ public final class Recovery implements AutoCloseable {
                 commitIndex,
                 log.estimateBytes(request.nextIndex(), commitIndex),
                 state == null ? 0 : state.getStateBytes(),
-                state != null);
+                state == null ? 0 : state.getAppliedPoint().position(),
+                state != null,
+                state != null && context.getNanos() - commitNanos < MAX_COMMIT_AGE_NANOS);
         host.sendControl(peerId, MessageCodec.encode(response));
     }
 
@@ -274,19 +305,21 @@ public final class Recovery implements AutoCloseable {
     }
 
     /**
-     * Details load once all heads have. Until they are resident, compactions and reads wait for the disk, so pacing
+     * Until details are resident, compactions and reads wait for the disk, so pacing
      * starts only when the replica serves and the state has proved too large to load in about a second.
      */
     private long getDetailsBytesPerSecond(CheckpointLoader loader) {
         if (catchUp.getTransfer() == null && !catchUp.isStateUsable()) {
             return 0;
         }
+
         long pacedRate = context.settings().detailsBytesPerSecond();
         boolean isSmall = loader.getProgress().totalDetailsBytes() <= UNPACED_DETAILS_SECONDS * pacedRate;
         return isSmall || report.isOpen() || isRecovering() ? CheckpointLoader.UNLIMITED : pacedRate;
     }
 
     private void updateReport(LocalState state) {
+
         Timeline timeline = report.getTimeline();
         boolean areHeadsLoaded = state.getInstaller().getPendingCount() == 0;
         if (state.getLoader().isComplete()) {

@@ -90,6 +90,33 @@ class RecoveryTests {
         assertThat(subject.recovery.getStatus().changedBytes()).isBetween(1L, stateBytes / 5);
     }
 
+    @ParameterizedTest
+    @MethodSource("listMutationSeeds")
+    void wrongDeltasUnderAValidChecksumOnlyDelayTheTransfer(int seed) {
+        missEntries(seed, RouteChoice.TRANSFER, 600);
+        SnapshotResponseMutator mutator = new SnapshotResponseMutator(seed, 6);
+        cluster.messageFilter = mutator;
+        subject.start();
+        cluster.verifyConvergence();
+
+        assertThat(mutator.getRemainingCount()).isLessThan(6);
+    }
+
+    @Test
+    void replicaThatStaysBehindStillStoresCheckpoints() {
+        missEntries(17, RouteChoice.REPLAY, 500);
+        cluster.commitEntry(EntryType.CHECKPOINT, new byte[0]);
+        long markerIndex = cluster.entries.size();
+        cluster.commitCommands(2000);
+        limitLinks(30);
+        subject.maxUncheckpointedBytes = 10_000;
+        subject.start();
+        cluster.runUntil(() -> subject.getCheckpointIndex() == markerIndex || !subject.isRecovering());
+
+        assertThat(subject.getCheckpointIndex()).isEqualTo(markerIndex);
+        cluster.verifyConvergence();
+    }
+
     @Test
     void newCommandsExecuteWhileSegmentsAreStillArriving() {
         missEntries(5, RouteChoice.TRANSFER, 300);

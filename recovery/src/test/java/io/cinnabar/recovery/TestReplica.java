@@ -31,6 +31,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     Recovery recovery;
     Engine engine;
     boolean isPaused;
+    long maxUncheckpointedBytes = Long.MAX_VALUE;
     double latencyRatio = 1;
     double linkBytesPerMillisecond = Double.POSITIVE_INFINITY;
     int installCount;
@@ -258,7 +259,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
         if (entry.type() == EntryType.SNAPSHOT) {
             recovery.onSnapshotMarker(entry);
         } else if (entry.type() == EntryType.CHECKPOINT
-                && recovery.isCheckpointAllowed()
+                && recovery.isCheckpointAllowed(maxUncheckpointedBytes)
                 && !checkpointer.isRunning()) {
             checkpointer.start(target.openSnapshot());
         }

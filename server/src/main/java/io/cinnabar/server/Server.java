@@ -2,6 +2,7 @@ package io.cinnabar.server;
 
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.segment.HashWarmUp;
+import io.cinnabar.recovery.delta.DeltaWarmUp;
 import io.cinnabar.server.backup.BackupLinkPurger;
 import io.cinnabar.server.config.ServerConfiguration;
 import io.cinnabar.server.http.HttpSettings;
@@ -57,6 +58,7 @@ public final class Server implements AutoCloseable {
         this.configuration = configuration;
         try {
             int replicaId = configuration.replicaId();
+            ServerSecurity.preload(configuration.securityDirectory());
             ReplicaThreads threads =
                     new ReplicaThreads(configuration.settings().engine().workerCount(), this::onTaskFailure);
             closeActions.add(threads::close);
@@ -68,6 +70,7 @@ public final class Server implements AutoCloseable {
                             fileSystem, configuration.getIdentity(), configuration.settings(), background),
                     background);
             background.execute(HashWarmUp::hashSamples);
+            background.execute(DeltaWarmUp::applySamples);
             CompletableFuture<Long> incarnation =
                     CompletableFuture.supplyAsync(() -> new SecureRandom().nextLong(), background);
             CompletableFuture<MemoryLimit> memoryLimit =

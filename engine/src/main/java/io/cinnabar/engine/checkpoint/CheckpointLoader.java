@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Loads a checkpoint into an engine that is already running: the heads that requests wait for, then the other heads by
- * large reads, and, once the engine has all its segments, the details. It then lets go of the checkpoint's files.
+ * large reads, and then the details. While heads come from elsewhere, the details follow them in key order. It then
+ * lets go of the checkpoint's files.
  *
  * <p>Confined to the core thread, except for {@link #demand} and {@link #loadPrefix}.
  */
@@ -47,11 +48,17 @@ public final class CheckpointLoader implements DetailsLoader, AutoCloseable {
     private @Nullable SegmentInstaller installer;
     private int[] detailsSegments = new int[0];
     private int nextDetailsPosition;
+
+    /** The segments from {@link #nextDetailsPosition} to here have their heads, and so can take their details. */
+    private int installedDetailsEnd;
+
+    private long installedDetailsBytes;
     private int runningDetailsTaskCount;
     private long detailsBytesPerSecond = UNLIMITED;
     private long totalHeadBytes;
     private long totalDetailsBytes;
     private long loadedDetailsBytes;
+    private boolean areHeadsLocal;
     private boolean isComplete;
 
     /** Bytes loaded so far, and to load in all. Details count when the background load passes them. */
@@ -96,6 +103,7 @@ public final class CheckpointLoader implements DetailsLoader, AutoCloseable {
             segmentIndexes[segmentIndex] = segmentIndex;
         }
         installer = newInstaller;
+        areHeadsLocal = true;
         startHeads(newInstaller, segmentIndexes);
         setDetailsSegments(segmentIndexes);
     }
@@ -210,10 +218,12 @@ public final class CheckpointLoader implements DetailsLoader, AutoCloseable {
     }
 
     private void startDetailsTasks() {
-        if (isClosed || isDamaged.get() || installer == null || installer.getPendingCount() > 0) {
+        if (isClosed || isDamaged.get() || installer == null || (areHeadsLocal && installer.getPendingCount() > 0)) {
             return;
         }
-        if (loadedDetailsBytes == totalDetailsBytes && runningDetailsTaskCount == 0) {
+        if (loadedDetailsBytes == totalDetailsBytes
+                && runningDetailsTaskCount == 0
+                && installer.getPendingCount() == 0) {
             isComplete = true;
             close();
             return;
@@ -221,14 +231,24 @@ public final class CheckpointLoader implements DetailsLoader, AutoCloseable {
         while (nextDetailsPosition < detailsSegments.length
                 && runningDetailsTaskCount < settings.detailsTaskCount()
                 && (detailsBytesPerSecond == UNLIMITED || (detailsBytesPerSecond > 0 && bucket.hasCredit()))) {
-            startDetailsTask(installer);
+            if (!tryStartDetailsTask(installer)) {
+                return;
+            }
         }
     }
 
-    private void startDetailsTask(SegmentInstaller target) {
+    /** Returns false if a head of the next batch has not arrived yet. */
+    private boolean tryStartDetailsTask(SegmentInstaller target) {
+        while (installedDetailsEnd < detailsSegments.length
+                && target.isInstalled(checkpoint.getKey(detailsSegments[installedDetailsEnd]))) {
+            installedDetailsBytes += checkpoint.getDetailsBytes(detailsSegments[installedDetailsEnd++]);
+        }
+        if (installedDetailsEnd < detailsSegments.length && installedDetailsBytes <= batchBytes) {
+            return false;
+        }
         int start = nextDetailsPosition;
         long byteCount = checkpoint.getDetailsBytes(detailsSegments[nextDetailsPosition++]);
-        while (nextDetailsPosition < detailsSegments.length) {
+        while (nextDetailsPosition < installedDetailsEnd) {
             long segmentBytes = checkpoint.getDetailsBytes(detailsSegments[nextDetailsPosition]);
             if (byteCount + segmentBytes > batchBytes) {
                 break;
@@ -236,6 +256,7 @@ public final class CheckpointLoader implements DetailsLoader, AutoCloseable {
             byteCount += segmentBytes;
             nextDetailsPosition++;
         }
+        installedDetailsBytes -= byteCount;
         int[] segmentIndexes = Arrays.copyOfRange(detailsSegments, start, nextDetailsPosition);
         long taskBytes = byteCount;
         SegmentLoader loader =
@@ -246,6 +267,7 @@ public final class CheckpointLoader implements DetailsLoader, AutoCloseable {
             loader.fillDetails(target, segmentIndexes);
             core.execute(() -> onDetailsLoaded(loader, taskBytes));
         });
+        return true;
     }
 
     private void onDetailsLoaded(SegmentLoader loader, long byteCount) {

@@ -91,6 +91,28 @@ public final class SegmentHead {
         return descriptors;
     }
 
+    public static long getPartMask(byte[] array, int offset) {
+        return Bytes.getLong(array, offset + PART_MASK_OFFSET);
+    }
+
+    /**
+     * Returns where each non-empty part starts in {@code array}, and then where the last ends.
+     *
+     * @throws DamagedSegmentException if the bytes are not a well-formed head
+     */
+    public static int[] parsePartOffsets(byte[] array, int offset, int length) {
+        validate(array, offset, length);
+        long partMask = getPartMask(array, offset);
+        long detailsMask = Bytes.getLong(array, offset + DETAILS_MASK_OFFSET);
+        int[] offsets = new int[Long.bitCount(partMask) + 1];
+        offsets[0] = offset + getPartsOffset(partMask, detailsMask);
+        int position = offset + getLengthsOffset(detailsMask);
+        for (int index = 1; index < offsets.length; index++, position += Integer.BYTES) {
+            offsets[index] = offsets[index - 1] + Bytes.getInt(array, position);
+        }
+        return offsets;
+    }
+
     static long avoidAbsentHash(long hash) {
         return hash == ABSENT_HASH ? 1 : hash;
     }

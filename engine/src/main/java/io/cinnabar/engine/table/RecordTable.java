@@ -51,7 +51,7 @@ public final class RecordTable {
     private static final int KEPT_BYTES_OFFSET = 0;
     private static final int GAP_START_OFFSET = 28;
     private static final int GAP_END_OFFSET = 32;
-    private static final int HEADER_BYTES = 36;
+    static final int HEADER_BYTES = 36;
     private static final int FIRST_RECORD = HEADER_BYTES + RECORD_HEADER_BYTES;
 
     // These constants decide the stored bytes, so a change needs a new format version.

@@ -25,7 +25,7 @@ final class Records {
     static final int COMMON_HEADER_BYTES = 28;
     static final int RECORD_HEADER_BYTES = 18;
 
-    private static final int REMOVED_FLAG = 0x8000;
+    static final int REMOVED_FLAG = 0x8000;
 
     private Records() {}
 

@@ -8,7 +8,7 @@ import java.util.List;
 /** The peers of a replica, and the choice among them. Confined to the core thread. */
 public final class SourceSet {
     /** Below the target of 40%, because requests in flight are only estimated. */
-    private static final double MAX_SHARE = 0.37;
+    private static final double MAX_SHARE = 0.385;
 
     private static final int MIN_SOURCES_FOR_SHARE_LIMIT = 3;
 

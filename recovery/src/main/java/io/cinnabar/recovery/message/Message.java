@@ -13,6 +13,8 @@ public sealed interface Message {
      * @param firstIndex the first entry that the peer can serve
      * @param commitIndex the last entry that the peer can serve
      * @param logBytes the size of its entries from the requested index on
+     * @param position the number of commands that it has applied
+     * @param isCommitting whether it follows a leader that has just committed an entry
      */
     record StatusResponse(
             long roundId,
@@ -21,7 +23,9 @@ public sealed interface Message {
             long commitIndex,
             long logBytes,
             long stateBytes,
-            boolean canServeSnapshot)
+            long position,
+            boolean canServeSnapshot,
+            boolean isCommitting)
             implements Message {}
 
     /** Is answered by a {@link FetchResponse} on bulk stream {@code streamIndex}, or by a {@link FetchRefusal}. */

@@ -18,6 +18,7 @@ import io.cinnabar.recovery.message.Query.SegmentsQuery;
 import io.cinnabar.recovery.message.Query.StoredSegment;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.DetailsVersion;
+import java.nio.ByteBuffer;
 
 /** Encodes and decodes {@link Message}s. Bad input throws {@link MalformedMessageException}. */
 public final class MessageCodec {
@@ -48,7 +49,9 @@ public final class MessageCodec {
                         .writeLong(response.commitIndex())
                         .writeLong(response.logBytes())
                         .writeLong(response.stateBytes())
-                        .writeBoolean(response.canServeSnapshot());
+                        .writeLong(response.position())
+                        .writeBoolean(response.canServeSnapshot())
+                        .writeBoolean(response.isCommitting());
             case FetchRequest request -> {
                 Frame.begin(writer, Frame.Type.FETCH_REQUEST)
                         .writeLong(request.requestId())
@@ -90,6 +93,8 @@ public final class MessageCodec {
                         readIndex(reader),
                         readIndex(reader),
                         readIndex(reader),
+                        readIndex(reader),
+                        reader.readBoolean(),
                         reader.readBoolean());
             case FETCH_REQUEST -> new FetchRequest(reader.readLong(), reader.readUnsignedByte(), decodeQuery(reader));
             case FETCH_RESPONSE -> throw new MalformedMessageException("a response is not a small message");
@@ -167,10 +172,15 @@ public final class MessageCodec {
                     .writeInt(details.length())
                     .writeLong(details.hash());
         }
+        writer.writeSizedBytes(segment.signature().array());
     }
 
     private static StoredSegment decodeStoredSegment(ByteReader reader) {
-        return new StoredSegment(reader.readLong(), reader.readLong(), reader.readList(MessageCodec::decodeDetails));
+        return new StoredSegment(
+                reader.readLong(),
+                reader.readLong(),
+                reader.readList(MessageCodec::decodeDetails),
+                ByteBuffer.wrap(reader.readSizedBytes()));
     }
 
     private static DetailsVersion decodeDetails(ByteReader reader) {

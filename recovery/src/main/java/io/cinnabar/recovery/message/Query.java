@@ -3,6 +3,7 @@ package io.cinnabar.recovery.message;
 import io.cinnabar.engine.checkpoint.Descriptors;
 import io.cinnabar.engine.segment.DetailsDescriptor;
 import io.cinnabar.storage.checkpoint.DetailsVersion;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +31,19 @@ public sealed interface Query {
         public static final int HEAD = 64;
     }
 
-    /** What the requester already has of a segment; {@code hash} is {@code SegmentHead.ABSENT_HASH} if nothing. */
-    record StoredSegment(long key, long hash, List<DetailsVersion> details) {
+    /**
+     * What the requester already has of a segment.
+     *
+     * @param hash {@code SegmentHead.ABSENT_HASH} if it has nothing
+     * @param signature wraps the whole signature of its {@code BaseHead}, or is empty if it expects a changed head in full
+     */
+    record StoredSegment(long key, long hash, List<DetailsVersion> details, ByteBuffer signature) {
+        private static final ByteBuffer NO_SIGNATURE = ByteBuffer.allocate(0);
+
+        public StoredSegment(long key, long hash, List<DetailsVersion> details) {
+            this(key, hash, details, NO_SIGNATURE);
+        }
+
         /** Returns the stored details that are a prefix of {@code descriptor}, or null. */
         public @Nullable DetailsVersion findPrefix(DetailsDescriptor descriptor) {
             for (DetailsVersion stored : details) {
@@ -55,6 +67,8 @@ public sealed interface Query {
         /** {@code i32 length}, the head, and for each of its details the suffix that the requester lacks. */
         INLINE,
         /** {@code i32 length, i64 hash} of the head. The requester fetches the bytes by {@link RangeQuery}. */
-        LARGE
+        LARGE,
+        /** {@code i64 hash} of the head, {@code i32 length} and its delta, {@code i32 length} and the suffixes. */
+        DELTA
     }
 }

@@ -9,16 +9,18 @@ import io.cinnabar.storage.log.Log;
 /**
  * The distance between a replica and its peers.
  *
- * @param localLogBytes entries on the local disk that are not yet executed
+ * @param replayCommandCount the commands that a replay would execute, from the local log and from peers
+ * @param commandCountSinceCheckpoint all commands after the local checkpoint, which bound the changes of heads
  * @param missedLogBytes entries that only peers have
  * @param logBytesSinceCheckpoint all entries after the local checkpoint, which bound the details added since
  * @param stateBytes the size of the peers' state
  * @param storedBytes the size of the local checkpoint
  * @param storedHeadBytes the part of {@code storedBytes} that commands overwrite
- * @param canPeersCommit whether the peers that are up to date form a majority without this replica
+ * @param canPeersCommit whether the peers commit without this replica, or those that are up to date form a majority
  */
 public record Gap(
-        long localLogBytes,
+        long replayCommandCount,
+        long commandCountSinceCheckpoint,
         long missedLogBytes,
         long logBytesSinceCheckpoint,
         long stateBytes,
@@ -27,38 +29,44 @@ public record Gap(
         boolean canPeersCommit) {
     private static final int HEAD_SAMPLE_SIZE = 2048;
 
-    /** Measures the gap of a replica that has executed up to {@code executedIndex}. Does no I/O. */
-    public static Gap measure(SourceSet sources, Log log, Checkpoint checkpoint, long executedIndex, long commitIndex) {
+    /** About one record, a stored result or a booking. */
+    private static final int HEAD_BYTES_PER_COMMAND = 40;
+
+    /** Measures the gap of a replica that has executed up to {@code executedPosition}. Does no I/O. */
+    public static Gap measure(
+            SourceSet sources, Log log, Checkpoint checkpoint, long executedPosition, long commitIndex) {
         long missedLogBytes = 0;
         long stateBytes = 0;
+        long position = 0;
         long midpointIndex = (commitIndex + sources.getHighestCommitIndex()) / 2;
         int currentPeerCount = 0;
+        boolean isPeerCommitting = false;
         for (Source source : sources.getAll()) {
             StatusResponse status = source.getStatus();
             if (status != null) {
                 missedLogBytes = Math.max(missedLogBytes, status.logBytes());
                 stateBytes = Math.max(stateBytes, status.stateBytes());
+                isPeerCommitting |= status.isCommitting();
+                position = Math.max(position, status.position());
                 currentPeerCount += source.getCommitIndex() > midpointIndex ? 1 : 0;
             }
         }
         return new Gap(
-                log.estimateBytes(executedIndex + 1, commitIndex),
+                Math.max(0, position - executedPosition),
+                Math.max(0, position - checkpoint.getPoint().position()),
                 missedLogBytes,
                 log.estimateBytes(checkpoint.getPoint().index() + 1, commitIndex) + missedLogBytes,
                 stateBytes,
                 checkpoint.getStateBytes(),
                 estimateHeadBytes(checkpoint),
-                currentPeerCount > sources.getAll().size() / 2);
+                isPeerCommitting || currentPeerCount > sources.getAll().size() / 2);
     }
 
-    public long getReplayBytes() {
-        return localLogBytes + missedLogBytes;
-    }
-
-    /** Assumes that every head changed, and that half of the log's bytes became details that are still live. */
+    /** Assumes that a third of the log's bytes became details that are still live. */
     public long getTransferBytes() {
-        long addedBytes = Math.max(stateBytes - storedBytes, logBytesSinceCheckpoint / 2);
-        return Math.min(stateBytes, storedHeadBytes + addedBytes);
+        long addedBytes = Math.max(stateBytes - storedBytes, logBytesSinceCheckpoint / 3);
+        long headBytes = Math.min(storedHeadBytes, HEAD_BYTES_PER_COMMAND * commandCountSinceCheckpoint);
+        return Math.min(stateBytes, headBytes + addedBytes);
     }
 
     /** Keys are hashes, so the first segments are a random sample. */

@@ -2,11 +2,17 @@ package io.cinnabar.recovery.plan;
 
 import io.cinnabar.recovery.RouteChoice;
 
-/** Chooses the route with the lower estimated time. Confined to the core thread. */
+/**
+ * Chooses the route with the lower estimated time. A new process starts from typical rates, and replaces them by those
+ * that it measures. Confined to the core thread.
+ */
 public final class RoutePlanner {
-    // The initial rates were measured in journal/rejoin-transfer.md; that of a transfer is halved for a real network.
-    private static final double INITIAL_REPLAY_BYTES_PER_SECOND = 150e6;
-    private static final double INITIAL_TRANSFER_BYTES_PER_SECOND = 700e6;
+    // The initial rates are those of a new process, between a network and loopback. See journal/rejoin-planner.md.
+    private static final double INITIAL_COMMANDS_PER_SECOND = 1e6;
+    private static final double INITIAL_NETWORK_BYTES_PER_SECOND = 500e6;
+
+    /** A transfer stores every changed head whole, however little of it arrives. */
+    private static final double HEAD_WRITE_BYTES_PER_SECOND = 1500e6;
 
     /** The marker's commit, the listing and the checkpoint's syncs. */
     private static final double TRANSFER_SETUP_SECONDS = 0.3;
@@ -16,15 +22,18 @@ public final class RoutePlanner {
 
     private static final int SINGLE_SOURCE_SLOWDOWN = 3;
 
-    /** A transfer is paid for by the peers, so it may move at most this multiple of the log that was missed. */
-    private static final int MAX_TRANSFER_AMPLIFICATION = 4;
+    /** A shorter sample measures latency and uncompiled code rather than a rate. */
+    private static final double MIN_SAMPLE_SECONDS = 3;
 
-    /** A shorter recovery measures latency rather than a rate. */
-    private static final double MIN_SAMPLE_SECONDS = 0.5;
+    /** Both routes load the local checkpoint, so this counts only when a transfer is given up. */
+    private static final double LOAD_BYTES_PER_SECOND = 500e6;
+
+    /** Both estimates are rough, so a running transfer yields only to a replay that is this many times faster. */
+    private static final int SWITCH_FACTOR = 2;
 
     private final RouteChoice choice;
-    private double replayBytesPerSecond = INITIAL_REPLAY_BYTES_PER_SECOND;
-    private double transferBytesPerSecond = INITIAL_TRANSFER_BYTES_PER_SECOND;
+    private double commandsPerSecond = INITIAL_COMMANDS_PER_SECOND;
+    private double networkBytesPerSecond = INITIAL_NETWORK_BYTES_PER_SECOND;
 
     public RoutePlanner(RouteChoice choice) {
         this.choice = choice;
@@ -38,32 +47,55 @@ public final class RoutePlanner {
         boolean isTransferPreferred = switch (choice) {
             case REPLAY -> false;
             case TRANSFER -> true;
-            case AUTO -> isTransferFaster(gap);
+            case AUTO -> estimateTransferSeconds(gap) < estimateReplaySeconds(gap);
         };
         return isTransferPreferred && canTransfer ? Route.TRANSFER : Route.REPLAY;
     }
 
-    /** Updates the route's rate from a finished recovery. */
-    public void recordRecovery(Route route, long byteCount, long durationNanos) {
+    /**
+     * Takes the network's rate from a running transfer of {@code gap}, and returns whether a replay would end much
+     * sooner at that rate.
+     *
+     * @param installedShare the fraction of the segments that have arrived
+     */
+    public boolean reviewTransfer(Gap gap, long receivedBytes, double installedShare, long elapsedNanos) {
+        double seconds = (double) elapsedNanos / 1e9;
+        if (seconds < MIN_SAMPLE_SECONDS || receivedBytes == 0) {
+            return false;
+        }
+        networkBytesPerSecond = (double) receivedBytes / seconds;
+        // Both are too high: the gap's estimate is cautious, and busy segments, which are large, arrive first.
+        double remainingBytes = Math.min(
+                (double) (gap.getTransferBytes() - receivedBytes), (double) receivedBytes * (1 / installedShare - 1));
+        double replaySeconds = (double) gap.storedBytes() / LOAD_BYTES_PER_SECOND + estimateReplaySeconds(gap);
+        return choice == RouteChoice.AUTO && SWITCH_FACTOR * replaySeconds < remainingBytes / networkBytesPerSecond;
+    }
+
+    /** Updates the rate that limited a finished replay of {@code gap}. */
+    public void recordReplay(Gap gap, long durationNanos) {
         double seconds = (double) durationNanos / 1e9;
         if (seconds < MIN_SAMPLE_SECONDS) {
             return;
         }
-        double bytesPerSecond = (double) byteCount / seconds;
-        if (route == Route.REPLAY) {
-            replayBytesPerSecond = (replayBytesPerSecond + bytesPerSecond) / 2;
+        if (estimatePullSeconds(gap) < estimateReplaySeconds(gap)) {
+            commandsPerSecond = (commandsPerSecond + (double) gap.replayCommandCount() / seconds) / 2;
         } else {
-            transferBytesPerSecond = (transferBytesPerSecond + bytesPerSecond) / 2;
+            networkBytesPerSecond = (networkBytesPerSecond + (double) gap.missedLogBytes() / seconds) / 2;
         }
     }
 
-    private boolean isTransferFaster(Gap gap) {
-        double replaySeconds = (double) gap.getReplayBytes() / replayBytesPerSecond;
-        double transferSeconds = TRANSFER_SETUP_SECONDS + (double) gap.getTransferBytes() / transferBytesPerSecond;
-        if (!gap.canPeersCommit()) {
-            transferSeconds = MARKER_TIMEOUT_SECONDS + SINGLE_SOURCE_SLOWDOWN * transferSeconds;
-        }
-        return transferSeconds < replaySeconds
-                && gap.getTransferBytes() <= MAX_TRANSFER_AMPLIFICATION * gap.missedLogBytes();
+    private double estimateReplaySeconds(Gap gap) {
+        return Math.max(estimatePullSeconds(gap), (double) gap.replayCommandCount() / commandsPerSecond);
+    }
+
+    private double estimatePullSeconds(Gap gap) {
+        return (double) gap.missedLogBytes() / networkBytesPerSecond;
+    }
+
+    private double estimateTransferSeconds(Gap gap) {
+        double seconds = TRANSFER_SETUP_SECONDS
+                + (double) gap.storedHeadBytes() / HEAD_WRITE_BYTES_PER_SECOND
+                + (double) gap.getTransferBytes() / networkBytesPerSecond;
+        return gap.canPeersCommit() ? seconds : MARKER_TIMEOUT_SECONDS + SINGLE_SOURCE_SLOWDOWN * seconds;
     }
 }

@@ -6,6 +6,7 @@ import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.recovery.delta.DeltaEncoder;
 import io.cinnabar.recovery.message.Query;
 import io.cinnabar.recovery.message.Query.KeysQuery;
 import io.cinnabar.recovery.message.Query.RangeQuery;
@@ -49,11 +50,13 @@ public final class SnapshotEncoder {
 
     private static void encodeSegments(Snapshot snapshot, SegmentsQuery query, ByteWriter target) {
         int bodyOffset = target.getLength();
+        ByteWriter scratch = new ByteWriter();
         long maxInlineBytes = Math.min((long) MAX_INLINE_FACTOR * query.maxBytes(), Query.MAX_RESPONSE_BYTES);
         for (StoredSegment stored : query.segments()) {
             int usedBytes = target.getLength() - bodyOffset;
             long availableBytes = usedBytes == 0 ? maxInlineBytes : query.maxBytes() - usedBytes;
-            if (availableBytes <= 0 || !encodeSegment(snapshot, stored, availableBytes, maxInlineBytes, target)) {
+            if (availableBytes <= 0
+                    || !encodeSegment(snapshot, stored, availableBytes, maxInlineBytes, scratch, target)) {
                 return;
             }
         }
@@ -61,7 +64,12 @@ public final class SnapshotEncoder {
 
     /** Returns false, having appended nothing, if the segment needs a response with more room. */
     private static boolean encodeSegment(
-            Snapshot snapshot, StoredSegment stored, long availableBytes, long maxInlineBytes, ByteWriter target) {
+            Snapshot snapshot,
+            StoredSegment stored,
+            long availableBytes,
+            long maxInlineBytes,
+            ByteWriter scratch,
+            ByteWriter target) {
         long key = stored.key();
         if (stored.hash() != SegmentHead.ABSENT_HASH && stored.hash() == snapshot.getHash(key)) {
             target.writeEnum(SegmentKind.UNCHANGED);
@@ -77,20 +85,23 @@ public final class SnapshotEncoder {
             return true;
         }
         int segmentOffset = target.getLength();
-        int headOffset =
-                target.writeEnum(SegmentKind.INLINE).writeInt(headLength).getLength();
-        snapshot.copyHead(key, target);
-        List<DetailsDescriptor> descriptors = SegmentHead.parseDescriptors(target.getArray(), headOffset, headLength);
-        long segmentBytes = headLength;
+        boolean isDelta = stored.signature().hasRemaining();
+        List<DetailsDescriptor> descriptors =
+                isDelta ? encodeDelta(snapshot, stored, scratch, target) : encodeHead(snapshot, key, target);
+        long suffixBytes = 0;
         for (DetailsDescriptor descriptor : descriptors) {
-            segmentBytes += descriptor.length() - stored.getPrefixLength(descriptor);
+            suffixBytes += descriptor.length() - stored.getPrefixLength(descriptor);
         }
+        long segmentBytes = target.getLength() - segmentOffset + suffixBytes;
         if (segmentBytes > availableBytes) {
             target.truncate(segmentOffset);
             if (segmentBytes > maxInlineBytes) {
                 encodeLargeSegment(snapshot, key, headLength, target);
             }
             return segmentBytes > maxInlineBytes;
+        }
+        if (isDelta) {
+            target.writeInt((int) suffixBytes);
         }
 
         for (DetailsDescriptor descriptor : descriptors) {
@@ -100,6 +111,26 @@ public final class SnapshotEncoder {
             }
         }
         return true;
+    }
+
+    private static List<DetailsDescriptor> encodeHead(Snapshot snapshot, long key, ByteWriter target) {
+        int headOffset = target.writeEnum(SegmentKind.INLINE).reserve(Integer.BYTES) + Integer.BYTES;
+        snapshot.copyHead(key, target);
+        int headLength = target.getLength() - headOffset;
+        Bytes.putInt(target.getArray(), headOffset - Integer.BYTES, headLength);
+        return SegmentHead.parseDescriptors(target.getArray(), headOffset, headLength);
+    }
+
+    private static List<DetailsDescriptor> encodeDelta(
+            Snapshot snapshot, StoredSegment stored, ByteWriter head, ByteWriter target) {
+        head.truncate(0);
+        snapshot.copyHead(stored.key(), head);
+        target.writeEnum(SegmentKind.DELTA).writeLong(snapshot.getHash(stored.key()));
+        int deltaOffset = target.reserve(Integer.BYTES) + Integer.BYTES;
+        DeltaEncoder.encode(
+                head.getArray(), head.getLength(), stored.signature().array(), target);
+        Bytes.putInt(target.getArray(), deltaOffset - Integer.BYTES, target.getLength() - deltaOffset);
+        return SegmentHead.parseDescriptors(head.getArray(), 0, head.getLength());
     }
 
     private static void encodeLargeSegment(Snapshot snapshot, long key, int headLength, ByteWriter target) {

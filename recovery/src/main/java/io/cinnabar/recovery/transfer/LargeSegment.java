@@ -21,16 +21,17 @@ final class LargeSegment {
     private final int chunkBytes;
     private final StoredSegment stored;
     private final long hash;
-    private final byte[] head;
+    private final int headLength;
     private final Listener listener;
     private final AtomicLong missingBytes = new AtomicLong();
     private volatile @Nullable SegmentInstallation installation;
+    private byte @Nullable [] headBuffer;
 
     /** Called on the core thread. */
     interface Listener {
         void onRangeReceived(int byteCount, List<Fetch> nextFetches);
 
-        void onSegmentInstalled(long key, long hash);
+        void onLargeSegmentInstalled(long key, long hash, int headLength);
     }
 
     LargeSegment(
@@ -46,12 +47,16 @@ final class LargeSegment {
         this.chunkBytes = chunkBytes;
         this.stored = stored;
         this.hash = hash;
-        this.head = new byte[headLength];
+        this.headLength = headLength;
         this.listener = listener;
     }
 
+    int getHeadLength() {
+        return headLength;
+    }
+
     List<Fetch> createHeadFetches() {
-        return createFetches(List.of(new Range(RangeQuery.HEAD, 0, head.length)));
+        return createFetches(List.of(new Range(RangeQuery.HEAD, 0, headLength)));
     }
 
     private List<Fetch> createFetches(List<Range> ranges) {
@@ -67,7 +72,19 @@ final class LargeSegment {
         return fetches;
     }
 
+    private synchronized byte[] getHeadBuffer() {
+        if (headBuffer == null) {
+            headBuffer = new byte[headLength];
+        }
+        return headBuffer;
+    }
+
+    private synchronized void releaseHeadBuffer() {
+        headBuffer = null;
+    }
+
     private Runnable receiveRange(Range range, byte[] source, int sourceOffset) {
+        byte[] head = getHeadBuffer();
         SegmentInstallation current = installation;
         if (current == null) {
             System.arraycopy(source, sourceOffset, head, range.offset(), range.length());
@@ -86,9 +103,10 @@ final class LargeSegment {
             }
         }
         sink.finishLarge(stored.key(), current, head);
+        releaseHeadBuffer(); // A request that timed out refers to this object for a while.
         return () -> {
             listener.onRangeReceived(range.length(), List.of());
-            listener.onSegmentInstalled(stored.key(), hash);
+            listener.onLargeSegmentInstalled(stored.key(), hash, headLength);
         };
     }
 

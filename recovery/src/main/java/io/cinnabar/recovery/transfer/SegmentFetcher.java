@@ -3,7 +3,10 @@ package io.cinnabar.recovery.transfer;
 import io.cinnabar.engine.checkpoint.CheckpointLoader;
 import io.cinnabar.engine.segment.SegmentHead;
 import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.recovery.RecoverySettings;
+import io.cinnabar.recovery.delta.BaseHead;
 import io.cinnabar.recovery.fetch.Fetch;
 import io.cinnabar.recovery.fetch.Source;
 import io.cinnabar.recovery.message.Query;
@@ -11,12 +14,13 @@ import io.cinnabar.recovery.message.Query.SegmentKind;
 import io.cinnabar.recovery.message.Query.SegmentsQuery;
 import io.cinnabar.recovery.message.Query.StoredSegment;
 import io.cinnabar.storage.checkpoint.ExtentBatch;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import org.agrona.collections.IntArrayQueue;
+import java.util.Map;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -30,16 +34,39 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
     /** Bounds the request, and the local reads for a response in which nothing changed. */
     private static final int MAX_BATCH_SIZE = 512;
 
+    /** The most batches whose base heads are being read, or that wait for a source. */
+    private static final int MAX_PREPARED_BATCH_COUNT = 8;
+
+    /** A request aims below the size limit, because the segments that exceed it are read and described again. */
+    private static final double TARGET_FILL = 0.75;
+
+    /** Scattered heads take a disk read each, and consecutive ones a single read, so few batches follow demands. */
+    private static final int BATCHES_PER_SCATTERED_READ = 32;
+
     private final SnapshotFetch.Session session;
+    private final BaseHeadReader baseHeads;
     private final SegmentSink sink;
     private final CheckpointLoader loader;
     private final int chunkBytes;
+    private final long maxLargeHeadBytes;
     private final long[] keys;
-    private final BitSet requested = new BitSet();
+    private final BitSet unrequested = new BitSet();
     private final BitSet installed = new BitSet();
     private final BitSet demanded = new BitSet();
-    private final IntArrayQueue demandQueue = new IntArrayQueue();
+    private final BitSet deltaFailed = new BitSet();
+
+    /** Demands are served in rounds, each by ascending key, so that the new checkpoint consists of few sorted runs. */
+    private final BitSet demandRound = new BitSet();
+
     private final ArrayDeque<Fetch> rangeFetches = new ArrayDeque<>();
+    private final ArrayDeque<Fetch> preparedBatches = new ArrayDeque<>();
+    private final ArrayDeque<LargeSegment> largeSegments = new ArrayDeque<>();
+
+    /** The heads of the large segments in progress, each of which is assembled on the Java heap. */
+    private long largeHeadBytes;
+
+    private int preparingCount;
+    private int readCount;
     private double segmentBytes;
     private int pendingCount;
     private long digest;
@@ -49,25 +76,25 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
     SegmentFetcher(
             SnapshotFetch.Session session,
             SegmentSink sink,
+            BaseHeadReader baseHeads,
             CheckpointLoader loader,
-            int chunkBytes,
+            RecoverySettings settings,
             long[] keys,
             long expectedBytes) {
         this.session = session;
         this.sink = sink;
+        this.baseHeads = baseHeads;
         this.loader = loader;
-        this.chunkBytes = chunkBytes;
+        this.chunkBytes = settings.chunkBytes();
+        this.maxLargeHeadBytes = settings.pullBufferBytes() / 2;
         this.keys = keys;
         pendingCount = keys.length;
+        unrequested.set(0, keys.length);
         segmentBytes = (double) expectedBytes / Math.max(1, keys.length);
     }
 
     void demand(long key) {
-        int keyIndex = Arrays.binarySearch(keys, key);
-        if (!demanded.get(keyIndex)) {
-            demanded.set(keyIndex);
-            demandQueue.addInt(keyIndex);
-        }
+        demanded.set(Arrays.binarySearch(keys, key));
     }
 
     /** Returns the number of segments that have not arrived. */
@@ -97,16 +124,50 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
         if (!session.isHeldBy(source)) {
             return null;
         }
+        if (rangeFetches.isEmpty() && !largeSegments.isEmpty() && largeHeadBytes < maxLargeHeadBytes) {
+            LargeSegment large = largeSegments.remove();
+            largeHeadBytes += large.getHeadLength();
+            rangeFetches.addAll(large.createHeadFetches());
+        }
         if (!rangeFetches.isEmpty()) {
             return rangeFetches.remove();
         }
-        int batchSize = Math.clamp((long) (chunkBytes / Math.max(1, segmentBytes)), 1, MAX_BATCH_SIZE);
-        List<StoredSegment> segments = new ArrayList<>();
-        for (int keyIndex; segments.size() < batchSize && (keyIndex = pollKeyIndex()) < keys.length; ) {
-            requested.set(keyIndex);
-            segments.add(sink.describeStored(keys[keyIndex]));
+        while (preparedBatches.size() + preparingCount < MAX_PREPARED_BATCH_COUNT && !unrequested.isEmpty()) {
+            prepareBatch();
         }
-        return segments.isEmpty() ? null : new BatchFetch(segments);
+        return preparedBatches.poll();
+    }
+
+    private void prepareBatch() {
+        int batchSize = Math.clamp((long) (TARGET_FILL * chunkBytes / Math.max(1, segmentBytes)), 1, MAX_BATCH_SIZE);
+        List<StoredSegment> segments = new ArrayList<>();
+        LongArrayList baseKeys = new LongArrayList();
+        long baseBytes = 0;
+        boolean followsDemands = readCount % BATCHES_PER_SCATTERED_READ == 0;
+        BitSet candidates = findCandidates(followsDemands);
+        for (int keyIndex = candidates.nextSetBit(0);
+                keyIndex >= 0 && segments.size() < batchSize && baseBytes < chunkBytes;
+                keyIndex = candidates.nextSetBit(keyIndex + 1)) {
+            unrequested.clear(keyIndex);
+            StoredSegment stored = sink.describeStored(keys[keyIndex]);
+            segments.add(stored);
+            boolean hasBase = stored.hash() != SegmentHead.ABSENT_HASH && !deltaFailed.get(keyIndex);
+            int baseLength = hasBase ? baseHeads.getHeadLength(stored.key()) : 0;
+            if (baseLength > 0) {
+                baseKeys.addLong(stored.key());
+                baseBytes += baseLength;
+            }
+        }
+        if (baseKeys.isEmpty()) {
+            preparedBatches.add(new BatchFetch(segments, Map.of()));
+            return;
+        }
+        preparingCount++;
+        readCount++;
+        baseHeads.readHeads(baseKeys.toLongArray(), heads -> {
+            preparingCount--;
+            preparedBatches.add(new BatchFetch(segments, heads));
+        });
     }
 
     @Override
@@ -116,7 +177,12 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
     }
 
     @Override
-    public void onSegmentInstalled(long key, long hash) {
+    public void onLargeSegmentInstalled(long key, long hash, int headLength) {
+        largeHeadBytes -= headLength;
+        recordInstallation(key, hash);
+    }
+
+    private void recordInstallation(long key, long hash) {
         int keyIndex = Arrays.binarySearch(keys, key);
         if (installed.get(keyIndex)) {
             throw new IllegalStateException("key=%x was installed twice".formatted(key));
@@ -126,22 +192,37 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
         digest = SegmentHead.addToDigest(digest, key, hash);
     }
 
-    private int pollKeyIndex() {
-        while (!demandQueue.isEmpty()) {
-            int keyIndex = demandQueue.pollInt();
-            if (!requested.get(keyIndex)) {
-                return keyIndex;
+    /** Returns the demanded keys of the current round, or else any, that are not requested; ascending. */
+    private BitSet findCandidates(boolean followsDemands) {
+        if (followsDemands) {
+            demandRound.and(unrequested);
+            if (demandRound.isEmpty()) {
+                demandRound.or(demanded);
+                demandRound.and(unrequested);
+            }
+            if (!demandRound.isEmpty()) {
+                return demandRound;
             }
         }
-        return requested.nextClearBit(0);
+        return unrequested;
     }
 
     private final class BatchFetch extends SnapshotFetch {
         private final List<StoredSegment> segments;
 
-        BatchFetch(List<StoredSegment> segments) {
+        private final Map<Long, BaseHead> baseHeadsByKey;
+
+        BatchFetch(List<StoredSegment> segments, Map<Long, BaseHead> baseHeadsByKey) {
             super(session);
             this.segments = segments;
+            this.baseHeadsByKey = baseHeadsByKey;
+            segments.replaceAll(stored -> {
+                BaseHead base = baseHeadsByKey.get(stored.key());
+                return base == null
+                        ? stored
+                        : new StoredSegment(
+                                stored.key(), stored.hash(), stored.details(), ByteBuffer.wrap(base.getSignature()));
+            });
         }
 
         @Override
@@ -153,21 +234,24 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
         Runnable consume(ByteReader body) {
             int bodyBytes = body.getRemaining();
             BatchResult result = new BatchResult(segments);
+            ByteWriter scratch = new ByteWriter();
             try (ExtentBatch batch = sink.openBatch()) {
                 do {
                     if (result.answeredCount == segments.size()) {
                         throw new MalformedMessageException(
                                 "more than the %d requested segments".formatted(segments.size()));
                     }
-                    consumeSegment(body, result, batch);
+                    consumeSegment(body, result, scratch, batch);
                 } while (body.getRemaining() > 0);
             }
             return () -> acceptResult(result, bodyBytes);
         }
 
-        private void consumeSegment(ByteReader body, BatchResult result, ExtentBatch batch) {
+        private void consumeSegment(ByteReader body, BatchResult result, ByteWriter scratch, ExtentBatch batch) {
             int position = result.answeredCount++;
             StoredSegment stored = segments.get(position);
+            BaseHead base = baseHeadsByKey.get(stored.key());
+            int offset = body.getOffset();
             switch (body.readEnum(KINDS)) {
                 case ABSENT -> {
                     sink.installAbsent(stored.key());
@@ -177,12 +261,21 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
                     if (stored.hash() == SegmentHead.ABSENT_HASH) {
                         throw new MalformedMessageException("key=%x is not stored locally".formatted(stored.key()));
                     }
-                    sink.keepUnchanged(stored.key());
-                    result.unchangedKeys.addLong(stored.key());
+                    sink.keepUnchanged(stored, base);
+                    if (base == null) {
+                        result.unchangedKeys.addLong(stored.key());
+                    }
                     result.hashes[position] = stored.hash();
                 }
+                case DELTA -> {
+                    if (base == null) {
+                        throw new MalformedMessageException("key=%x has no base for a delta".formatted(stored.key()));
+                    }
+                    result.hashes[position] = sink.installDelta(stored, base, body, scratch, batch);
+                    result.failedPositions.set(position, result.hashes[position] == SegmentHead.ABSENT_HASH);
+                    result.inlineBytes += body.getOffset() - offset;
+                }
                 case INLINE -> {
-                    int offset = body.getOffset();
                     result.hashes[position] = sink.installInline(stored, body, batch);
                     result.inlineBytes += body.getOffset() - offset;
                 }
@@ -194,7 +287,7 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
                     LargeSegment large = new LargeSegment(
                             session, sink, chunkBytes, stored, headLength, body.readLong(), SegmentFetcher.this);
                     result.largePositions.set(position);
-                    result.headFetches.addAll(large.createHeadFetches());
+                    result.largeSegments.add(large);
                 }
             }
         }
@@ -203,20 +296,21 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
     private void acceptResult(BatchResult result, int bodyBytes) {
         segmentBytes = 0.8 * segmentBytes + 0.2 * bodyBytes / result.answeredCount;
         changedBytes += result.inlineBytes;
-        rangeFetches.addAll(result.headFetches);
+        largeSegments.addAll(result.largeSegments);
         if (!result.unchangedKeys.isEmpty()) {
             loader.loadHeads(result.unchangedKeys.toLongArray());
         }
         for (int position = 0; position < result.segments.size(); position++) {
             long key = result.segments.get(position).key();
-            if (position >= result.answeredCount) {
+            if (position >= result.answeredCount || result.failedPositions.get(position)) {
                 int keyIndex = Arrays.binarySearch(keys, key);
-                requested.clear(keyIndex);
-                if (demanded.get(keyIndex)) {
-                    demandQueue.addInt(keyIndex);
+                if (position < result.answeredCount) {
+                    deltaFailed.set(keyIndex);
                 }
+                unrequested.set(keyIndex);
+                demandRound.set(keyIndex, demanded.get(keyIndex));
             } else if (!result.largePositions.get(position)) {
-                onSegmentInstalled(key, result.hashes[position]);
+                recordInstallation(key, result.hashes[position]);
             }
         }
     }
@@ -226,7 +320,8 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
         private final List<StoredSegment> segments;
         private final long[] hashes;
         private final BitSet largePositions = new BitSet();
-        private final List<Fetch> headFetches = new ArrayList<>();
+        private final BitSet failedPositions = new BitSet();
+        private final List<LargeSegment> largeSegments = new ArrayList<>();
         private final LongArrayList unchangedKeys = new LongArrayList();
         private int answeredCount;
         private long inlineBytes;

@@ -7,6 +7,8 @@ import io.cinnabar.engine.segment.SegmentHead;
 import io.cinnabar.engine.segment.SegmentInstallation;
 import io.cinnabar.engine.segment.SegmentInstaller;
 import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.recovery.delta.BaseHead;
 import io.cinnabar.recovery.message.Query.StoredSegment;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointWriter;
@@ -14,6 +16,7 @@ import io.cinnabar.storage.checkpoint.DetailsVersion;
 import io.cinnabar.storage.checkpoint.ExtentBatch;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Installs received segments in the engine and writes them to the new checkpoint. Thread-safe. The methods block on the
@@ -44,9 +47,15 @@ final class SegmentSink {
         installer.installEmpty(key);
     }
 
-    /** The engine gets the head from the local checkpoint's loader. */
-    void keepUnchanged(long key) {
-        writer.keepSegment(key);
+    /** Installs {@code baseHead} if it has been read. Otherwise the engine gets it from the checkpoint's loader. */
+    void keepUnchanged(StoredSegment stored, @Nullable BaseHead baseHead) {
+        writer.keepSegment(stored.key());
+        if (baseHead != null) {
+            byte[] head = baseHead.getBytes();
+            installer
+                    .beginInstall(stored.key(), stored.hash(), head, 0, head.length)
+                    .commit();
+        }
     }
 
     ExtentBatch openBatch() {
@@ -58,7 +67,42 @@ final class SegmentSink {
         byte[] array = body.getArray();
         int headLength = body.readInt();
         int headOffset = body.skip(headLength);
-        SegmentInstallation installation = installer.beginInstall(stored.key(), array, headOffset, headLength);
+        long hash = SegmentHead.computeHash(array, headOffset, headLength);
+        install(stored, hash, array, headOffset, headLength, body, batch);
+        return hash;
+    }
+
+    /**
+     * Reads a delta and its suffixes from {@code body}, and returns the hash of the head. Returns {@code ABSENT_HASH},
+     * having installed nothing, if the delta yields a wrong head.
+     */
+    long installDelta(StoredSegment stored, BaseHead baseHead, ByteReader body, ByteWriter head, ExtentBatch batch) {
+        long hash = body.readLong();
+        head.truncate(0);
+        baseHead.applyDelta(readSection(body), head);
+        ByteReader suffixes = readSection(body);
+        if (SegmentHead.computeHash(head.getArray(), 0, head.getLength()) != hash) {
+            return SegmentHead.ABSENT_HASH;
+        }
+        install(stored, hash, head.getArray(), 0, head.getLength(), suffixes, batch);
+        return hash;
+    }
+
+    private static ByteReader readSection(ByteReader body) {
+        int length = body.readInt();
+        return new ByteReader(body.getArray(), body.skip(length), length);
+    }
+
+    private void install(
+            StoredSegment stored,
+            long hash,
+            byte[] head,
+            int headOffset,
+            int headLength,
+            ByteReader body,
+            ExtentBatch batch) {
+        byte[] array = body.getArray();
+        SegmentInstallation installation = installer.beginInstall(stored.key(), hash, head, headOffset, headLength);
         List<Range> suffixes = expectSuffixes(installation, stored);
         int suffixesOffset = body.getOffset();
         try {
@@ -74,8 +118,7 @@ final class SegmentSink {
             batch.putDetails(stored.key(), suffix.part(), suffix.offset(), array, suffixesOffset, suffix.length());
             suffixesOffset += suffix.length();
         }
-        batch.putHead(stored.key(), installation.getHash(), listVersions(installation), array, headOffset, headLength);
-        return installation.getHash();
+        batch.putHead(stored.key(), hash, listVersions(installation), head, headOffset, headLength);
     }
 
     /** Starts a segment whose details arrive by {@link #writeRange}. {@link #finishLarge} ends it. */

@@ -55,7 +55,7 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         void onTransferFailed(String reason, @Nullable RuntimeException cause);
     }
 
-    private record Download(SegmentFetcher fetcher, CheckpointWriter writer) {}
+    private record Download(SegmentFetcher fetcher, CheckpointWriter writer, long startNanos) {}
 
     private enum Phase {
         FETCHING,
@@ -108,6 +108,20 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
 
     public long getChangedBytes() {
         return download == null ? 0 : download.fetcher().getChangedBytes();
+    }
+
+    /** Returns the fraction of the segments that have arrived. */
+    public double getInstalledShare() {
+        return download == null
+                ? 0
+                : 1
+                        - (double) download.fetcher().getPendingCount()
+                                / Math.max(1, download.fetcher().getTotalCount());
+    }
+
+    /** Returns for how long segments have been requested. */
+    public long getDownloadNanos() {
+        return download == null ? 0 : context.getNanos() - download.startNanos();
     }
 
     public void tick() {
@@ -210,8 +224,14 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
             CheckpointWriter writer = store.createWriter(base);
             SegmentSink sink = new SegmentSink(state.getInstaller(), writer, base, plan.isCheckpointTrusted());
             SegmentFetcher fetcher = new SegmentFetcher(
-                    this, sink, state.getLoader(), context.settings().chunkBytes(), keys, plan.expectedBytes());
-            download = new Download(fetcher, writer);
+                    this,
+                    sink,
+                    new BaseHeadReader(context, base),
+                    state.getLoader(),
+                    context.settings(),
+                    keys,
+                    plan.expectedBytes());
+            download = new Download(fetcher, writer, context.getNanos());
             saveNanos = context.getNanos();
             timeline.recordEvent("engine_started");
             listener.onStateStarted(state);

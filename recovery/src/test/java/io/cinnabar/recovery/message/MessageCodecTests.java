@@ -7,6 +7,7 @@ import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.DetailsVersion;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -15,10 +16,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class MessageCodecTests {
     static List<Message> listMessages() {
-        var stored = new Query.StoredSegment(-5, 6, List.of(new DetailsVersion(7, 8, 9, 10)));
+        var stored = new Query.StoredSegment(
+                -5, 6, List.of(new DetailsVersion(7, 8, 9, 10)), ByteBuffer.wrap(new byte[] {11, 12}));
         return List.of(
                 new Message.StatusRequest(-1, 2),
-                new Message.StatusResponse(1, 2, 3, 4, 5, 6, true),
+                new Message.StatusResponse(1, 2, 3, 4, 5, 6, 7, true, false),
                 new Message.FetchRequest(1, 2, new Query.LogQuery(3, 4, 5)),
                 new Message.FetchRequest(1, 2, new Query.KeysQuery(3, Long.MIN_VALUE, 5)),
                 new Message.FetchRequest(1, 2, new Query.SegmentsQuery(3, 4, List.of(stored))),

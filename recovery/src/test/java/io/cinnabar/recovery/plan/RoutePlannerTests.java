@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class RoutePlannerTests {
     private static final long MB = 1_000_000;
+    private static final long SECOND = 1_000_000_000;
 
     private final RoutePlanner planner = new RoutePlanner(RouteChoice.AUTO);
 
@@ -16,24 +17,42 @@ class RoutePlannerTests {
     }
 
     @Test
-    void threeSecondOutageIsReplayedEvenAfterAnOldCheckpoint() {
-        assertThat(planner.chooseRoute(createGap(2000, 60), true, true)).isEqualTo(Route.REPLAY);
+    void shortOutageIsReplayedOnlyAfterARecentCheckpoint() {
+        assertThat(planner.chooseRoute(createGap(10, 40), true, true)).isEqualTo(Route.REPLAY);
+        Gap gap = createGap(600, 60);
+        assertThat(planner.chooseRoute(gap, true, true)).isEqualTo(Route.TRANSFER);
+        assertThat(gap.getTransferBytes()).isLessThan(gap.stateBytes() / 4);
     }
 
     @Test
     void smallGapIsReplayedWhenTheMajorityNeedsThisReplica() {
-        assertThat(planner.chooseRoute(new Gap(100 * MB, 54 * MB, 154 * MB, 110 * MB, 0, 0, true), true, true))
+        assertThat(planner.chooseRoute(
+                        new Gap(1_540_000, 1_540_000, 54 * MB, 154 * MB, 110 * MB, 0, 0, true), true, true))
                 .isEqualTo(Route.TRANSFER);
-        assertThat(planner.chooseRoute(new Gap(100 * MB, 54 * MB, 154 * MB, 110 * MB, 0, 0, false), true, true))
+        assertThat(planner.chooseRoute(
+                        new Gap(1_540_000, 1_540_000, 54 * MB, 154 * MB, 110 * MB, 0, 0, false), true, true))
                 .isEqualTo(Route.REPLAY);
     }
 
     @Test
-    void measuredRatesChangeTheChoice() {
-        for (int count = 0; count < 6; count++) {
-            planner.recordRecovery(Route.TRANSFER, 100 * MB, 10_000_000_000L);
+    void transferOnASlowLinkYieldsOnlyToAReplayThatMovesLess() {
+        Gap shortOutage = createGap(600, 60);
+        assertThat(planner.reviewTransfer(shortOutage, 300 * MB, 0.5, 4 * SECOND))
+                .isFalse();
+        assertThat(planner.reviewTransfer(shortOutage, 20 * MB, 0.02, 4 * SECOND))
+                .isTrue();
+        assertThat(planner.chooseRoute(shortOutage, true, true)).isEqualTo(Route.REPLAY);
+        assertThat(planner.reviewTransfer(createGap(500, 2400), 20 * MB, 0.01, 4 * SECOND))
+                .isFalse();
+    }
+
+    @Test
+    void measuredExecutionRateChangesTheChoice() {
+        Gap gap = createGap(10, 40);
+        for (int count = 0; count < 3; count++) {
+            planner.recordReplay(gap, 5 * SECOND);
         }
-        assertThat(planner.chooseRoute(createGap(500, 2400), true, true)).isEqualTo(Route.REPLAY);
+        assertThat(planner.chooseRoute(gap, true, true)).isEqualTo(Route.TRANSFER);
     }
 
     @Test
@@ -49,6 +68,15 @@ class RoutePlannerTests {
     private static Gap createGap(long localMegabytes, long missedMegabytes) {
         long localBytes = localMegabytes * MB;
         long missedBytes = missedMegabytes * MB;
-        return new Gap(localBytes, missedBytes, localBytes + missedBytes, 2000 * MB, 2000 * MB, 400 * MB, true);
+        long commandCount = (localBytes + missedBytes) / 100;
+        return new Gap(
+                commandCount,
+                commandCount,
+                missedBytes,
+                localBytes + missedBytes,
+                2000 * MB,
+                2000 * MB,
+                400 * MB,
+                true);
     }
 }

@@ -229,7 +229,8 @@ public final class Replica implements RequestHandler, AutoCloseable {
 
     /** Returns how much more memory the next or the current snapshot is likely to need. */
     public long getExpectedCopyBytes() {
-        return state.getExpectedCopyBytes();
+        // A recovering replica takes no snapshots, and its rejoin needs the processors.
+        return requests.getRefusal() == Refusal.RECOVERING ? 0 : state.getExpectedCopyBytes();
     }
 
     /** Refuses new requests, and runs {@code listener} once the others are answered and another replica leads. */
@@ -260,11 +261,14 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 memoryLimit.computeUtilization(
                         state.getEngine().getMemoryUsage(), state.getEngine().getSegmentCount()),
                 nowNanos);
+        if (recovery.isLogDiscardable()) {
+            storage.log().discardBefore(storage.checkpoints().getPoint().index(), recovery.getRetainIndex());
+        }
         if (!recovery.isRecovering()) {
             disk.tick(nowNanos);
             purges.tick(logTime, state.isCheckpointing());
             requests.setDiskFull(disk.getFreeBytes() < settings.maintenance().minFreeBytes() + getHeadBytes());
-            storage.log().discardBefore(storage.checkpoints().getPoint().index(), recovery.getRetainIndex());
+
             if (raft.getRole() == Role.LEADER) {
                 markers.proposeDueMarkers(recovery.isPeerRecovering());
             }
@@ -397,9 +401,10 @@ public final class Replica implements RequestHandler, AutoCloseable {
             markers.onDispatched(entry);
             if (entry.type() == EntryType.SNAPSHOT) {
                 recovery.onSnapshotMarker(entry);
-            } else if (entry.type() == EntryType.CHECKPOINT && recovery.isCheckpointAllowed()) {
+            } else if (entry.type() == EntryType.CHECKPOINT
+                    && recovery.isCheckpointAllowed(settings.log().retentionBytes())) {
                 state.startCheckpoint();
-            } else if (entry.type() == EntryType.DIGEST && recovery.isCheckpointAllowed()) {
+            } else if (entry.type() == EntryType.DIGEST && recovery.isDispatchCurrent()) {
                 state.startDigest();
             }
         }
