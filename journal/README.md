@@ -16,6 +16,7 @@ of their time; [performance](../docs/performance.md) has the current ones.
 - [Log format and write path](log-format.md)
 - [Checkpoint layout, pacing and loading](checkpoint-store.md)
 - [The stall at the end of a checkpoint](checkpoint-stalls.md)
+- [Stalls and the tail on one machine](tail-latency.md)
 - [Backup, restore and replacing a machine](backup.md)
 
 ## Execution

@@ -19,7 +19,7 @@ public final class ReplicaThreads implements AutoCloseable {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
     private static final long IDLE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
-    private static final long PREFAULT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long PREFAULT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MAX_RESERVE_BYTES = 96L << 20;
 
     /** Background tasks block on the disk, so a small machine needs more threads than cores. */
