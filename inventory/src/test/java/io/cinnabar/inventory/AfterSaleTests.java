@@ -112,6 +112,25 @@ class AfterSaleTests extends InventoryTestBase {
     }
 
     @Test
+    void erasureLeavesNoBytesOnDeparturesThatTheBookingHasLeft() throws IOException {
+        for (int index = 0; index < 16; index++) {
+            List<LineRequest> lines = List.of(
+                    new LineRequest.BestAvailable(TRAIN_A, index % 4, index % 4 + 1, 0, 1),
+                    new LineRequest.BestAvailable(TRAIN_B, index % 4, index % 4 + 1, 0, 1));
+            accept(new Command.Buy(createBookingId(), lines, new byte[100]));
+        }
+        BookingReference reference =
+                buy(requestBest(TRAIN_A, 1), requestBest(TRAIN_B, 1)).reference();
+        reference = accept(new Command.Cancel(reference, 0, Set.of(0))).reference();
+        reference = accept(new Command.Exchange(reference, 0, Set.of(), List.of(requestBest(TRAIN_C, 1)), null))
+                .reference();
+
+        accept(new Command.EraseDetails(reference, 0));
+
+        assertThat(serializeState()).doesNotContain("Lovelace");
+    }
+
+    @Test
     void garbageStaysBoundedUnderChurn() {
         load(new DepartureDefinition(TRAIN_A, STOPS, List.of(Coach.createNumbered("1", "standard", 256))));
         SplittableRandom random = new SplittableRandom(1);

@@ -1,5 +1,6 @@
 package io.cinnabar.inventory.state;
 
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.PartBuffer;
 import io.cinnabar.engine.table.RecordTable;
 import io.cinnabar.protocol.ByteWriter;
@@ -132,7 +133,14 @@ public final class BookingWriter {
             writeFields(records.getBuffer(), record, state);
             writeLines(table, lineMask, record);
         }
-        if (booking.detailsLength > 0) {
+        if (booking.detailsLength == 0) {
+            return;
+        }
+        // The booking's next reference omits a departure that it leaves, so no erasure would find this copy.
+        boolean leavesDeparture = lineMask == 0 && booking.referenceKeyCount > 0;
+        if (leavesDeparture && departures.getSegment().getFormatVersion() != FormatVersion.FIRST) {
+            table.compactDetails();
+        } else {
             table.compactDetailsIfDue();
         }
     }
