@@ -52,3 +52,5 @@ of their time; [performance](../docs/performance.md) has the current ones.
 - [The peers](peers.md)
 - [Assumptions, defaults and races](assumptions.md)
 - [A deployment from the manual alone](deployment-trial.md)
+- [Limits on memory, descriptors and the heap](resource-limits.md)
+- [Safe defaults](safe-defaults.md)

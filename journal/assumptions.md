@@ -37,7 +37,7 @@ netty-handler 4.2.21 could not be downloaded, so the Netty and TLS rows below re
   replay. A limit on the probe length fails when a table shrinks around a cluster. A seed from the log time can be
   guessed. A secret seed works, but must be replicated, and changes the stored format and every oracle's digest. It
   takes a `sell` token, so the manual states it.
-- **The state has no memory limit.** A refusal like `DISK_FULL` would have to let retirement through.
+- **The state had no memory limit.** It [has one now](resource-limits.md).
 - **A head still passes through the heap whole** while it is stored, loaded or received, for several heads at once. The
   receiver also allocates the length that an authenticated peer announces.
 

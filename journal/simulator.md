@@ -102,6 +102,15 @@ cover those.
 
 After these fixes, seeds 1 to 100,000 passed twice: in 293 s, and with read errors added in 271 s (12 threads).
 
+## A bug that 100,000 seeds missed
+
+Adding a draw to the machine profile reshuffled every seed, and one in 2,000 then failed. After a transfer, Raft holds
+the log's reset back until the metadata is durable. Meanwhile the snapshot's index was passed to the stored log as its
+commit index, which made a deposed leader's uncommitted entries readable. The seed only crashed the peer that pulled
+them, on a decreasing term. The scripted test is worse: the peer executes a purchase that never committed. It takes a
+deposed leader, a slow metadata write and a second replica that replays the same range from it. The first suspect, the
+new purge of log files, was wrong.
+
 ## Not reached
 
 Line coverage over 8,000 seeds showed what seeds never do: malformed messages, limits that are constants (a full

@@ -18,7 +18,7 @@ public final class CheckpointReader {
     /** Reading this many unneeded bytes costs less than another request to the disk. */
     private static final int MAX_GAP_BYTES = 32 * 1024;
 
-    /** Larger heads are read one at a time in the process: eight of 200 MiB would exhaust the Java heap. */
+    /** Larger heads are read one at a time in the process: eight of 384 MiB would exhaust the Java heap. */
     private static final int MAX_CONCURRENT_READ_BYTES = 32 << 20;
 
     private static final Object LARGE_READ_LOCK = new Object();

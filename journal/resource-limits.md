@@ -1,0 +1,47 @@
+# Limits on memory, descriptors and the heap
+
+**Problem.** Nothing capped the state. Every replica executes the same log, so all would be killed at the same position,
+and again at each restart.
+
+## Where to refuse
+
+| Option | Verdict |
+|---|---|
+| A rejection in the state machine, like `STORAGE_FULL` | Not built. The total size is not a function of a command's declared parts, so it needs a flag in the log, and the state's format would carry it. It would answer retries from their stored results. |
+| Refuse whole batches, like `DISK_FULL` | Not built. A frame mixes sales with cancellations, and the client would retry elsewhere until its timeout. |
+| Refuse single commands where they are validated | Chosen. The `INVALID` frame already fails one request at once and resends the rest. A retry of an applied command is refused too. |
+
+Three things were added after the first draft:
+
+- **The fullest reachable replica decides**, as with etcd's space alarm. Otherwise a large machine admits what kills the
+  small ones. The cost is that one replica with a low limit stops sales, so the log names it.
+- **A second level.** A cancellation stores a result for up to 15 minutes, even on a departure that does not exist. At 3%
+  above the point where the replica became full, only admin commands pass.
+- **Segments count too**, one for each 2 KiB of heap. That figure is an estimate from their fields, not a measurement.
+
+The measure is native memory plus one copy of the heads, not the resident size, which never falls after a retirement.
+
+## Measured
+
+One replica in a control group of 10 GiB, on an 8-core virtual machine, filled with bookings of 1,000 bytes:
+
+| | State | Utilization of the 7.25 GB limit | Peak resident |
+|---|---|---|---|
+| First refusal, after 5.8 million bookings | 6.29 GB | 1.0003 | 8.24 GB |
+| After a checkpoint | 6.29 GB | 0.999 | 8.31 GB |
+| After a kill and a restart | 6.20 GB | 0.917 | 7.71 GB |
+
+A loaded state has less spare capacity than a grown one, so a restart always fits.
+
+## The other limits, on running replicas
+
+| Limit | Result |
+|---|---|
+| `STORAGE_FULL`, `RESULT_STORE_FULL`, the connection limit | As documented, the first two also after a restart from a checkpoint (`CapacityLimitTests`). |
+| 48 MiB of booking records | As documented; purchases, extensions, cancellations and a new definition still work (`SellTests`). |
+| `ulimit -n 512`, and 700 idle connections | **The replica exited** at its next metadata write, and that needed no token. Listeners now leave descriptors for files. |
+| Twelve departures with 192 MiB of results each: a transfer | **The receiver ran out of heap**, because it allocated every large head when it was announced. It now assembles a bounded number of bytes at a time. |
+| The same: a checkpoint and a restart | Both worked. Eight heads at the limit of 384 MiB cannot fit, so heads above 32 MiB are now read one at a time. |
+
+The tests also showed that a replica skips a checkpoint marker while its previous checkpoint runs, which made
+`cinnabar checkpoint` and `backup` wait for up to a minute. They now ask again.
