@@ -109,6 +109,8 @@ final class SpareFileProvider implements AutoCloseable {
         int fileBytes = files.getNewFileBytes();
         LogFile excessFile = files.removeExcessFile(fileBytes);
         if (excessFile == null) {
+            // This replaces the file of an interrupted fill, whose name must not be deleted while the new fill pauses.
+            obsoleteNames.remove(NewLogFile.TEMPORARY_NAME);
             newFile = new NewLogFile(fileSystem, fileBytes);
             return;
         }

@@ -74,6 +74,23 @@ class LogTests {
     }
 
     @Test
+    void expiredFilesAreDeletedInsteadOfRecycled() {
+        fixture.openAndStart(LogPoint.ORIGIN);
+        appendWithCheckpoints(1, 500);
+        List<FileIdentity> expiredIdentities = fileSystem.listFiles().stream()
+                .filter(name -> name.startsWith("log-"))
+                .map(fileSystem::getIdentity)
+                .toList();
+
+        fixture.log.expireFiles();
+        assertThat(fixture.log.hasExpiredFiles()).isTrue();
+        appendWithCheckpoints(501, 506);
+
+        assertThat(fixture.log.hasExpiredFiles()).isFalse();
+        assertThat(listIdentities()).doesNotContainAnyElementsOf(expiredIdentities);
+    }
+
+    @Test
     void logWithoutTheCheckpointTermIsReset() {
         fixture.openAndStart(LogPoint.ORIGIN);
         fixture.append(createEntries(1, 10, 1, 10), 2);
