@@ -8,6 +8,7 @@ import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -49,9 +50,14 @@ final class SchedulerEquivalenceTests {
     }
 
     private static void checkThreads(SchedulerKind kind, int firstSeed, int endSeed) {
+        // Only the expected outcomes are computed in parallel, so that each run has the cores for its own races.
+        List<Script> scripts = IntStream.range(firstSeed, endSeed)
+                .parallel()
+                .mapToObj(seed -> new Script(seed, 600, 100))
+                .toList();
         for (int seed = firstSeed; seed < endSeed; seed++) {
             EngineSettings settings = drawSettings(kind, new SplittableRandom(seed), 50);
-            check(seed, new Script(seed, 600, 100), settings, new TaskRunner.Threaded(settings.workerCount()));
+            check(seed, scripts.get(seed - firstSeed), settings, new TaskRunner.Threaded(settings.workerCount()));
         }
     }
 
