@@ -305,21 +305,25 @@ public final class Recovery implements AutoCloseable {
     }
 
     /**
-     * Until details are resident, compactions and reads wait for the disk, so pacing
-     * starts only when the replica serves and the state has proved too large to load in about a second.
+     * Until details are resident, compactions and reads wait for the disk, so a small state and a replay load them at
+     * once. A large state's would take the disk and the processors from a transfer, so they load after it, paced.
      */
     private long getDetailsBytesPerSecond(CheckpointLoader loader) {
         if (catchUp.getTransfer() == null && !catchUp.isStateUsable()) {
             return 0;
         }
-
         long pacedRate = context.settings().detailsBytesPerSecond();
-        boolean isSmall = loader.getProgress().totalDetailsBytes() <= UNPACED_DETAILS_SECONDS * pacedRate;
-        return isSmall || report.isOpen() || isRecovering() ? CheckpointLoader.UNLIMITED : pacedRate;
+        if (loader.getProgress().totalDetailsBytes() <= UNPACED_DETAILS_SECONDS * pacedRate) {
+            return CheckpointLoader.UNLIMITED;
+        }
+        if (catchUp.getTransfer() != null) {
+            return 0;
+        }
+        boolean isReplaying = (report.isOpen() || isRecovering()) && !report.isTransferOpen();
+        return isReplaying ? CheckpointLoader.UNLIMITED : pacedRate;
     }
 
     private void updateReport(LocalState state) {
-
         Timeline timeline = report.getTimeline();
         boolean areHeadsLoaded = state.getInstaller().getPendingCount() == 0;
         if (state.getLoader().isComplete()) {

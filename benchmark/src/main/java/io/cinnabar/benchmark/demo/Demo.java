@@ -45,6 +45,7 @@ public final class Demo {
                 List.of(RejoinSettings.Disk.INTACT),
                 1,
                 false,
+                false,
                 RouteChoice.AUTO,
                 size.commandRate() * OUTAGE.toSeconds(),
                 0,

@@ -74,10 +74,13 @@ final class RejoinCycle {
         fields.putValue("disk", disk.name().toLowerCase(Locale.ROOT))
                 .putValue("role", isLeader ? "leader" : "follower");
         run.log("Killing replica %d, %s", replicaId, isLeader ? "the leader" : "a follower");
+        List<ReplicaProcess> companions = settings.killsPair() ? List.of(chooseCompanion(replicaId)) : List.of();
         long killNanos = EpochClock.getNanos();
         replica.kill();
+        companions.forEach(ReplicaProcess::kill);
         observation.beginOutage(killNanos);
         prepareDisk(replica);
+        companions.forEach(this::prepareDisk);
 
         // The second in which a leader is lost is judged by the failover scenario.
         long survivorStartNanos = killNanos + (isLeader ? EpochClock.NANOS_PER_SECOND : 0);
@@ -97,6 +100,7 @@ final class RejoinCycle {
         long backlogCommandCount = observation.fetchBacklogCommandCount();
         long startNanos = EpochClock.getNanos();
         startReplica(replica);
+        companions.forEach(this::startReplica);
         if (settings.secondCrash() != SecondCrash.NONE) {
             crashMidway(replicaId, observation.getMeter(), startNanos, estimateRecoveryBytes(changedBytes));
         }
@@ -116,6 +120,15 @@ final class RejoinCycle {
     private int chooseReplica() {
         int leaderId = observer.fetchLeaderStatus().replicaId();
         return settings.killsLeader() ? leaderId : leaderId % run.getSystem().getReplicaCount() + 1;
+    }
+
+    private ReplicaProcess chooseCompanion(int replicaId) {
+        int replicaCount = run.getSystem().getReplicaCount();
+        if (replicaCount < 5) {
+            throw new IllegalArgumentException("killing a pair leaves no majority of replicaCount=" + replicaCount);
+        }
+        // The measured replica is the leader or the one after it.
+        return run.getProcess(replicaId % replicaCount + 1);
     }
 
     private void startReplica(ReplicaProcess replica) {

@@ -8,6 +8,7 @@ import java.util.List;
  * The variants of {@link Rejoin}.
  *
  * @param disks one cycle is run for each, {@code repeatCount} times over, on the same cluster
+ * @param killsPair whether another follower has the same outage and the same kind of disk; it is not measured
  * @param backlogRate the rate during most of the outage, or 0 for the normal rate. A higher one shortens a run from
  *     minutes to seconds. It is off by default because the outage then differs from the standard one: fewer holds and
  *     results expire in it. Use it to iterate, not for a published figure; see journal/benchmark-method.md.
@@ -18,6 +19,7 @@ public record RejoinSettings(
         List<Disk> disks,
         int repeatCount,
         boolean killsLeader,
+        boolean killsPair,
         RouteChoice route,
         long backlogCommandCount,
         double backlogRate,
@@ -47,6 +49,9 @@ public record RejoinSettings(
         if (disks.isEmpty() || repeatCount < 1) {
             throw new IllegalArgumentException(
                     "disks=%s and repeatCount=%d give no cycle".formatted(disks, repeatCount));
+        }
+        if (killsPair && (provesQuorum || secondCrash != SecondCrash.NONE || disks.contains(Disk.OLD))) {
+            throw new IllegalArgumentException("killsPair excludes provesQuorum, a secondCrash and an old disk");
         }
         if (provesQuorum && secondCrash == SecondCrash.SOURCE) {
             throw new IllegalArgumentException("provesQuorum with secondCrash=SOURCE would leave no majority");

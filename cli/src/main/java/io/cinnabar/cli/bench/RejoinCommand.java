@@ -50,6 +50,9 @@ final class RejoinCommand extends ScenarioCommand {
             description = "At the instant of rejoin, kill a minority and check that commits continue.")
     boolean provesQuorum;
 
+    @Option(names = "--pair", description = "Kill and restart a second follower with the measured replica.")
+    boolean killsPair;
+
     @Option(names = "--repeat", description = "Cycles for each disk, on the same cluster.")
     int repeatCount = 1;
 
@@ -86,6 +89,7 @@ final class RejoinCommand extends ScenarioCommand {
                 disks,
                 repeatCount,
                 killsLeader,
+                killsPair,
                 route,
                 backlogCommandCount,
                 backlogRate,
