@@ -104,4 +104,26 @@ public final class HandoffStress {
             race.observe(result);
         }
     }
+
+    @JCStressTest
+    @JCStressMeta(HandoffStress.class)
+    @State
+    public static class Chain {
+        private final HandoffStress race = new HandoffStress(SchedulerKind.CHAIN);
+
+        @Actor
+        public void runFirstWorker() {
+            race.runFirstWorker();
+        }
+
+        @Actor
+        public void runSecondWorker() {
+            race.runSecondWorker();
+        }
+
+        @Arbiter
+        public void observe(JJ_Result result) {
+            race.observe(result);
+        }
+    }
 }

@@ -124,6 +124,28 @@ public final class InstallationStress {
         @JCStressTest
         @JCStressMeta(Waiter.class)
         @State
+        public static class Chain {
+            private final Waiter race = new Waiter(SchedulerKind.CHAIN);
+
+            @Actor
+            public void install() {
+                race.install();
+            }
+
+            @Actor
+            public void dispatchAndRun() {
+                race.dispatchAndRun();
+            }
+
+            @Arbiter
+            public void observe(JJ_Result result) {
+                race.observe(result);
+            }
+        }
+
+        @JCStressTest
+        @JCStressMeta(Waiter.class)
+        @State
         public static class Sequential {
             private final Waiter race = new Waiter(SchedulerKind.SEQUENTIAL);
 

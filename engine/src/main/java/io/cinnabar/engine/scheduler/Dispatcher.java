@@ -48,6 +48,7 @@ public final class Dispatcher {
     private final Consumer<Batch> completionHandler;
     private final byte[] demandsById;
     private final IntArrayList waitingAccesses = new IntArrayList();
+    private long[] keysOrIds = new long[Envelope.MAX_KEY_COUNT];
     private long[] preservedEpochsById = new long[0];
 
     /** Any thread may install the last segment, so capacity that was reported must not depend on the pending count. */
@@ -150,18 +151,24 @@ public final class Dispatcher {
         int offset = firstOffset;
         for (int requestIndex = 0; requestIndex < count; requestIndex++) {
             int keyCount = Envelope.getKeyCount(array, offset);
+            if (batch.getAccessCount() + keyCount > keysOrIds.length) {
+                keysOrIds = Arrays.copyOf(keysOrIds, 2 * keysOrIds.length);
+            }
             for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
-                batch.addAccess(
+                int access = batch.addAccess(
                         requestIndex, offset, keyIndex, keyCount, Envelope.getPartMask(array, offset, keyIndex));
+                keysOrIds[access] = Envelope.getSegmentKey(array, offset, keyIndex);
             }
             offset += Envelope.getLength(array, offset);
         }
         batch.byteCount = (long) offset - firstOffset;
+        table.replaceByIds(keysOrIds, batch.getAccessCount());
         for (int access = 0; access < batch.getAccessCount(); access++) {
-            long key = Envelope.getSegmentKey(array, batch.getEnvelopeOffset(access), batch.getKeyIndex(access));
-            int id = table.findId(key);
+            int id = (int) keysOrIds[access];
             if (id == SegmentTable.ABSENT_ID && batch.kind == Batch.Kind.COMMANDS) {
-                id = table.addEmpty(key);
+                // An earlier command of the batch may have added it.
+                id = table.findOrAddEmpty(
+                        Envelope.getSegmentKey(array, batch.getEnvelopeOffset(access), batch.getKeyIndex(access)));
             }
             batch.setSegmentId(access, id);
         }

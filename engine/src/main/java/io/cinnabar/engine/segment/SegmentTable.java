@@ -1,10 +1,8 @@
 package io.cinnabar.engine.segment;
 
-import io.cinnabar.engine.table.KeyedHash;
 import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.collections.IntArrayList;
-import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,15 +17,12 @@ public final class SegmentTable {
     public static final int SWEEP_BUCKET_COUNT = 256;
 
     private static final int INITIAL_CAPACITY = 16;
-    private static final float LOAD_FACTOR = 0.6f;
 
     private final SegmentMemory memory;
     private final IntArrayList freeIds = new IntArrayList();
     private final @Nullable IntArrayList[] idsByBucket = new IntArrayList[SWEEP_BUCKET_COUNT];
 
-    /** By {@link KeyedHash#permuteKey}, since a command may name any key. */
-    private Long2LongHashMap idsByKey = new Long2LongHashMap(INITIAL_CAPACITY, LOAD_FACTOR, ABSENT_ID);
-
+    private SegmentIdMap idsByKey = new SegmentIdMap(0);
     private @Nullable Segment[] segmentsById = new Segment[INITIAL_CAPACITY];
     private long[] keysById = new long[INITIAL_CAPACITY];
     private int[] bucketIndexesById = new int[INITIAL_CAPACITY];
@@ -44,12 +39,22 @@ public final class SegmentTable {
 
     /** Returns the key's id, or {@link #ABSENT_ID}. */
     public int findId(long key) {
-        return (int) idsByKey.get(KeyedHash.permuteKey(key));
+        return idsByKey.getId(key);
+    }
+
+    /** Replaces each of the first {@code count} keys by its {@link #findId}, with overlapping cache misses. */
+    public void replaceByIds(long[] keys, int count) {
+        idsByKey.replaceByIds(keys, count);
     }
 
     /** Adds an empty segment for an absent key, and returns its id. */
     public int addEmpty(long key) {
         return add(Segment.createEmpty(key, memory));
+    }
+
+    public int findOrAddEmpty(long key) {
+        int id = findId(key);
+        return id == ABSENT_ID ? addEmpty(key) : id;
     }
 
     /** Removes an empty segment that no request is using. */
@@ -60,7 +65,7 @@ public final class SegmentTable {
             segment.free();
         }
         long key = keysById[id];
-        idsByKey.remove(KeyedHash.permuteKey(key));
+        idsByKey.remove(key);
         IntArrayList bucket = getBucket(getSweepBucket(key));
         bucketIndexesById[bucket.getInt(bucket.size() - 1)] = bucketIndexesById[id];
         bucket.fastUnorderedRemove(bucketIndexesById[id]);
@@ -87,7 +92,7 @@ public final class SegmentTable {
     }
 
     public int getSegmentCount() {
-        return idsByKey.size();
+        return idsByKey.getSize();
     }
 
     public int[] getBucketIds(int bucket) {
@@ -108,7 +113,7 @@ public final class SegmentTable {
         if (idLimit != ABSENT_ID + 1) {
             throw new IllegalStateException("the table already has idLimit=%d".formatted(idLimit));
         }
-        idsByKey = new Long2LongHashMap((int) (keys.length / LOAD_FACTOR) + INITIAL_CAPACITY, LOAD_FACTOR, ABSENT_ID);
+        idsByKey = new SegmentIdMap(keys.length);
         resize(keys.length + INITIAL_CAPACITY);
         Segment[] placeholders = new Segment[keys.length];
         for (int index = 0; index < keys.length; index++) {
@@ -123,9 +128,10 @@ public final class SegmentTable {
         if (id == keysById.length) {
             resize(id + (id >> 1));
         }
-        if (idsByKey.put(KeyedHash.permuteKey(segment.getKey()), id) != ABSENT_ID) {
+        if (findId(segment.getKey()) != ABSENT_ID) {
             throw new IllegalArgumentException("key=%x is added twice".formatted(segment.getKey()));
         }
+        idsByKey.add(segment.getKey(), id);
         segmentsById[id] = segment;
         keysById[id] = segment.getKey();
         IntArrayList bucket = getBucket(getSweepBucket(segment.getKey()));
