@@ -12,6 +12,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -60,6 +62,26 @@ final class SegmentAccessTests {
 
         assertThatThrownBy(() -> engine.executeRead(ChaoticMachine.encodeRead(KEY, ALL_PARTS), 0, 0, new ByteWriter()))
                 .isInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
+    void detailsThatSpanExtentsReadBackAndHashAsWritten() {
+        int part = ChaoticMachine.DETAILS_PART;
+        SplittableRandom random = new SplittableRandom(1);
+        execute(1L << part, segment -> {
+            for (int index = 0; index < 500; index++) {
+                byte[] content = new byte[index % 100 == 99 ? 150_000 : random.nextInt(300)];
+                random.nextBytes(content);
+                ByteWriter record = new ByteWriter();
+                segment.readDetails(part, segment.appendDetails(part, content, 0, content.length), record);
+                assertThat(Arrays.copyOfRange(record.getArray(), Integer.BYTES, record.getLength()))
+                        .isEqualTo(content);
+            }
+        });
+
+        try (Snapshot snapshot = engine.openSnapshot()) {
+            assertThat(snapshot.getHash(KEY, HashMode.FULL)).isEqualTo(snapshot.getHash(KEY));
+        }
     }
 
     @Test

@@ -6,11 +6,13 @@ import io.cinnabar.engine.memory.NativeHeap;
 import io.cinnabar.protocol.ByteWriter;
 import java.util.Arrays;
 import java.util.Objects;
+import org.agrona.BufferUtil;
 import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One generation of a part's details: a prefix that may still be on disk, and a resident tail. The tail is a
- * list of extents, each with whole records, so an append never copies earlier ones.
+ * list of extents, so an append never copies earlier records. The content of a record may continue in the next extent.
  *
  * <p>The request that holds the part appends and reads without a lock. Snapshots hold a reference and read only below
  * the length at their point; they take the monitor to look up an extent.
@@ -23,6 +25,7 @@ public final class Details {
 
     private static final int MIN_EXTENT_BYTES = 512;
     private static final int MAX_PREFETCH_BYTES = 256 << 10;
+    private static final int HASH_CHUNK_BYTES = 64 << 10;
     private static final long[] NO_EXTENTS = {};
 
     private final SegmentMemory memory;
@@ -84,14 +87,18 @@ public final class Details {
         int detailsOffset = length;
         long recordHash = DetailsRecords.hashRecord(detailsOffset, source, sourceOffset, contentLength);
         int recordBytes = RECORD_HEADER_BYTES + contentLength;
-        if (recordBytes > spareBytes) {
-            // A multiple of the record's size wastes little if later records have that size too.
-            addExtent(
-                    Math.ceilDiv(Math.max(MIN_EXTENT_BYTES, (length - prefixLength) >> 3), recordBytes) * recordBytes);
+        if (spareBytes < RECORD_HEADER_BYTES) {
+            growTail(recordBytes);
         }
-        long address = extendTail(recordBytes);
+        int firstBytes = Math.min(contentLength, spareBytes - RECORD_HEADER_BYTES);
+        long address = extendTail(RECORD_HEADER_BYTES + firstBytes);
         UnsafeApi.putInt(address, contentLength);
-        SegmentMemory.copyIn(source, sourceOffset, address + RECORD_HEADER_BYTES, contentLength);
+        SegmentMemory.copyIn(source, sourceOffset, address + RECORD_HEADER_BYTES, firstBytes);
+        if (firstBytes < contentLength) {
+            int remainingBytes = contentLength - firstBytes;
+            growTail(remainingBytes);
+            SegmentMemory.copyIn(source, sourceOffset + firstBytes, extendTail(remainingBytes), remainingBytes);
+        }
         hash += recordHash;
         return detailsOffset;
     }
@@ -102,10 +109,9 @@ public final class Details {
     }
 
     void readRecord(int detailsOffset, ByteWriter target) {
-        long address = getRecordAddress(detailsOffset);
-        int recordBytes = RECORD_HEADER_BYTES + UnsafeApi.getInt(address);
+        int recordBytes = getRecordBytes(detailsOffset);
         int targetOffset = target.reserve(recordBytes);
-        SegmentMemory.copyOut(address, target.getArray(), targetOffset, recordBytes);
+        copyRecord(detailsOffset, recordBytes, target.getArray(), BufferUtil.ARRAY_BASE_OFFSET + targetOffset);
     }
 
     /** Returns a new generation with the given records, and overwrites each offset with the new one. */
@@ -113,17 +119,15 @@ public final class Details {
         prefetchContents(lines);
         int newLength = 0;
         for (int index = 0; index < count; index++) {
-            int contentLength = UnsafeApi.getInt(getRecordAddress(detailsOffsets[index]));
-            newLength = Math.addExact(newLength, RECORD_HEADER_BYTES + contentLength);
+            newLength = Math.addExact(newLength, getRecordBytes(detailsOffsets[index]));
         }
         Details compacted = createEmpty(memory, key, part, newGeneration);
         compacted.addExtent(newLength);
         long targetAddress = compacted.extendTail(newLength);
         int newOffset = 0;
         for (int index = 0; index < count; index++) {
-            long address = getRecordAddress(detailsOffsets[index]);
-            int recordBytes = RECORD_HEADER_BYTES + UnsafeApi.getInt(address);
-            UnsafeApi.copyMemory(address, targetAddress + newOffset, recordBytes);
+            int recordBytes = getRecordBytes(detailsOffsets[index]);
+            copyRecord(detailsOffsets[index], recordBytes, null, targetAddress + newOffset);
             detailsOffsets[index] = newOffset;
             newOffset += recordBytes;
         }
@@ -146,8 +150,9 @@ public final class Details {
     }
 
     void verifySuffix(long expectedHash) {
-        hash = prefixHash + hashTail(length);
-        DetailsRecords.checkHash(prefixLength, length - prefixLength, hash, expectedHash);
+        int suffixLength = length - prefixLength;
+        hash = prefixHash + DetailsRecords.hashMemory(prefixLength, appendAddress - suffixLength, suffixLength);
+        DetailsRecords.checkHash(prefixLength, suffixLength, hash, expectedHash);
     }
 
     /** Makes the prefix resident, unless it is or these details are freed. Holds no lock while {@code source} runs. */
@@ -185,10 +190,18 @@ public final class Details {
             loadPrefix(loader);
             SegmentMemory.copyOut(prefixAddress + detailsOffset, target.getArray(), targetOffset, prefixBytes);
         }
-        forEachTailRange(detailsOffset + prefixBytes, detailsOffset + byteCount, (offset, address, rangeBytes) -> {
+        int endOffset = detailsOffset + byteCount;
+        for (int offset = detailsOffset + prefixBytes; offset < endOffset; ) {
+            long address;
+            int rangeBytes;
+            synchronized (this) {
+                int extent = findExtent(offset);
+                address = getAddress(extent, offset);
+                rangeBytes = getEndOffset(extent, endOffset) - offset;
+            }
             SegmentMemory.copyOut(address, target.getArray(), targetOffset + offset - detailsOffset, rangeBytes);
-            return 0;
-        });
+            offset += rangeBytes;
+        }
     }
 
     /** Hashes the first {@code byteCount} bytes anew, except for a non-resident prefix. The caller holds a reference. */
@@ -249,21 +262,42 @@ public final class Details {
         return true;
     }
 
-    private long getRecordAddress(int detailsOffset) {
+    /** Returns the length of the record at {@code detailsOffset}, with its header. */
+    private int getRecordBytes(int detailsOffset) {
+        boolean isInPrefix = detailsOffset < prefixLength;
         long address;
-        int limit;
-        if (detailsOffset < prefixLength) {
+        if (isInPrefix) {
             loadPrefix(loader);
-            address = prefixAddress + detailsOffset;
-            limit = prefixLength;
+            address = prefixAddress + Objects.checkFromIndexSize(detailsOffset, RECORD_HEADER_BYTES, prefixLength);
         } else {
             int extent = findExtent(Objects.checkIndex(detailsOffset, length));
-            address = getAddress(extent, detailsOffset);
-            limit = getEndOffset(extent, length);
+            address = getAddress(
+                    extent,
+                    Objects.checkFromIndexSize(detailsOffset, RECORD_HEADER_BYTES, getEndOffset(extent, length)));
         }
-        Objects.checkFromIndexSize(detailsOffset, RECORD_HEADER_BYTES, limit);
-        Objects.checkFromIndexSize(detailsOffset + RECORD_HEADER_BYTES, UnsafeApi.getInt(address), limit);
-        return address;
+        int contentLength = UnsafeApi.getInt(address);
+        Objects.checkFromIndexSize(
+                detailsOffset + RECORD_HEADER_BYTES, contentLength, isInPrefix ? prefixLength : length);
+        return RECORD_HEADER_BYTES + contentLength;
+    }
+
+    /** Copies a record that {@link #getRecordBytes} has checked to an array, or to native memory if {@code base} is null. */
+    private void copyRecord(int detailsOffset, int recordBytes, byte @Nullable [] base, long targetOffset) {
+        if (detailsOffset < prefixLength) {
+            UnsafeApi.copyMemory(null, prefixAddress + detailsOffset, base, targetOffset, recordBytes);
+            return;
+        }
+        int endOffset = detailsOffset + recordBytes;
+        for (int extent = findExtent(detailsOffset), offset = detailsOffset; offset < endOffset; extent++) {
+            int byteCount = getEndOffset(extent, endOffset) - offset;
+            UnsafeApi.copyMemory(
+                    null, getAddress(extent, offset), base, targetOffset + offset - detailsOffset, byteCount);
+            offset += byteCount;
+        }
+    }
+
+    private void growTail(int minBytes) {
+        addExtent(Math.max(Math.max(MIN_EXTENT_BYTES, minBytes), (length - prefixLength) >> 3));
     }
 
     /** Adds {@code byteCount} unspecified bytes to the last extent, and returns their address. */
@@ -314,29 +348,21 @@ public final class Details {
         return extents[extent * EXTENT_WORDS + ADDRESS] + detailsOffset - getStartOffset(extent);
     }
 
+    /** Hashes a copy in chunks, since a record's hash needs its bytes in one piece. */
     private long hashTail(int endOffset) {
-        return forEachTailRange(prefixLength, endOffset, DetailsRecords::hashMemory);
-    }
-
-    /** Visits a range of the tail extent by extent, without the monitor, and returns the sum of the results. */
-    private long forEachTailRange(int startOffset, int endOffset, RangeVisitor visitor) {
+        ByteWriter chunk = new ByteWriter(Math.min(HASH_CHUNK_BYTES, endOffset - prefixLength));
         long sum = 0;
-        for (int offset = startOffset; offset < endOffset; ) {
-            long address;
-            int byteCount;
-            synchronized (this) {
-                int extent = findExtent(offset);
-                address = getAddress(extent, offset);
-                byteCount = getEndOffset(extent, endOffset) - offset;
-            }
-            sum += visitor.visit(offset, address, byteCount);
+        for (int offset = prefixLength, chunkBytes = HASH_CHUNK_BYTES; offset < endOffset; ) {
+            chunk.truncate(0);
+            copyRange(offset, Math.min(chunkBytes, endOffset - offset), chunk);
+            int byteCount = chunk.getLength() == endOffset - offset
+                    ? chunk.getLength()
+                    : DetailsRecords.countWholeRecordBytes(chunk.getArray(), chunk.getLength());
+            sum += DetailsRecords.hashRange(offset, chunk.getArray(), 0, byteCount);
             offset += byteCount;
+            // A record longer than the chunk needs a larger one.
+            chunkBytes = byteCount > 0 ? chunkBytes : (int) Math.min(Integer.MAX_VALUE, 2L * chunkBytes);
         }
         return sum;
-    }
-
-    @FunctionalInterface
-    private interface RangeVisitor {
-        long visit(int detailsOffset, long address, int byteCount);
     }
 }

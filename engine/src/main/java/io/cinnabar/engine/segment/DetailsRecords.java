@@ -34,6 +34,17 @@ public final class DetailsRecords {
         checkHash(detailsOffset, length, hashRange(detailsOffset, array, offset, length), expectedHash);
     }
 
+    /** Returns the length of the whole records at the start of {@code length} bytes. */
+    static int countWholeRecordBytes(byte[] array, int length) {
+        int position = 0;
+        while (length - position >= RECORD_HEADER_BYTES
+                && Integer.compareUnsigned(Bytes.getInt(array, position), length - position - RECORD_HEADER_BYTES)
+                        <= 0) {
+            position += RECORD_HEADER_BYTES + Bytes.getInt(array, position);
+        }
+        return position;
+    }
+
     static long hashRecord(int detailsOffset, byte[] content, int contentOffset, int contentLength) {
         return Hashes.hashPair(detailsOffset, Hashes.hashBytes(content, contentOffset, contentLength));
     }
