@@ -34,8 +34,8 @@ public interface SegmentAccess {
      */
     void wrapIndex(int part, PartBuffer view);
 
-    /** Replaces the index of a non-empty part by {@code length} zeros, and wraps it. A length of 0 frees it. */
-    void resetIndex(int part, int length, PartBuffer view);
+    /** Sets the length of a non-empty part's index, zeroes added bytes, and wraps it. A length of 0 frees it. */
+    void resizeIndex(int part, int length, PartBuffer view);
 
     /** Returns the bytes in the part's details, including records that the state machine no longer refers to. */
     int getDetailsLength(int part);

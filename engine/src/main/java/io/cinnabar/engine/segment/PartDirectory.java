@@ -85,18 +85,19 @@ final class PartDirectory {
         return UnsafeApi.getInt(entry + INDEX_LENGTH_OFFSET);
     }
 
-    /** Frees the index of a part in {@link #INDEXED_PART_MASK}, and gives it {@code length} zeros. */
-    static void resetIndex(SegmentMemory memory, long key, long entry, int length) {
-        if (getIndexLength(entry) > 0) {
-            memory.free(key, getIndexAddress(entry), getIndexLength(entry));
-            UnsafeApi.putInt(entry + INDEX_LENGTH_OFFSET, 0);
+    /** Reallocates the index of a part in {@link #INDEXED_PART_MASK}, and zeroes added bytes. */
+    static void resizeIndex(SegmentMemory memory, long key, long entry, int length) {
+        int oldLength = getIndexLength(entry);
+        long address = length == 0 ? 0 : memory.allocate(key, length);
+        if (oldLength > 0) {
+            UnsafeApi.copyMemory(getIndexAddress(entry), address, Math.min(oldLength, length));
+            memory.free(key, getIndexAddress(entry), oldLength);
         }
-        if (length > 0) {
-            long address = memory.allocate(key, length);
-            UnsafeApi.setMemory(address, length, (byte) 0);
-            UnsafeApi.putLong(entry + INDEX_ADDRESS_OFFSET, address);
-            UnsafeApi.putInt(entry + INDEX_LENGTH_OFFSET, length);
+        if (length > oldLength) {
+            UnsafeApi.setMemory(address + oldLength, length - oldLength, (byte) 0);
         }
+        UnsafeApi.putLong(entry + INDEX_ADDRESS_OFFSET, address);
+        UnsafeApi.putInt(entry + INDEX_LENGTH_OFFSET, length);
     }
 
     private static long clear(long directory, int partCount) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Segment implements SegmentState {
     private static final int INITIAL_SPARE_BYTES = 32;
     private static final int SPARE_BYTES = 64;
-    private static final int MAX_IDLE_BYTES = 1024;
+    private static final int MAX_IDLE_BYTES = 256;
     private static final @Nullable Details[] NO_DETAILS = new Details[Long.SIZE];
 
     private final long key;
@@ -252,7 +252,7 @@ public final class Segment implements SegmentState {
                 reallocatePart(part, 0);
             }
             if ((PartDirectory.INDEXED_PART_MASK >>> part & 1) != 0) {
-                PartDirectory.resetIndex(memory, key, PartDirectory.getEntry(directory, part), 0);
+                PartDirectory.resizeIndex(memory, key, PartDirectory.getEntry(directory, part), 0);
             }
         }
         PartDirectory.free(memory, key, directory);

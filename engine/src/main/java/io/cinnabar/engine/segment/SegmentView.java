@@ -88,13 +88,13 @@ final class SegmentView implements SegmentAccess {
     }
 
     @Override
-    public void resetIndex(int part, int length, PartBuffer view) {
+    public void resizeIndex(int part, int length, PartBuffer view) {
         long entry = getIndexedEntry(part);
         if (length < 0 || (length > 0 && PartDirectory.getLength(entry) == 0)) {
             throw new IllegalArgumentException(
                     "index length=%d is negative, or part=%d is empty".formatted(length, part));
         }
-        PartDirectory.resetIndex(memory, key, entry, length);
+        PartDirectory.resizeIndex(memory, key, entry, length);
         wrapIndex(part, view);
     }
 

@@ -157,7 +157,9 @@ public final class RecordTable {
         }
         if (isEmpty()) {
             create();
-        } else if (index.exists() && !index.hasRoomFor(buffer.getInt(RECORD_COUNT_OFFSET) + 1)) {
+        } else if (index.exists()
+                && !index.makeRoom(buffer, buffer.getInt(RECORD_COUNT_OFFSET) + 1, getSegment(), part)) {
+            dropIndex();
             buildIndex();
         }
         int record = allocate(RECORD_HEADER_BYTES + payloadLength);
@@ -232,7 +234,7 @@ public final class RecordTable {
     }
 
     void dropIndex() {
-        getSegment().resetIndex(part, 0, index.buckets);
+        getSegment().resizeIndex(part, 0, index.buckets);
     }
 
     private void create() {
@@ -415,7 +417,7 @@ public final class RecordTable {
     }
 
     private void buildIndex() {
-        getSegment().resetIndex(part, RecordIndex.chooseLength(buffer.getInt(RECORD_COUNT_OFFSET)), index.buckets);
+        getSegment().resizeIndex(part, RecordIndex.chooseLength(buffer.getInt(RECORD_COUNT_OFFSET)), index.buckets);
         int prefetchedRecord = 0;
         for (int record = getFirstRecord(); record <= buffer.getLength(); record = getNextRecord(record)) {
             if (record >= prefetchedRecord) {

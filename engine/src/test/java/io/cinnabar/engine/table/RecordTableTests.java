@@ -73,7 +73,7 @@ class RecordTableTests {
             if (random.nextInt(1500) == 0) {
                 discardTimesById.values().removeIf(time -> time <= logTime);
                 assertThat(listIds()).isEqualTo(discardTimesById.keySet());
-                segment.resetIndex(PART, 0, new PartBuffer());
+                segment.resizeIndex(PART, 0, new PartBuffer());
             } else if (random.nextInt(1500) == 0) {
                 table.sweep();
             }
@@ -110,8 +110,22 @@ class RecordTableTests {
             loads[RecordIndex.getHomeBucket(hash, length) / RecordIndex.BUCKET_BYTES]++;
         }
 
-        // The mean is 6, so a load of 50 has a probability below 2^-70.
+        // The mean is 7, so a load of 50 has a probability below 2^-70.
         assertThat(Arrays.stream(loads).max().orElseThrow()).isLessThan(50);
+    }
+
+    @Test
+    void findsEveryRecordWhileTheIndexDoubles() {
+        SplittableRandom random = new SplittableRandom(1);
+        int lifetime = 70_000;
+        for (int id = 0; id < 2 * lifetime; id++) {
+            advanceTime(1);
+            assertThat(table.find(0, id)).isEqualTo(RecordTable.NOT_FOUND);
+            insert(0, id, logTime + (id % 3 == 0 ? 100 : lifetime), 0);
+            int earlierId = random.nextInt(id + 1);
+            boolean isVisible = id - earlierId < (earlierId % 3 == 0 ? 100 : lifetime);
+            assertThat(table.find(0, earlierId) != RecordTable.NOT_FOUND).isEqualTo(isVisible);
+        }
     }
 
     @Test
