@@ -60,6 +60,7 @@ final class CatchUp implements Transfer.Listener {
     private long routeStartNanos;
     private @Nullable Gap routeGap;
     private double entryBytes;
+    private long expectedStateBytes;
 
     private enum Mode {
         FOLLOWING,
@@ -89,6 +90,9 @@ final class CatchUp implements Transfer.Listener {
     }
 
     void start() {
+        try (Checkpoint checkpoint = stateFactory.store().acquire()) {
+            expectedStateBytes = checkpoint.getStateBytes();
+        }
         if (stateFactory.store().getDamage() != null) {
             requestRepair();
         } else {
@@ -100,6 +104,10 @@ final class CatchUp implements Transfer.Listener {
     @Nullable
     LocalState getState() {
         return state;
+    }
+
+    long getExpectedStateBytes() {
+        return expectedStateBytes;
     }
 
     boolean isStateUsable() {
@@ -272,6 +280,7 @@ final class CatchUp implements Transfer.Listener {
         isReplayStalled = false;
         routeStartNanos = context.getNanos();
         routeGap = gap;
+        expectedStateBytes = gap.stateBytes();
         entryBytes = sources.estimateEntryBytes(host.getCommitIndex() + 1);
         if (route == Route.REPLAY) {
             mode = Mode.REPLAYING;

@@ -180,6 +180,11 @@ public final class Recovery implements AutoCloseable {
         return server.getRetainIndex() != Long.MAX_VALUE;
     }
 
+    /** Returns the size of the state that a recovery ends with: the peers' if known, or else the local checkpoint's. */
+    public long getExpectedStateBytes() {
+        return catchUp.getExpectedStateBytes();
+    }
+
     /** Returns whether this replica holds a snapshot for a peer. */
     public boolean isServingTransfer() {
         return !snapshotLeases.isEmpty();

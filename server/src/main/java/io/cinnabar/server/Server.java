@@ -19,6 +19,7 @@ import io.cinnabar.server.replica.ReplicaStorage;
 import io.cinnabar.server.runtime.MachineMemory;
 import io.cinnabar.server.runtime.ReplicaThreads;
 import io.cinnabar.server.runtime.SpaceReclaimer;
+import io.cinnabar.server.runtime.StatePrefaulter;
 import io.cinnabar.server.security.ServerSecurity;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.FileSystem;
@@ -105,7 +106,9 @@ public final class Server implements AutoCloseable {
             closeActions.remove(closeStorage);
             closeActions.addLast(replica::close);
             threads.startTimer(replica::tick, replica::isIdle);
-            threads.setExpectedCopyBytes(replica::getExpectedCopyBytes);
+            StatePrefaulter prefaulter = new StatePrefaulter(replica::getMemoryForecast);
+            closeActions.add(prefaulter::close);
+            background.execute(prefaulter::start);
             monitor = new ReplicaMonitor(
                     replica, transport, replicaId, configuration.cluster().getReplicaCount());
             transport.start(replica.getPeerListener(monitor::receiveMessage));

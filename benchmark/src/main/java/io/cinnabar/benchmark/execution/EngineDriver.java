@@ -9,8 +9,10 @@ import io.cinnabar.engine.segment.SegmentHead;
 import io.cinnabar.engine.snapshot.HashMode;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.server.replica.MemoryForecast;
 import io.cinnabar.server.replica.ReplicaExecutors;
 import io.cinnabar.server.runtime.ReplicaThreads;
+import io.cinnabar.server.runtime.StatePrefaulter;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
@@ -25,6 +27,7 @@ final class EngineDriver implements AutoCloseable {
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final EngineSettings settings;
     private final ReplicaThreads threads;
+    private final StatePrefaulter prefaulter = new StatePrefaulter(() -> new MemoryForecast(false, 0, 0));
     private final Executor core;
     private final Engine engine;
 
@@ -36,6 +39,7 @@ final class EngineDriver implements AutoCloseable {
         threads = new ReplicaThreads(workerCount, (_, cause) -> failure.completeExceptionally(cause));
         ReplicaExecutors executors = threads.startExecutors(threads.startSerialExecutor("core"));
         core = executors.core();
+        prefaulter.start();
         engine = new Engine(
                 InventoryStateMachine::create,
                 settings,
@@ -74,6 +78,7 @@ final class EngineDriver implements AutoCloseable {
 
     @Override
     public void close() {
+        prefaulter.close();
         threads.close();
         engine.close();
     }

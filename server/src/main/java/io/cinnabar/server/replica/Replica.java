@@ -3,6 +3,7 @@ package io.cinnabar.server.replica;
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.consensus.Role;
 import io.cinnabar.engine.Engine;
+import io.cinnabar.engine.segment.MemoryUsage;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.admin.AdminRequest;
@@ -55,6 +56,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private volatile MemoryLimit memoryLimit = MemoryLimit.NONE;
     private volatile long logTime;
     private volatile boolean isIdle;
+    private volatile MemoryForecast memoryForecast = MemoryForecast.INITIAL;
     private volatile boolean isLeader;
     private long lastCommandLogTime;
     private int repairCount;
@@ -227,10 +229,8 @@ public final class Replica implements RequestHandler, AutoCloseable {
         return logTime;
     }
 
-    /** Returns how much more memory the next or the current snapshot is likely to need. */
-    public long getExpectedCopyBytes() {
-        // A recovering replica takes no snapshots, and its rejoin needs the processors.
-        return requests.getRefusal() == Refusal.RECOVERING ? 0 : state.getExpectedCopyBytes();
+    public MemoryForecast getMemoryForecast() {
+        return memoryForecast;
     }
 
     /** Refuses new requests, and runs {@code listener} once the others are answered and another replica leads. */
@@ -257,10 +257,11 @@ public final class Replica implements RequestHandler, AutoCloseable {
         reads.tick(nowNanos);
         latencyMonitor.tick(nowNanos);
         state.tick(nowNanos, recovery.isServingTransfer());
-        memory.update(
-                memoryLimit.computeUtilization(
-                        state.getEngine().getMemoryUsage(), state.getEngine().getSegmentCount()),
-                nowNanos);
+        MemoryUsage usage = state.getEngine().getMemoryUsage();
+        memoryForecast = recovery.isRecovering()
+                ? MemoryForecast.forRecovery(usage, recovery.getExpectedStateBytes())
+                : MemoryForecast.forServing(usage);
+        memory.update(memoryLimit.computeUtilization(usage, state.getEngine().getSegmentCount()), nowNanos);
         if (recovery.isLogDiscardable()) {
             storage.log().discardBefore(storage.checkpoints().getPoint().index(), recovery.getRetainIndex());
         }
@@ -279,7 +280,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 && requests.getOutstandingBytes() == 0
                 && !state.isCheckpointing()
                 && !recovery.isPeerRecovering()
-                && state.getEngine().getMemoryUsage().nonResidentBytes() == 0;
+                && usage.nonResidentBytes() == 0;
         if (drainListener != null
                 && !leadership.transferLeadership(Raft.NO_REPLICA)
                 && requests.getOutstandingBytes() == 0) {

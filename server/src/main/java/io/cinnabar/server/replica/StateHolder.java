@@ -4,7 +4,6 @@ import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.EngineExecutors;
 import io.cinnabar.engine.checkpoint.Checkpointer;
 import io.cinnabar.engine.segment.DamagedSegmentException;
-import io.cinnabar.engine.segment.MemoryUsage;
 import io.cinnabar.engine.snapshot.HashMode;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.admin.StateDigest;
@@ -33,7 +32,6 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     private Engine engine;
     private int engineGeneration;
     private int runningDigestCount;
-    private volatile long expectedCopyBytes;
 
     /** Calls {@code damageListener} on core if the state is damaged or differs from the majority's. */
     StateHolder(
@@ -116,14 +114,6 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         checkpointer.setYielding(isServingTransfer);
         checkpointer.tick(nowNanos);
         digestMonitor.tick(nowNanos);
-        // Under skewed load, the busy half of the heads is copied within a second of a snapshot.
-        MemoryUsage usage = engine.getMemoryUsage();
-        expectedCopyBytes = Math.max(0, usage.mutableBytes() / 2 - usage.copiedBytes());
-    }
-
-    /** Thread-safe. */
-    long getExpectedCopyBytes() {
-        return expectedCopyBytes;
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.cinnabar.server.runtime;
 
-import io.cinnabar.engine.memory.NativeHeap;
 import io.cinnabar.server.replica.ReplicaExecutors;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,16 +10,12 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /** The real threads behind {@link ReplicaExecutors}. */
 public final class ReplicaThreads implements AutoCloseable {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
     private static final long IDLE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
-
-    private static final long PREFAULT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long MAX_RESERVE_BYTES = 96L << 20;
 
     /** Background tasks block on the disk, so a small machine needs more threads than cores. */
     private static final int BACKGROUND_THREAD_COUNT =
@@ -30,7 +25,7 @@ public final class ReplicaThreads implements AutoCloseable {
     private final List<SerialExecutor> serialExecutors = new ArrayList<>();
     private final ThreadPoolExecutor background;
     private final int workerCount;
-    private volatile LongSupplier expectedCopyBytes = () -> 0;
+
     private volatile boolean isClosed;
 
     public ReplicaThreads(int workerCount, Thread.UncaughtExceptionHandler failureHandler) {
@@ -44,7 +39,6 @@ public final class ReplicaThreads implements AutoCloseable {
                 createFactory("background-"),
                 new ThreadPoolExecutor.DiscardPolicy());
         this.workerCount = workerCount;
-        createFactory("prefault-").newThread(this::prefaultState).start();
     }
 
     public Executor getBackground() {
@@ -61,11 +55,6 @@ public final class ReplicaThreads implements AutoCloseable {
                         .mapToObj(index -> startSerialExecutor("worker-" + index))
                         .toList(),
                 background);
-    }
-
-    /** Keeps that many more bytes prefaulted, for the burst of copies that follows a snapshot. */
-    public void setExpectedCopyBytes(LongSupplier supplier) {
-        expectedCopyBytes = supplier;
     }
 
     /** Runs {@code tick} every few milliseconds until closed, and less often while {@code isIdle}. */
@@ -88,17 +77,6 @@ public final class ReplicaThreads implements AutoCloseable {
         background.shutdown();
         background.getQueue().clear();
         background.close();
-    }
-
-    /** Keeps touched memory ready for the state, in proportion to its size, so that workers take no page faults. */
-    private void prefaultState() {
-        NativeHeap heap = NativeHeap.SHARED;
-        while (!isClosed) {
-            long growthBytes = Math.min(heap.getFootprintBytes() / 8, MAX_RESERVE_BYTES);
-            if (!heap.prefault(growthBytes + expectedCopyBytes.getAsLong())) {
-                LockSupport.parkNanos(PREFAULT_INTERVAL_NANOS);
-            }
-        }
     }
 
     /** Starts a thread that runs tasks in order until {@link #close}. */
