@@ -1,5 +1,6 @@
 package io.cinnabar.peers;
 
+import io.cinnabar.benchmark.metrics.EpochClock;
 import io.cinnabar.benchmark.system.Session;
 import io.cinnabar.benchmark.system.SystemUnderTests;
 import io.cinnabar.localcluster.ReplicaProcess;
@@ -11,6 +12,7 @@ import io.cinnabar.peers.replica.BatchFormat;
 import io.cinnabar.peers.replica.StatusEndpoint;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -18,6 +20,9 @@ import java.util.concurrent.Executors;
 
 /** A peer as the benchmark sees it: only its leader answers, through one connection for each session. */
 public abstract class PeerSystem implements SystemUnderTests {
+    private static final Duration SNAPSHOT_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
     private final PeerCluster cluster;
     private final BatchingSettings batching;
     private final ExecutorService executor = Executors.newCachedThreadPool(
@@ -80,6 +85,22 @@ public abstract class PeerSystem implements SystemUnderTests {
             executor.close();
             closeClient();
         }
+    }
+
+    /** Appends a batch of {@code kind}, and blocks until the leader has the snapshot that it requests. */
+    protected final void takeSnapshot(BatchFormat.Kind kind) {
+        long minIndex = StatusEndpoint.fetchStatuses(cluster.getPorts()).stream()
+                .mapToLong(ReplicaStatus::commitIndex)
+                .max()
+                .orElseThrow();
+        startAppending(kind);
+        EpochClock.waitUntil(
+                "the leader has a snapshot after minIndex=" + minIndex,
+                SNAPSHOT_TIMEOUT,
+                POLL_INTERVAL,
+                () -> StatusEndpoint.fetchStatuses(cluster.getPorts()).stream()
+                        .anyMatch(status ->
+                                status.role() == ReplicaStatus.Role.LEADER && status.checkpointIndex() > minIndex));
     }
 
     private void startAppending(BatchFormat.Kind kind) {

@@ -20,7 +20,7 @@ import tools.jackson.databind.json.JsonMapper;
 class PeerBenchmarkTests {
     private static final String REJOIN_ARGUMENTS = "bench rejoin --disk intact,empty --replicas 3 --trains 100"
             + " --state 10MB --rate 2k --backlog 10k --threads 1 --window 1s --warm-up 1s --json"
-            + " --start-option=-Djraft.snapshotIntervalSeconds=2 --start-option=-Djraft.electionTimeoutMillis=3000"
+            + " --start-option=-Djraft.electionTimeoutMillis=3000"
             + " --start-option=-Daeron.heartbeatTimeoutMillis=5000";
 
     @TempDir

@@ -48,7 +48,7 @@ final class RejoinCycle {
     }
 
     Scenario.Measurement measure() {
-        if (!run.getSystem().hasBackgroundCheckpoints() && disk != Disk.EMPTY) {
+        if (run.getSystem().needsCheckpointBeforeKill() && disk != Disk.EMPTY) {
             storeCheckpointWithoutLoad();
         }
         int replicaId = chooseReplica();
@@ -95,6 +95,7 @@ final class RejoinCycle {
         waitUnderLoad(() -> observation.fetchBacklogCommandCount() >= settings.backlogCommandCount());
 
         long changedBytes = observation.measureChangedBytes();
+        run.getSystem().prepareRestart(disk == Disk.EMPTY);
         observation.getMeter().startProbing();
         run.log("Restarting replica %d with disk=%s", replicaId, disk.name().toLowerCase(Locale.ROOT));
         long backlogCommandCount = observation.fetchBacklogCommandCount();

@@ -19,10 +19,13 @@ public interface SystemUnderTests extends AutoCloseable {
     /** Returns false if only the leader answers, so that {@link #openReplicaSession} is unsupported. */
     boolean canFollowersAnswer();
 
-    /** Returns false if a checkpoint stops the cluster, so that it takes one only on request. */
-    default boolean hasBackgroundCheckpoints() {
-        return true;
+    /** Returns true if a replica replays its whole backlog unless its disk is empty, from a checkpoint on request. */
+    default boolean needsCheckpointBeforeKill() {
+        return false;
     }
+
+    /** Blocks while the running replicas do what shortens the recovery of a replica that is about to be restarted. */
+    default void prepareRestart(boolean isDiskEmpty) {}
 
     /**
      * Starts an action on one replica and returns its status, or fails promptly if the replica is down. The commit and

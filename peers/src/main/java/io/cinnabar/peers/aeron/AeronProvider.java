@@ -8,12 +8,12 @@ import io.cinnabar.peers.PeerCluster;
 import io.cinnabar.peers.PeerSystem;
 import io.cinnabar.peers.client.BatchConnection;
 import io.cinnabar.peers.client.BatchingSettings;
-import java.time.Duration;
+import io.cinnabar.peers.replica.BatchFormat;
 import java.util.List;
 
 /** Starts a local Aeron cluster, and a media driver in this process for its clients. */
 public final class AeronProvider implements SystemProvider {
-    private static final BatchingSettings BATCHING = new BatchingSettings(1024, Duration.ofNanos(250_000), 64);
+    private static final BatchingSettings BATCHING = new BatchingSettings(1024, BatchingSettings.getLinger(250), 64);
 
     private static final List<String> JAVA_OPTIONS = List.of("-Dagrona.disable.bounds.checks=true");
 
@@ -39,8 +39,15 @@ public final class AeronProvider implements SystemProvider {
             }
 
             @Override
-            public boolean hasBackgroundCheckpoints() {
-                return false;
+            public boolean needsCheckpointBeforeKill() {
+                return true;
+            }
+
+            @Override
+            public void prepareRestart(boolean isDiskEmpty) {
+                if (isDiskEmpty) {
+                    takeSnapshot(BatchFormat.Kind.CHECKPOINT);
+                }
             }
         };
     }

@@ -1,11 +1,12 @@
 package io.cinnabar.peers.aeron;
 
-import io.aeron.archive.ArchivingMediaDriver;
+import io.aeron.archive.Archive;
 import io.aeron.cluster.ClusterControl;
 import io.aeron.cluster.ConsensusModule;
 import io.aeron.cluster.ElectionState;
 import io.aeron.cluster.service.Cluster;
 import io.aeron.cluster.service.ClusteredServiceContainer;
+import io.aeron.driver.MediaDriver;
 import io.cinnabar.localcluster.Directories;
 import io.cinnabar.peers.replica.ConsensusStatus;
 import io.cinnabar.peers.replica.ReplicaArguments;
@@ -34,13 +35,12 @@ public final class AeronReplica {
         StatePrefaulter.startThreads(arguments.ports());
         // The mark files of a killed process would count as in use for 10 s.
         Directories.delete(settings.getVolatileDirectory());
-        ArchivingMediaDriver.launch(
-                AeronSettings.createDriverContext(Path.of(settings.getAeronDirectoryName()))
-                        .errorHandler(AeronReplica::logError),
-                settings.createArchiveContext().errorHandler(AeronReplica::logError));
+        MediaDriver.launch(AeronSettings.createDriverContext(Path.of(settings.getAeronDirectoryName()))
+                .errorHandler(AeronReplica::logError));
         if (!arguments.isFirstStart() && !settings.getClusterDirectory().exists()) {
             BackupRestore.restoreFromCluster(settings);
         }
+        Archive.launch(settings.createArchiveContext());
 
         ConsensusModule.Context consensus = settings.createConsensusContext()
                 .errorHandler(AeronReplica::logError)
@@ -54,7 +54,7 @@ public final class AeronReplica {
                 .archiveContext(settings.createArchiveClientContext())
                 .clusterDir(settings.getClusterDirectory())
                 .markFileDir(settings.getMarkFileDirectory("cluster"))
-                .snapshotChannel("aeron:ipc?alias=snapshot|term-length=64m")
+                .snapshotChannel("aeron:ipc?alias=snapshot|term-length=64m|mtu=32768")
                 .clusteredService(service)
                 .idleStrategySupplier(AeronSettings::createIdleStrategy)
                 .errorHandler(AeronReplica::logError)

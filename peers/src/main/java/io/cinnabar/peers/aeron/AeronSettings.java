@@ -29,6 +29,13 @@ record AeronSettings(ReplicaArguments arguments) {
     private static final int SOCKET_BUFFER_BYTES = 4 << 20;
     private static final long HEARTBEAT_TIMEOUT_MILLIS = Long.getLong("aeron.heartbeatTimeoutMillis", 2000);
 
+    /**
+     * Whether idle agents yield instead of parking, with one thread for both directions of the network. It gave the
+     * lowest p99, so turn it on for latency and throughput. It is off because five replicas then occupy 20 cores. See
+     * journal/peers.md.
+     */
+    private static final boolean IS_YIELDING = Boolean.getBoolean("aeron.yieldWhenIdle");
+
     /** Data is synced, as by {@code fdatasync}, before it counts as recorded. */
     private static final int FILE_SYNC_LEVEL = 1;
 
@@ -45,8 +52,11 @@ record AeronSettings(ReplicaArguments arguments) {
         }
     }
 
-    /** Five replicas have more agents than the machine has cores, so an idle agent parks, but only briefly. */
     static IdleStrategy createIdleStrategy() {
+        return IS_YIELDING ? new BackoffIdleStrategy(100, 100_000, 1000, 200_000) : createParkingIdleStrategy();
+    }
+
+    private static IdleStrategy createParkingIdleStrategy() {
         return new BackoffIdleStrategy(100, 2, 1000, 200_000);
     }
 
@@ -54,7 +64,8 @@ record AeronSettings(ReplicaArguments arguments) {
         return new MediaDriver.Context()
                 .aeronDirectoryName(aeronDirectory.toString())
                 .dirDeleteOnStart(true)
-                .threadingMode(ThreadingMode.DEDICATED)
+                .threadingMode(IS_YIELDING ? ThreadingMode.SHARED_NETWORK : ThreadingMode.DEDICATED)
+                .sharedNetworkIdleStrategy(createIdleStrategy())
                 .senderIdleStrategy(createIdleStrategy())
                 .receiverIdleStrategy(createIdleStrategy())
                 .mtuLength(8 * 1024)
@@ -77,6 +88,10 @@ record AeronSettings(ReplicaArguments arguments) {
         return getVolatileDirectory().resolve("driver").toString();
     }
 
+    File getArchiveDirectory() {
+        return arguments.dataDirectory().resolve("archive").toFile();
+    }
+
     File getClusterDirectory() {
         return arguments.dataDirectory().resolve("cluster").toFile();
     }
@@ -92,7 +107,7 @@ record AeronSettings(ReplicaArguments arguments) {
     Archive.Context createArchiveContext() {
         return new Archive.Context()
                 .aeronDirectoryName(getAeronDirectoryName())
-                .archiveDir(arguments.dataDirectory().resolve("archive").toFile())
+                .archiveDir(getArchiveDirectory())
                 .markFileDir(getMarkFileDirectory("archive"))
                 .controlChannel("aeron:udp?endpoint=" + getEndpoint(Port.ARCHIVE))
                 .localControlChannel(LOCAL_CONTROL_CHANNEL)
@@ -100,9 +115,11 @@ record AeronSettings(ReplicaArguments arguments) {
                 .recordingEventsEnabled(false)
                 .threadingMode(ArchiveThreadingMode.DEDICATED)
                 .recorderIdleStrategySupplier(AeronSettings::createIdleStrategy)
+                .replayerIdleStrategySupplier(AeronSettings::createParkingIdleStrategy)
                 .fileIoMaxLength(4 << 20)
                 .fileSyncLevel(FILE_SYNC_LEVEL)
-                .catalogFileSyncLevel(FILE_SYNC_LEVEL);
+                .catalogFileSyncLevel(FILE_SYNC_LEVEL)
+                .errorHandler(AeronReplica::logError);
     }
 
     AeronArchive.Context createArchiveClientContext() {

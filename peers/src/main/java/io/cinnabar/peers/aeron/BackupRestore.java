@@ -1,22 +1,24 @@
 package io.cinnabar.peers.aeron;
 
+import io.aeron.archive.Archive;
 import io.aeron.archive.client.AeronArchive;
 import io.aeron.cluster.ClusterBackup;
 import io.cinnabar.benchmark.metrics.EpochClock;
-import io.cinnabar.peers.client.ControlBatches;
-import io.cinnabar.peers.replica.BatchFormat;
 import io.cinnabar.peers.replica.PortLayout;
-import io.cinnabar.peers.replica.StatusEndpoint;
-import io.cinnabar.protocol.admin.ReplicaStatus;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces a lost disk in the fastest way that Aeron Cluster offers: the cluster takes a snapshot, which stops it
- * meanwhile, and {@link ClusterBackup} copies that. Left alone, the replica would replay the log from its first entry.
+ * Replaces a lost disk in the fastest way that Aeron Cluster offers: {@link ClusterBackup} copies the leader's latest
+ * snapshot. Left alone, the replica would replay the log from its first entry.
  */
 final class BackupRestore {
     private static final Logger LOGGER = LoggerFactory.getLogger(BackupRestore.class);
@@ -25,36 +27,31 @@ final class BackupRestore {
 
     private BackupRestore() {}
 
-    /** Fills the archive and the cluster directory. The replica's media driver and archive must be running. */
-    static void restoreFromCluster(AeronSettings settings) {
-        takeSnapshot(settings);
+    /** Fills the archive and the cluster directory. The replica's media driver must run, and its archive must not. */
+    static void restoreFromCluster(AeronSettings settings) throws IOException {
         LOGGER.info("copying the snapshot");
         ClusterBackup.Context context = createBackupContext(settings);
-        try (ClusterBackup _ = ClusterBackup.launch(context)) {
+        // A sync for each block would stop the stream each time, and nothing counts on the copy until it is complete.
+        try (Archive _ = Archive.launch(settings.createArchiveContext().fileSyncLevel(0));
+                ClusterBackup _ = ClusterBackup.launch(context)) {
             EpochClock.waitUntil(
                     "the backup records the live log",
                     TIMEOUT,
                     POLL_INTERVAL,
                     () -> ClusterBackup.State.get(context.stateCounter()) == ClusterBackup.State.BACKING_UP);
         }
+        syncFiles(settings.getArchiveDirectory().toPath());
         LOGGER.info("copied the snapshot");
     }
 
-    private static void takeSnapshot(AeronSettings settings) {
-        PortLayout ports = settings.arguments().ports();
-        long minIndex = StatusEndpoint.fetchStatuses(ports).stream()
-                .mapToLong(ReplicaStatus::commitIndex)
-                .max()
-                .orElse(0);
-        try (AeronConnection connection = new AeronConnection(settings.getAeronDirectoryName(), ports)) {
-            ControlBatches.appendEntry(connection, BatchFormat.Kind.CHECKPOINT);
+    private static void syncFiles(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path path : paths.toList()) {
+                try (FileChannel channel = FileChannel.open(path)) {
+                    channel.force(true);
+                }
+            }
         }
-        EpochClock.waitUntil(
-                "every running replica has the snapshot",
-                TIMEOUT,
-                POLL_INTERVAL,
-                () -> StatusEndpoint.fetchStatuses(ports).stream()
-                        .allMatch(status -> status.checkpointIndex() > minIndex));
     }
 
     private static ClusterBackup.Context createBackupContext(AeronSettings settings) {
@@ -75,6 +72,7 @@ final class BackupRestore {
                 .consensusChannel(
                         "aeron:udp?term-length=64k|endpoint=" + settings.getEndpoint(AeronSettings.Port.CONSENSUS))
                 .catchupEndpoint(PortLayout.HOST + ":0")
+                .sourceType(ClusterBackup.SourceType.LEADER)
                 .initialReplayStart(ClusterBackup.Configuration.ReplayStart.LATEST_SNAPSHOT)
                 .clusterBackupResponseTimeoutNs(TimeUnit.SECONDS.toNanos(1))
                 .errorHandler(AeronReplica::logError);

@@ -1,6 +1,7 @@
 package io.cinnabar.peers.client;
 
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 
 /**
  * How a session forms batches.
@@ -11,4 +12,9 @@ import java.time.Duration;
 public record BatchingSettings(int maxCommandCount, Duration linger, int maxInFlightCount) {
     /** Sends each command by itself. */
     public static final BatchingSettings DISABLED = new BatchingSettings(1, Duration.ZERO, 2048);
+
+    /** Returns the property {@code peers.lingerMicros}. Longer batches execute faster, and add their time to latency. */
+    public static Duration getLinger(long defaultMicros) {
+        return Duration.of(Long.getLong("peers.lingerMicros", defaultMicros), ChronoUnit.MICROS);
+    }
 }

@@ -23,9 +23,12 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** SOFAJRaft's state machine. Its snapshots are copy-on-write, and are written while commands go on. */
 final class InventoryApplier extends StateMachineAdapter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(InventoryApplier.class);
     private static final String SNAPSHOT_FILE = "inventory";
     private static final int BUFFER_BYTES = 4 << 20;
 
@@ -67,7 +70,8 @@ final class InventoryApplier extends StateMachineAdapter {
             if (done instanceof Completion(RpcContext context)) {
                 context.sendResponse(response.toByteArray());
             }
-            if (BatchFormat.getKind(batch) == BatchFormat.Kind.CHECKPOINT) {
+            BatchFormat.Kind kind = BatchFormat.getKind(batch);
+            if (kind == BatchFormat.Kind.CHECKPOINT || (kind == BatchFormat.Kind.LEADER_CHECKPOINT && done != null)) {
                 snapshotRequester.run();
             }
         }
@@ -75,17 +79,20 @@ final class InventoryApplier extends StateMachineAdapter {
 
     @Override
     public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+        LOGGER.info("taking a snapshot");
         ReplicatedInventory.OpenSnapshot snapshot = inventory.openSnapshot();
         Thread.ofPlatform().name("snapshot-writer").start(() -> {
             writeSnapshot(snapshot, Path.of(writer.getPath(), SNAPSHOT_FILE));
             writer.addFile(SNAPSHOT_FILE);
             done.run(Status.OK());
             checkpointIndex = snapshot.progress().index();
+            LOGGER.info("took the snapshot at index={}", checkpointIndex);
         });
     }
 
     @Override
     public boolean onSnapshotLoad(SnapshotReader reader) {
+        LOGGER.info("loading the snapshot");
         Path file = Path.of(reader.getPath(), SNAPSHOT_FILE);
         try (DataInputStream input =
                 new DataInputStream(new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES))) {
@@ -94,6 +101,7 @@ final class InventoryApplier extends StateMachineAdapter {
             throw new UncheckedIOException("cannot read the snapshot file=" + file, e);
         }
         checkpointIndex = inventory.getProgress().index();
+        LOGGER.info("loaded the snapshot at index={}", checkpointIndex);
         return true;
     }
 

@@ -10,15 +10,16 @@ import io.cinnabar.peers.PeerCluster;
 import io.cinnabar.peers.PeerSystem;
 import io.cinnabar.peers.client.BatchConnection;
 import io.cinnabar.peers.client.BatchingSettings;
-import java.time.Duration;
+import io.cinnabar.peers.replica.BatchFormat;
 import java.util.List;
 
 /** Starts a local SOFAJRaft cluster. */
 public final class JraftProvider implements SystemProvider {
-    private static final BatchingSettings BATCHING = new BatchingSettings(1024, Duration.ofMillis(1), 16);
+    private static final BatchingSettings BATCHING = new BatchingSettings(1024, BatchingSettings.getLinger(1000), 16);
 
-    /** A follower keeps every entry on the heap until it has applied it, so the heap must hold a whole backlog. */
-    private static final List<String> JAVA_OPTIONS = List.of("-Xms2g", "-Xmx8g", "-Xmn1g");
+    /** A follower keeps every entry on the heap until it has applied it, so the heap must hold a whole backlog.
+     * Large regions keep the chunks of a snapshot from being humongous objects. */
+    private static final List<String> JAVA_OPTIONS = List.of("-Xms2g", "-Xmx8g", "-Xmn1g", "-XX:G1HeapRegionSize=32m");
 
     @Override
     public String getName() {
@@ -39,6 +40,13 @@ public final class JraftProvider implements SystemProvider {
 
             @Override
             protected void closeClient() {}
+
+            /** The leader drops its log only up to its previous snapshot, and sends no snapshot while it has the log. */
+            @Override
+            public void prepareRestart(boolean isDiskEmpty) {
+                takeSnapshot(BatchFormat.Kind.LEADER_CHECKPOINT);
+                takeSnapshot(BatchFormat.Kind.LEADER_CHECKPOINT);
+            }
         };
     }
 }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The process of one SOFAJRaft replica. */
 public final class JraftReplica {
-    private static final int SNAPSHOT_INTERVAL_SECONDS = Integer.getInteger("jraft.snapshotIntervalSeconds", 30);
+    private static final int SNAPSHOT_INTERVAL_SECONDS = Integer.getInteger("jraft.snapshotIntervalSeconds", 3600);
     private static final int ELECTION_TIMEOUT_MILLIS = Integer.getInteger("jraft.electionTimeoutMillis", 1000);
 
     /** A snapshot is copied with one call at a time, so the size of a call decides its rate. */
@@ -48,6 +48,7 @@ public final class JraftReplica {
         // The leader grows a chunk's buffer by this size, 1 KiB by default, and copies the buffer at each step.
         System.setProperty("jraft.byte_buf.size", Integer.toString(SNAPSHOT_CHUNK_BYTES));
         BoltTransport.configureProcess();
+        RocksDbSettings.registerOptions();
         new JraftReplica().run(ReplicaArguments.parse(words));
     }
 

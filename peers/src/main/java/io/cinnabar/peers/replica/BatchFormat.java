@@ -29,7 +29,9 @@ public final class BatchFormat {
         /** Every replica computes its digest. */
         DIGEST,
         /** Every replica takes a snapshot. */
-        CHECKPOINT
+        CHECKPOINT,
+        /** Only the leader takes a snapshot, which SOFAJRaft allows. */
+        LEADER_CHECKPOINT
     }
 
     private BatchFormat() {}

@@ -59,7 +59,7 @@ public final class ReplicatedInventory {
                 }
             }
             case DIGEST -> digests = List.of(new StateDigest(index, position, engine.computeDigest()));
-            case CHECKPOINT -> {} // The caller asks its library for the snapshot.
+            case CHECKPOINT, LEADER_CHECKPOINT -> {} // The caller asks its library for the snapshot.
         }
         publishProgress(index);
         return response;
