@@ -316,8 +316,8 @@ final class CatchUp implements Transfer.Listener {
 
     private Gap measureGap() {
         try (Checkpoint checkpoint = stateFactory.store().acquire()) {
-            LogPoint executed = state != null && isStateUsable ? state.getAppliedPoint() : checkpoint.getPoint();
-            return Gap.measure(sources, stateFactory.log(), checkpoint, executed.position(), host.getCommitIndex());
+            LogPoint applied = state != null && isStateUsable ? state.getAppliedPoint() : null;
+            return Gap.measure(sources, stateFactory.log(), checkpoint, applied, host.getCommitIndex());
         }
     }
 

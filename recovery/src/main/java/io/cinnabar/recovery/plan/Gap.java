@@ -3,8 +3,10 @@ package io.cinnabar.recovery.plan;
 import io.cinnabar.recovery.fetch.Source;
 import io.cinnabar.recovery.fetch.SourceSet;
 import io.cinnabar.recovery.message.Message.StatusResponse;
+import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.log.Log;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The distance between a replica and its peers.
@@ -16,6 +18,7 @@ import io.cinnabar.storage.log.Log;
  * @param stateBytes the size of the peers' state
  * @param storedBytes the size of the local checkpoint
  * @param storedHeadBytes the part of {@code storedBytes} that commands overwrite
+ * @param unloadedBytes the stored details that a replay would have to load
  * @param canPeersCommit whether the peers commit without this replica, or those that are up to date form a majority
  */
 public record Gap(
@@ -26,15 +29,20 @@ public record Gap(
         long stateBytes,
         long storedBytes,
         long storedHeadBytes,
+        long unloadedBytes,
         boolean canPeersCommit) {
     private static final int HEAD_SAMPLE_SIZE = 2048;
 
     /** About one record, a stored result or a booking. */
     private static final int HEAD_BYTES_PER_COMMAND = 40;
 
-    /** Measures the gap of a replica that has executed up to {@code executedPosition}. Does no I/O. */
+    /**
+     * Does no I/O.
+     *
+     * @param applied the point of a usable state in memory, or null if a replay would start from the checkpoint
+     */
     public static Gap measure(
-            SourceSet sources, Log log, Checkpoint checkpoint, long executedPosition, long commitIndex) {
+            SourceSet sources, Log log, Checkpoint checkpoint, @Nullable LogPoint applied, long commitIndex) {
         long missedLogBytes = 0;
         long stateBytes = 0;
         long position = 0;
@@ -51,14 +59,16 @@ public record Gap(
                 currentPeerCount += source.getCommitIndex() > midpointIndex ? 1 : 0;
             }
         }
+        long headBytes = estimateHeadBytes(checkpoint);
         return new Gap(
-                Math.max(0, position - executedPosition),
+                Math.max(0, position - (applied == null ? checkpoint.getPoint() : applied).position()),
                 Math.max(0, position - checkpoint.getPoint().position()),
                 missedLogBytes,
                 log.estimateBytes(checkpoint.getPoint().index() + 1, commitIndex) + missedLogBytes,
                 stateBytes,
                 checkpoint.getStateBytes(),
-                estimateHeadBytes(checkpoint),
+                headBytes,
+                applied == null ? Math.max(0, checkpoint.getStateBytes() - headBytes) : 0,
                 isPeerCommitting || currentPeerCount > sources.getAll().size() / 2);
     }
 

@@ -12,7 +12,7 @@ public final class RoutePlanner {
     private static final double INITIAL_NETWORK_BYTES_PER_SECOND = 500e6;
 
     /** A transfer stores every changed head whole, however little of it arrives. */
-    private static final double HEAD_WRITE_BYTES_PER_SECOND = 1500e6;
+    private static final double HEAD_WRITE_BYTES_PER_SECOND = 800e6;
 
     /** The marker's commit, the listing and the checkpoint's syncs. */
     private static final double TRANSFER_SETUP_SECONDS = 0.3;
@@ -25,11 +25,16 @@ public final class RoutePlanner {
     /** A shorter sample measures latency and uncompiled code rather than a rate. */
     private static final double MIN_SAMPLE_SECONDS = 3;
 
-    /** Both routes load the local checkpoint, so this counts only when a transfer is given up. */
+    /** Until the details are loaded, compactions wait for the disk, and commands take this many times as long. */
+    private static final int LOADING_SLOWDOWN = 5;
+
     private static final double LOAD_BYTES_PER_SECOND = 500e6;
 
     /** Both estimates are rough, so a running transfer yields only to a replay that is this many times faster. */
-    private static final int SWITCH_FACTOR = 2;
+    private static final int SWITCH_FACTOR = 4;
+
+    /** Peers pay for a transfer, so it moves over half of the state only if the missed log is this share of that. */
+    private static final double MIN_MISSED_SHARE = 0.25;
 
     private final RouteChoice choice;
     private double commandsPerSecond = INITIAL_COMMANDS_PER_SECOND;
@@ -47,7 +52,7 @@ public final class RoutePlanner {
         boolean isTransferPreferred = switch (choice) {
             case REPLAY -> false;
             case TRANSFER -> true;
-            case AUTO -> estimateTransferSeconds(gap) < estimateReplaySeconds(gap);
+            case AUTO -> estimateTransferSeconds(gap) < estimateReplaySeconds(gap) && isTransferProportionate(gap);
         };
         return isTransferPreferred && canTransfer ? Route.TRANSFER : Route.REPLAY;
     }
@@ -67,7 +72,7 @@ public final class RoutePlanner {
         // Both are too high: the gap's estimate is cautious, and busy segments, which are large, arrive first.
         double remainingBytes = Math.min(
                 (double) (gap.getTransferBytes() - receivedBytes), (double) receivedBytes * (1 / installedShare - 1));
-        double replaySeconds = (double) gap.storedBytes() / LOAD_BYTES_PER_SECOND + estimateReplaySeconds(gap);
+        double replaySeconds = (double) gap.storedHeadBytes() / LOAD_BYTES_PER_SECOND + estimateReplaySeconds(gap);
         return choice == RouteChoice.AUTO && SWITCH_FACTOR * replaySeconds < remainingBytes / networkBytesPerSecond;
     }
 
@@ -85,7 +90,16 @@ public final class RoutePlanner {
     }
 
     private double estimateReplaySeconds(Gap gap) {
-        return Math.max(estimatePullSeconds(gap), (double) gap.replayCommandCount() / commandsPerSecond);
+        double executionSeconds = (double) gap.replayCommandCount() / commandsPerSecond;
+        double loadSeconds = (double) gap.unloadedBytes() / LOAD_BYTES_PER_SECOND;
+        return Math.max(
+                estimatePullSeconds(gap),
+                Math.min(LOADING_SLOWDOWN * executionSeconds, loadSeconds + executionSeconds));
+    }
+
+    private static boolean isTransferProportionate(Gap gap) {
+        return 2 * gap.getTransferBytes() <= gap.stateBytes()
+                || (double) gap.missedLogBytes() >= MIN_MISSED_SHARE * (double) gap.getTransferBytes();
     }
 
     private double estimatePullSeconds(Gap gap) {

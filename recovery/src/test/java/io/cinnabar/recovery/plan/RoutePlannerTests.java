@@ -18,19 +18,24 @@ class RoutePlannerTests {
 
     @Test
     void shortOutageIsReplayedOnlyAfterARecentCheckpoint() {
-        assertThat(planner.chooseRoute(createGap(10, 40), true, true)).isEqualTo(Route.REPLAY);
+        assertThat(planner.chooseRoute(createGap(2, 10), true, true)).isEqualTo(Route.REPLAY);
         Gap gap = createGap(600, 60);
         assertThat(planner.chooseRoute(gap, true, true)).isEqualTo(Route.TRANSFER);
         assertThat(gap.getTransferBytes()).isLessThan(gap.stateBytes() / 4);
     }
 
     @Test
+    void shortOutageNeverMovesMostOfTheState() {
+        assertThat(planner.chooseRoute(createGap(3000, 60), true, true)).isEqualTo(Route.REPLAY);
+    }
+
+    @Test
     void smallGapIsReplayedWhenTheMajorityNeedsThisReplica() {
         assertThat(planner.chooseRoute(
-                        new Gap(1_540_000, 1_540_000, 54 * MB, 154 * MB, 110 * MB, 0, 0, true), true, true))
+                        new Gap(1_540_000, 1_540_000, 54 * MB, 154 * MB, 110 * MB, 0, 0, 0, true), true, true))
                 .isEqualTo(Route.TRANSFER);
         assertThat(planner.chooseRoute(
-                        new Gap(1_540_000, 1_540_000, 54 * MB, 154 * MB, 110 * MB, 0, 0, false), true, true))
+                        new Gap(1_540_000, 1_540_000, 54 * MB, 154 * MB, 110 * MB, 0, 0, 0, false), true, true))
                 .isEqualTo(Route.REPLAY);
     }
 
@@ -48,7 +53,7 @@ class RoutePlannerTests {
 
     @Test
     void measuredExecutionRateChangesTheChoice() {
-        Gap gap = createGap(10, 40);
+        Gap gap = createGap(2, 10);
         for (int count = 0; count < 3; count++) {
             planner.recordReplay(gap, 5 * SECOND);
         }
@@ -77,6 +82,7 @@ class RoutePlannerTests {
                 2000 * MB,
                 2000 * MB,
                 400 * MB,
+                1600 * MB,
                 true);
     }
 }
