@@ -60,7 +60,7 @@ public final class RecordTable {
     private static final int SWEEP_STEP_BYTES = 64 << 10;
     private static final int IDLE_SWEEP_STEP_BYTES = 1 << 20;
     private static final long IDLE_MILLIS = 60_000;
-    private static final int INSERTION_GAP_BYTES = 1 << 10;
+    private static final int INSERTION_STEP_BYTES = 512;
 
     /** Bounds the compactions that refused insertions cause in a full table. */
     private static final long FULL_RECLAIM_INTERVAL_MILLIS = 1000;
@@ -300,7 +300,11 @@ public final class RecordTable {
         if (!upgrade()) {
             version1.rebuildIfSlotsAreFull();
         } else if (isCompacting() ? getGapBytes() < recordLength : isWorthScanning()) {
-            compact(STEP_BYTES + 4 * recordLength, isLarge() ? INSERTION_GAP_BYTES + recordLength : Integer.MAX_VALUE);
+            if (isLarge()) {
+                compact(INSERTION_STEP_BYTES + 4 * recordLength, INSERTION_STEP_BYTES + recordLength);
+            } else {
+                compact(STEP_BYTES, Integer.MAX_VALUE);
+            }
         }
     }
 
@@ -380,7 +384,7 @@ public final class RecordTable {
         int gapStartRecord = isVersion1() ? 0 : buffer.getInt(GAP_START_OFFSET);
         int lastRecord = Math.min(
                 firstRecord < gapStartRecord ? gapStartRecord - 1 : buffer.getLength(),
-                firstRecord + INSERTION_GAP_BYTES);
+                firstRecord + INSERTION_STEP_BYTES);
         buffer.prefetch(firstRecord, lastRecord);
         return index.exists() ? index.prefetchBuckets(buffer, firstRecord, lastRecord) : Integer.MAX_VALUE;
     }
