@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Segment implements SegmentState {
     private static final int INITIAL_SPARE_BYTES = 32;
     private static final int SPARE_BYTES = 64;
-    private static final int MAX_IDLE_BYTES = 256;
+    private static final int MAX_IDLE_BYTES = 1024;
     private static final @Nullable Details[] NO_DETAILS = new Details[Long.SIZE];
 
     private final long key;
