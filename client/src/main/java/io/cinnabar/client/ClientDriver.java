@@ -29,7 +29,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link Router} on a Netty event loop, with sockets, a clock and a single timer. */
 final class ClientDriver implements Network {
-    private final EventLoop eventLoop;
+    /** A client that sends less often than this many shared intervals gains nothing by waiting for the next. */
+private static final int MAX_EMPTY_DRAIN_COUNT = 2;
+
+private final EventLoop eventLoop;
     private final @Nullable SslContext tlsContext;
     private final RequestQueue queue;
     private final Router router;
@@ -41,7 +44,8 @@ final class ClientDriver implements Network {
     private final Map<Endpoint, Connection> connections = new HashMap<>();
     private @Nullable Future<?> timer;
     private long timerDueNanos = Endpoint.NEVER;
-    private boolean isClosed;
+    private int emptyDrainCount;
+private boolean isClosed;
 
     ClientDriver(ClientSettings settings, ClientThreads threads) {
         Path certificateAuthority = settings.certificateAuthority();
@@ -155,9 +159,11 @@ final class ClientDriver implements Network {
             return;
         }
         long nowNanos = getNowNanos();
-        long lingerNanos = router.getLingerNanos();
-        List<Batch> batches = queue.drain(lingerNanos > 0);
-        if (lingerNanos > 0 && !batches.isEmpty()) {
+        long lingerNanos = router.getLingerNanos(originNanos + nowNanos);
+boolean repeatsIfEmpty = router.isPacingShared() && emptyDrainCount < MAX_EMPTY_DRAIN_COUNT;
+List<Batch> batches = queue.drain(lingerNanos > 0, repeatsIfEmpty);
+emptyDrainCount = batches.isEmpty() ? emptyDrainCount + 1 : 0;
+if (batches.isEmpty() ? repeatsIfEmpty : lingerNanos > 0) {
             eventLoop.schedule(drainTask, lingerNanos, TimeUnit.NANOSECONDS);
         }
         batches.forEach(batch -> router.submit(batch, nowNanos));

@@ -85,14 +85,15 @@ final class RequestQueue {
     /**
      * Returns everything added since the last call.
      *
-     * @param isRepeated whether the caller will call again by itself, unless the result is empty
+     * @param repeats whether the caller will call again by itself, if the result is not empty
+     * @param repeatsIfEmpty the same, if it is
      */
-    synchronized List<Batch> drain(boolean isRepeated) {
+    synchronized List<Batch> drain(boolean repeats, boolean repeatsIfEmpty) {
         seal(commands, Batch.ANY_REPLICA);
         seal(reads, Batch.ANY_REPLICA);
         List<Batch> batches = sealed;
         sealed = new ArrayList<>();
-        isDrainScheduled = isRepeated && !batches.isEmpty();
+        isDrainScheduled = batches.isEmpty() ? repeatsIfEmpty : repeats;
         return batches;
     }
 

@@ -73,10 +73,10 @@ final class Router {
         start(batch, nowNanos);
     }
 
-    /** Returns how long later requests should accumulate. */
-    long getLingerNanos() {
-        return pacer.getIntervalNanos(!unfinished.isEmpty(), attemptTimeout.getMeanNanos());
-    }
+/** Returns how long later requests should accumulate. {@code clockNanos} is common to the machine's clients. */
+long getLingerNanos(long clockNanos) { return pacer.getDelayNanos(!unfinished.isEmpty(), attemptTimeout.getMeanNanos(), clockNanos); }
+
+boolean isPacingShared() { return pacer.isShared(); }
 
     /** Handles a frame from a replica. An exception means that the caller must close the connection. */
     void handleFrame(Endpoint endpoint, FrameType type, int frameId, byte[] payload, long nowNanos) {

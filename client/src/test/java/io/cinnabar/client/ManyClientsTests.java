@@ -70,12 +70,13 @@ final class ManyClientsTests {
         fixture.announceLoad(96);
         findUsualReplicaId(fixture, NORMAL_MILLIS);
         exchangeRequest(fixture, 100, 100, 100);
-        assertThat(fixture.getLingerMillis()).isEqualTo(6);
+        assertThat(fixture.getLingerMillis(0)).isEqualTo(8);
         exchangeRequest(fixture, 100, 100, 100);
-        assertThat(fixture.getLingerMillis()).isEqualTo(100);
+        assertThat(fixture.getLingerMillis(0)).isEqualTo(134);
+assertThat(fixture.getLingerMillis(100)).isEqualTo(34);
         fixture.announceLoad(4);
         exchangeRequest(fixture, 100, 100, 100);
-        assertThat(fixture.getLingerMillis()).isZero();
+        assertThat(fixture.getLingerMillis(0)).isZero();
     }
 
     @Test

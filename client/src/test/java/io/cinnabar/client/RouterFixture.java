@@ -118,7 +118,7 @@ final class RouterFixture implements Network {
 
     CompletableFuture<String> submit(boolean isCommand) {
         CompletableFuture<String> future = enqueue(isCommand);
-        queue.drain(false).forEach(batch -> router.submit(batch, nowNanos));
+        queue.drain(false, false).forEach(batch -> router.submit(batch, nowNanos));
         advance();
         return future;
     }
@@ -162,8 +162,8 @@ final class RouterFixture implements Network {
         }
     }
 
-    long getLingerMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(router.getLingerNanos());
+    long getLingerMillis(long clockMillis) {
+        return TimeUnit.NANOSECONDS.toMillis(router.getLingerNanos(TimeUnit.MILLISECONDS.toNanos(clockMillis)));
     }
 
     void closeConnection(Endpoint endpoint) {
