@@ -30,9 +30,9 @@ import org.jspecify.annotations.Nullable;
 /** Runs a {@link Router} on a Netty event loop, with sockets, a clock and a single timer. */
 final class ClientDriver implements Network {
     /** A client that sends less often than this many shared intervals gains nothing by waiting for the next. */
-private static final int MAX_EMPTY_DRAIN_COUNT = 2;
+    private static final int MAX_EMPTY_DRAIN_COUNT = 2;
 
-private final EventLoop eventLoop;
+    private final EventLoop eventLoop;
     private final @Nullable SslContext tlsContext;
     private final RequestQueue queue;
     private final Router router;
@@ -45,7 +45,7 @@ private final EventLoop eventLoop;
     private @Nullable Future<?> timer;
     private long timerDueNanos = Endpoint.NEVER;
     private int emptyDrainCount;
-private boolean isClosed;
+    private boolean isClosed;
 
     ClientDriver(ClientSettings settings, ClientThreads threads) {
         Path certificateAuthority = settings.certificateAuthority();
@@ -160,10 +160,10 @@ private boolean isClosed;
         }
         long nowNanos = getNowNanos();
         long lingerNanos = router.getLingerNanos(originNanos + nowNanos);
-boolean repeatsIfEmpty = router.isPacingShared() && emptyDrainCount < MAX_EMPTY_DRAIN_COUNT;
-List<Batch> batches = queue.drain(lingerNanos > 0, repeatsIfEmpty);
-emptyDrainCount = batches.isEmpty() ? emptyDrainCount + 1 : 0;
-if (batches.isEmpty() ? repeatsIfEmpty : lingerNanos > 0) {
+        boolean repeatsIfEmpty = router.isPacingShared() && emptyDrainCount < MAX_EMPTY_DRAIN_COUNT;
+        List<Batch> batches = queue.drain(lingerNanos > 0, repeatsIfEmpty);
+        emptyDrainCount = batches.isEmpty() ? emptyDrainCount + 1 : 0;
+        if (batches.isEmpty() ? repeatsIfEmpty : lingerNanos > 0) {
             eventLoop.schedule(drainTask, lingerNanos, TimeUnit.NANOSECONDS);
         }
         batches.forEach(batch -> router.submit(batch, nowNanos));

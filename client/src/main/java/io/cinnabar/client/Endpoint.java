@@ -22,7 +22,7 @@ final class Endpoint {
     private static final Backoff BACKOFF =
             new Backoff(TimeUnit.MILLISECONDS.toNanos(2), TimeUnit.MILLISECONDS.toNanos(250));
 
-    private static final long MIN_WINDOW_BYTES = 128 * 1024;
+    private static final long FIRST_REDUCED_WINDOW_BYTES = 128 * 1024;
     private static final int WINDOW_GROWTH_DIVISOR = 4;
     private static final int LATENCY_SAMPLE_COUNT = 16;
 
@@ -106,9 +106,14 @@ final class Endpoint {
 
     /** Follows a refusal for overload, after its attempt has been removed. */
     void shrinkWindow() {
-        // Repeated refusals mean that many clients compete, and each then probes with a single frame.
-        long minBytes = Math.max(1, MIN_WINDOW_BYTES >> Math.min(Integer.SIZE, 2 * consecutiveFailureCount));
-        windowBytes = Math.max(minBytes, Math.min(windowBytes, inFlightBytes));
+        // Repeated refusals mean that many clients compete, and the window then falls to a single frame.
+        long minBytes = 1 + Math.min(FIRST_REDUCED_WINDOW_BYTES, windowBytes / 2);
+        windowBytes = Math.min(windowBytes, Math.max(minBytes, inFlightBytes));
+    }
+
+    /** Follows silence. A congested network holds requests where the replica cannot refuse them. */
+    void halveWindow() {
+        windowBytes = Math.min(windowBytes, 1 + inFlightBytes / 2);
     }
 
     void recordResults(Attempt attempt, long nowNanos) {
@@ -140,9 +145,9 @@ final class Endpoint {
         return state == State.SERVING && hasCapacity() && !hasAttemptOf(batch);
     }
 
-    /** Returns whether the replica works, but has no room for this client. */
-    boolean isBusy() {
-        return state == State.SERVING ? !hasCapacity() : state == State.SUSPENDED && isOverloaded;
+    /** Returns whether the replica serves, even if it has no room for this client now. */
+    boolean isWorking() {
+        return state == State.SERVING || (state == State.SUSPENDED && isOverloaded);
     }
 
     boolean hasAttemptOf(Batch batch) {
@@ -156,7 +161,11 @@ final class Endpoint {
 
     /** Enters {@code newState} for a time that grows with each failure since the last result. */
     void backOff(State newState, long nowNanos) {
-        enterState(newState, nowNanos + BACKOFF.drawDelayNanos(++consecutiveFailureCount, random));
+        long delayNanos = BACKOFF.drawDelayNanos(++consecutiveFailureCount, random);
+        // Room comes back no faster than results do.
+        long minDelayNanos =
+                newState == State.SUSPENDED && isOverloaded ? Math.min(BACKOFF.maxNanos(), latencyNanos / 2) : 0;
+        enterState(newState, nowNanos + Math.max(delayNanos, minDelayNanos));
     }
 
     /** Returns the frame id of the new attempt. */

@@ -30,16 +30,20 @@ final class FramePacer {
                 : Math.min(MAX_SHARED_INTERVAL_NANOS, (long) (latencyFactor * recentNanos));
     }
 
-/** Returns whether the replica has so many clients that this one should send only at the times of its group. */
-boolean isShared() { return sharedIntervalNanos > 0; }
+    /** Returns whether the replica has so many clients that this one should send only at the times of its group. */
+    boolean isShared() {
+        return sharedIntervalNanos > 0;
+    }
 
-/** Returns 0 for a client that has nothing in flight and few others beside it. */
-long getDelayNanos(boolean hasRequestsInFlight, long meanLatencyNanos, long clockNanos) {
-if (isShared()) {
-// Multiples of a power of two coincide for the clients of one machine, whose packets then travel together.
-long intervalNanos = Long.highestOneBit(sharedIntervalNanos * 3 / 2);
-return intervalNanos - Math.floorMod(clockNanos, intervalNanos);
-}
-return hasRequestsInFlight ? Math.min(MAX_OVERLAP_INTERVAL_NANOS, meanLatencyNanos / OVERLAP_LATENCY_DIVISOR) : 0;
-}
+    /** Returns 0 for a client that has nothing in flight and few others beside it. */
+    long getDelayNanos(boolean hasRequestsInFlight, long meanLatencyNanos, long clockNanos) {
+        if (isShared()) {
+            // Multiples of a power of two coincide for the clients of one machine, whose packets then travel together.
+            long intervalNanos = Long.highestOneBit(sharedIntervalNanos * 3 / 2);
+            return intervalNanos - Math.floorMod(clockNanos, intervalNanos);
+        }
+        return hasRequestsInFlight
+                ? Math.min(MAX_OVERLAP_INTERVAL_NANOS, meanLatencyNanos / OVERLAP_LATENCY_DIVISOR)
+                : 0;
+    }
 }

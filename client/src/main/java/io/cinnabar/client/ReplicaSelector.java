@@ -46,9 +46,13 @@ final class ReplicaSelector {
         }
     }
 
+    boolean isSpreading(long nowNanos) {
+        return nowNanos < spreadEndNanos;
+    }
+
     @Nullable
     Endpoint chooseEndpoint(Batch batch, long nowNanos) {
-        return nowNanos < spreadEndNanos ? chooseByAffinity(batch, nowNanos) : chooseByCost(batch, nowNanos);
+        return isSpreading(nowNanos) ? chooseByAffinity(batch, nowNanos) : chooseByCost(batch, nowNanos);
     }
 
     /** Endpoints of equal cost take turns. */
@@ -67,31 +71,30 @@ final class ReplicaSelector {
         return best;
     }
 
-    /** Takes the first available endpoint in the affinity order, unless the second is a much faster follower. */
+    /**
+     * Chooses between the first two working endpoints in the affinity order. A busy one keeps its rank, since trying every
+     * replica would multiply an overload, and carry it to the leader.
+     */
     private @Nullable Endpoint chooseByAffinity(Batch batch, long nowNanos) {
         Endpoint first = findPreferred(batch, null);
-        if (first != null && first.load.isLeader() && hasBusyFollower(batch)) {
+        Endpoint second = findPreferred(batch, first);
+        if (first == null) {
             return null;
         }
-        Endpoint second = findPreferred(batch, first);
-        boolean isSecondBetter = first != null
-                && second != null
-                && !second.load.isLeader()
-                && ALTERNATE_COST_FACTOR * second.estimateCost(nowNanos) < first.estimateCost(nowNanos);
+        if (second == null || second.load.isLeader() || !second.canTake(batch)) {
+            return first.canTake(batch) ? first : null;
+        }
+        boolean isSecondBetter = !first.canTake(batch)
+                || ALTERNATE_COST_FACTOR * second.estimateCost(nowNanos) < first.estimateCost(nowNanos);
         return isSecondBetter ? second : first;
-    }
-
-    /** Overload must not spill over to the leader, whose heartbeats share its network. */
-    private boolean hasBusyFollower(Batch batch) {
-        return endpoints.stream()
-                .anyMatch(endpoint -> !endpoint.load.isLeader() && endpoint.isBusy() && !endpoint.hasAttemptOf(batch));
     }
 
     private @Nullable Endpoint findPreferred(Batch batch, @Nullable Endpoint excluded) {
         Endpoint best = null;
         for (Endpoint endpoint : endpoints) {
             if (endpoint != excluded
-                    && endpoint.canTake(batch)
+                    && endpoint.isWorking()
+                    && !endpoint.hasAttemptOf(batch)
                     && (best == null || affinityOrder.compare(endpoint, best) < 0)) {
                 best = endpoint;
             }

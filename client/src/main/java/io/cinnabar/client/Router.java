@@ -73,10 +73,14 @@ final class Router {
         start(batch, nowNanos);
     }
 
-/** Returns how long later requests should accumulate. {@code clockNanos} is common to the machine's clients. */
-long getLingerNanos(long clockNanos) { return pacer.getDelayNanos(!unfinished.isEmpty(), attemptTimeout.getMeanNanos(), clockNanos); }
+    /** Returns how long later requests should accumulate. {@code clockNanos} is common to the machine's clients. */
+    long getLingerNanos(long clockNanos) {
+        return pacer.getDelayNanos(!unfinished.isEmpty(), attemptTimeout.getMeanNanos(), clockNanos);
+    }
 
-boolean isPacingShared() { return pacer.isShared(); }
+    boolean isPacingShared() {
+        return pacer.isShared();
+    }
 
     /** Handles a frame from a replica. An exception means that the caller must close the connection. */
     void handleFrame(Endpoint endpoint, FrameType type, int frameId, byte[] payload, long nowNanos) {
@@ -286,6 +290,9 @@ boolean isPacingShared() { return pacer.isShared(); }
         long overdueNanos = nowNanos - attemptTimeout.getNanos();
         Attempt attempt = endpoint.findOldestAttempt();
         for (; attempt != null && attempt.timerStartNanos() <= overdueNanos; attempt = endpoint.findOldestAttempt()) {
+            if (selector.isSpreading(nowNanos)) {
+                endpoint.halveWindow();
+            }
             suspend(endpoint, nowNanos);
             Batch batch = attempt.batch();
             if (batch.isFinished) {

@@ -73,7 +73,7 @@ final class ManyClientsTests {
         assertThat(fixture.getLingerMillis(0)).isEqualTo(8);
         exchangeRequest(fixture, 100, 100, 100);
         assertThat(fixture.getLingerMillis(0)).isEqualTo(134);
-assertThat(fixture.getLingerMillis(100)).isEqualTo(34);
+        assertThat(fixture.getLingerMillis(100)).isEqualTo(34);
         fixture.announceLoad(4);
         exchangeRequest(fixture, 100, 100, 100);
         assertThat(fixture.getLingerMillis(0)).isZero();

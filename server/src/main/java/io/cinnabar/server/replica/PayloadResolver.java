@@ -22,6 +22,8 @@ final class PayloadResolver {
     /** Asking at once would put every payload that loses the race by a little back on the leader's link. */
     static final long FETCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    private static final long MAX_FETCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     /** Heartbeats wait behind a request, so this is below the election timeout. */
     static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -100,7 +102,9 @@ final class PayloadResolver {
         }
     }
 
-    void tick(long newNowNanos) {
+    /** In a congested network, which {@code commitLatencyNanos} shows, a late payload is queued and not lost. */
+    void tick(long newNowNanos, long commitLatencyNanos) {
+        long fetchDelayNanos = Math.clamp(commitLatencyNanos, FETCH_DELAY_NANOS, MAX_FETCH_DELAY_NANOS);
         nowNanos = newNowNanos;
         cache.tick(nowNanos);
         while (!waiting.isEmpty() && nowNanos - waiting.getFirst().arrivalNanos > TIMEOUT_NANOS) {
@@ -108,7 +112,7 @@ final class PayloadResolver {
             deliverResolvedRequests();
         }
         for (WaitingRequest late : waiting) {
-            if (!late.isFetched && nowNanos - late.arrivalNanos > FETCH_DELAY_NANOS) {
+            if (!late.isFetched && nowNanos - late.arrivalNanos > fetchDelayNanos) {
                 late.isFetched = true;
                 late.request = resolveReferences(late.request);
                 late.request.entries().stream()

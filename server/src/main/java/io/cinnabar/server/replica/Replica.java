@@ -251,7 +251,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         long nowNanos = environment.getNanos();
         raft.tick(nowNanos, environment.wallClock().getAsLong());
         isLeader = raft.getRole() == Role.LEADER;
-        raftEffects.getPayloadResolver().tick(nowNanos);
+        raftEffects.getPayloadResolver().tick(nowNanos, latencyMonitor.getRecentNanos());
         recovery.tick();
         commands.tick(nowNanos);
         reads.tick(nowNanos);

@@ -58,16 +58,16 @@ class PayloadResolverTests implements PeerTransport {
     @Test
     void missingPayloadIsFetchedOnceAndItsRequestIsDroppedAtTheTimeout() {
         receiveReference(1);
-        follower.tick(PayloadResolver.FETCH_DELAY_NANOS);
+        follower.tick(PayloadResolver.FETCH_DELAY_NANOS, 0);
         follower.receive(LEADER_ID, createRequest(2));
         assertThat(fetchedIndexes).isEmpty();
 
-        follower.tick(PayloadResolver.FETCH_DELAY_NANOS + 1);
-        follower.tick(PayloadResolver.TIMEOUT_NANOS);
+        follower.tick(PayloadResolver.FETCH_DELAY_NANOS + 1, 0);
+        follower.tick(PayloadResolver.TIMEOUT_NANOS, 0);
         assertThat(fetchedIndexes).containsExactly(1L);
         assertThat(deliveredPayloads).isEmpty();
 
-        follower.tick(PayloadResolver.TIMEOUT_NANOS + 1);
+        follower.tick(PayloadResolver.TIMEOUT_NANOS + 1, 0);
         assertThat(deliveredPayloads).containsExactly(createPayload(2));
     }
 
