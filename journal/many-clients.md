@@ -28,13 +28,16 @@ acknowledgement in a packet of its own, which is the 56-connection row.
 
 ## The cause
 
-A client chose the replica with the lowest latency. That is the leader **at any load**: a follower's latency includes a
-round trip to the leader, and so the leader's queue. No latency tells a client to leave. With three replicas and 480 clients
-at 66,000/s, the leader received 44,000 packets a second and its tunnel was saturated, while the followers received 14,000
-and 18,000. With 1,600 clients the queue grows past the election timeout, and the clients then find the next leader.
+Three things, of which the first was guessed from the code and turned out to be the least:
 
-Nothing lowered the packet rate either. The interval between frames was at most 2 ms, and a frame without an answer went to one
-more replica after each timeout.
+1. A client chose the replica with the lowest latency. That is the leader at any load, since a follower's latency includes a
+   round trip to the leader, and so the leader's queue. With three replicas and 480 clients at 66,000/s, the leader received
+   44,000 packets a second, and the followers 14,000 and 18,000. That size was slow (p99 68 ms) but did not collapse.
+2. Nothing lowered the packet rate: the interval between frames was at most 2 ms. At full size the clients did spread,
+   because a replica with an overdue attempt counts as slow, but one second after the start **every** replica received
+   31,000 to 55,000 packets a second and queued more.
+3. A frame without an answer went to one more replica after each timeout. Twelve seconds after the start, single replicas
+   received up to 182 MB/s, of a load of 20 MB/s in all. Heartbeats waited in the same queues: three elections in 15 s.
 
 ## The fix
 
@@ -58,8 +61,40 @@ Three replicas, 30 generators, 480 clients, 66,000/s, which gives each follower 
 
 The optimum is flat: a longer interval gives back in waiting what it saves in queueing.
 
+At full size, with the variants alternating every 2 s in one run (about 8 s each):
+
+| Interval | p50, p99 in ms |
+|---|---|
+| Up to 2 latencies, each client on its own timer | 28.5, 56 |
+| The same, rounded to a power of two on the machine's clock | 26.6, 57 |
+| Up to 1 latency, rounded: **chosen** | 25.2, 49 |
+| Up to half a latency, rounded | 27.8, 60 |
+| Fixed at 8 ms; at 17 ms | 30.6, 139; 25.1, 48 |
+
+With common times, the eight packets of a machine cross the tunnel together: it sent 0.7 packets of its own for each of
+ours instead of 0.9. With one client on each machine (1,400 connections), p50 was 15 ms and p99 42. The tunnels also slow
+down with the number of machines, even idle ones, so the first table flatters the full size.
+
 Not built: one connection shared by the clients of a process. It would give the last row of the first table, but an
 application gets that by using one client, and the benchmark's connections would be idle.
+
+## Overload
+
+A client queued up to 131,072 requests. With many clients that is more than ten seconds of its share, so each request would
+be sent just before its timeout. It now limits itself to half a second of results, and fails the rest at once.
+
+With that, 1,600 clients offering 2.1 million/s still got 222,000/s, a third of what they got at 700,000/s: each follower
+received 110 to 160 MB/s, nearly all of it refused or duplicated. Four changes together raised that to 434,000/s, or 63%
+(one run each; the second had a flatter skew, because the first shards' generators were saturated):
+
+- A refused frame tries two followers, not every replica.
+- Repeated refusals shrink a window to one frame. Its floor of 128 KiB was 200 MB for 1,600 clients.
+- A client waits half a latency after a refusal, and halves the window after silence.
+- A follower waits a commit latency, not 10 ms, before it asks the leader for a payload that is late.
+
+**That misses the 90% that few clients get.** The peak is already near the tunnels' limit at this size, so each refused
+byte displaces a useful one, and followers with a full link fall behind and must catch up. Not built: admission by delay
+instead of 3 MiB, and a pong that is withheld until the replica has room, so that no frame is sent only to be refused.
 
 ## The generator
 

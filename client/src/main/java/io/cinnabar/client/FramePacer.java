@@ -14,7 +14,6 @@ final class FramePacer {
     /** The frames that a replica's clients together aim to have in flight. */
     private static final double SHARED_FRAME_COUNT = 96;
 
-    private static final double MAX_LATENCY_FACTOR = 2;
     private static final long MAX_SHARED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private long previousLatencyNanos;
@@ -24,7 +23,7 @@ final class FramePacer {
         // The lower of two samples ignores a single stall, and unlike a mean forgets a longer one as soon as it ends.
         long recentNanos = Math.min(latencyNanos, previousLatencyNanos);
         previousLatencyNanos = latencyNanos;
-        double latencyFactor = Math.min(MAX_LATENCY_FACTOR, activeClientCount / SHARED_FRAME_COUNT);
+        double latencyFactor = Math.min(1, activeClientCount / SHARED_FRAME_COUNT);
         sharedIntervalNanos = latencyFactor * OVERLAP_LATENCY_DIVISOR <= 1
                 ? 0
                 : Math.min(MAX_SHARED_INTERVAL_NANOS, (long) (latencyFactor * recentNanos));

@@ -26,7 +26,10 @@ class EndpointTests {
 
     @Test
     void overloadNeverClosesTheWindow() {
-        endpoint.shrinkWindow();
+        for (int index = 0; index < 64; index++) {
+            endpoint.shrinkWindow();
+        }
+        endpoint.halveWindow();
         assertThat(endpoint.hasCapacity()).isTrue();
     }
 

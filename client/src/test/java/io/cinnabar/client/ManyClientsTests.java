@@ -66,6 +66,21 @@ final class ManyClientsTests {
     }
 
     @Test
+    void overloadedFollowerIsLeftAloneForHalfItsLatency() {
+        fixture.announceLoad(200);
+        IntStream.range(0, 20).forEach(index -> exchangeRequest(fixture, 200, 200, 200));
+        fixture.submit(true);
+        fixture.refuse(fixture.takeRequest(), Refusal.OVERLOADED);
+        fixture.refuse(fixture.takeRequest(), Refusal.OVERLOADED);
+        fixture.passMillis(99);
+        fixture.recoverEndpoints();
+        assertThat(fixture.requests).isEmpty();
+        fixture.passMillis(1);
+        fixture.recoverEndpoints();
+        assertThat(fixture.takeRequest().endpoint().replicaId).isNotEqualTo(1);
+    }
+
+    @Test
     void frameIntervalFollowsLastingLatencyButNotOneStall() {
         fixture.announceLoad(96);
         findUsualReplicaId(fixture, NORMAL_MILLIS);

@@ -72,6 +72,16 @@ class PayloadResolverTests implements PeerTransport {
     }
 
     @Test
+    void fetchWaitsForTheCommitLatencyOfACongestedNetwork() {
+        long latencyNanos = 5 * PayloadResolver.FETCH_DELAY_NANOS;
+        receiveReference(1);
+        follower.tick(latencyNanos, latencyNanos);
+        assertThat(fetchedIndexes).isEmpty();
+        follower.tick(latencyNanos + 1, latencyNanos);
+        assertThat(fetchedIndexes).containsExactly(1L);
+    }
+
+    @Test
     void requestOfADisconnectedLeaderIsNeverDelivered() {
         receiveReference(1);
         follower.onPeerDisconnected(LEADER_ID);
