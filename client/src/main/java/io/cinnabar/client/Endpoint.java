@@ -58,7 +58,7 @@ final class Endpoint {
     long stateEndNanos;
     int consecutiveFailureCount;
 
-    /** Whether the latest answer was a refusal for overload. */
+    /** Whether the latest answer was a refusal for overload, and no attempt has timed out since. */
     boolean isOverloaded;
 
     ReplicaLoad load = ReplicaLoad.IDLE_FOLLOWER;
@@ -97,6 +97,10 @@ final class Endpoint {
 
     boolean isConnected() {
         return state == State.SERVING || state == State.SUSPENDED || state == State.PINGED;
+    }
+
+    long getInFlightBytes() {
+        return inFlightBytes;
     }
 
     /** Returns whether a replica would read and admit another frame from this connection. */
@@ -161,11 +165,7 @@ final class Endpoint {
 
     /** Enters {@code newState} for a time that grows with each failure since the last result. */
     void backOff(State newState, long nowNanos) {
-        long delayNanos = BACKOFF.drawDelayNanos(++consecutiveFailureCount, random);
-        // Room comes back no faster than results do.
-        long minDelayNanos =
-                newState == State.SUSPENDED && isOverloaded ? Math.min(BACKOFF.maxNanos(), latencyNanos / 2) : 0;
-        enterState(newState, nowNanos + Math.max(delayNanos, minDelayNanos));
+        enterState(newState, nowNanos + BACKOFF.drawDelayNanos(++consecutiveFailureCount, random));
     }
 
     /** Returns the frame id of the new attempt. */

@@ -38,6 +38,7 @@ final class Router {
     private final ReplicaSelector selector;
     private final AttemptTimeout attemptTimeout;
     private final BacklogLimit backlogLimit;
+    private final CongestionWindow congestionWindow;
     private final FramePacer pacer = new FramePacer();
     private final LogClock logClock = new LogClock();
     private final TreeSet<Batch> unfinished = new TreeSet<>();
@@ -57,6 +58,7 @@ final class Router {
         this.membership = new Membership(settings, random);
         this.selector = new ReplicaSelector(membership.getEndpoints(), affinitySeed, random);
         this.backlogLimit = new BacklogLimit(settings.maxInFlightRequests());
+        this.congestionWindow = new CongestionWindow(random);
         this.attemptTimeout = new AttemptTimeout(settings);
     }
 
@@ -128,7 +130,9 @@ final class Router {
             }
         }
         shedLateBatches(nowNanos);
-        while (!awaitingReplica.isEmpty() && trySend(awaitingReplica.first(), nowNanos)) {
+        while (!awaitingReplica.isEmpty()
+                && congestionWindow.isOpen(sumInFlightBytes(), nowNanos)
+                && trySend(awaitingReplica.first(), nowNanos)) {
             awaitingReplica.pollFirst();
         }
         Failure permanentFailure = membership.findPermanentFailure();
@@ -139,7 +143,7 @@ final class Router {
             backlogLimit.reset();
             queue.setMaxInFlightCount(backlogLimit.getCount());
         }
-        return computeNextDueNanos();
+        return computeNextDueNanos(nowNanos);
     }
 
     /** Fails every unfinished batch. No other call may follow. */
@@ -200,6 +204,9 @@ final class Router {
             if (endpoint.isOverloaded || refusal == Refusal.DISK_FULL) {
                 endpoint.shrinkWindow();
             }
+            if (endpoint.isOverloaded) {
+                congestionWindow.recordOverload(sumInFlightBytes(), nowNanos);
+            }
             suspend(endpoint, nowNanos);
             retry(batch, new Failure(Reason.UNAVAILABLE, endpoint.address + " refused the request"), nowNanos);
         } else if (type == FrameType.INVALID) {
@@ -226,6 +233,7 @@ final class Router {
     private void recordResults(Endpoint endpoint, Attempt attempt, long nowNanos) {
         long latencyNanos = nowNanos - attempt.sendNanos();
         endpoint.recordResults(attempt, nowNanos);
+        congestionWindow.recordResults(attempt.batch().payload.length);
         attemptTimeout.recordLatency(latencyNanos);
         pacer.recordResults(latencyNanos, endpoint.load.activeClientCount());
         selector.recordLoad(endpoint.load, membership.getMembers().size(), nowNanos);
@@ -290,6 +298,7 @@ final class Router {
         long overdueNanos = nowNanos - attemptTimeout.getNanos();
         Attempt attempt = endpoint.findOldestAttempt();
         for (; attempt != null && attempt.timerStartNanos() <= overdueNanos; attempt = endpoint.findOldestAttempt()) {
+            endpoint.isOverloaded = false;
             if (selector.isSpreading(nowNanos)) {
                 endpoint.halveWindow();
             }
@@ -324,8 +333,20 @@ final class Router {
         }
     }
 
-    private long computeNextDueNanos() {
+    /** Leaves out a silent replica, whose attempts must not hold back those to the others. */
+    private long sumInFlightBytes() {
+        long byteCount = 0;
+        for (Endpoint endpoint : membership.getEndpoints()) {
+            byteCount += endpoint.state == State.SERVING || endpoint.isOverloaded ? endpoint.getInFlightBytes() : 0;
+        }
+        return byteCount;
+    }
+
+    private long computeNextDueNanos(long nowNanos) {
         long dueNanos = unfinished.isEmpty() ? Endpoint.NEVER : unfinished.first().expiryNanos;
+        if (congestionWindow.getPauseEndNanos() > nowNanos) {
+            dueNanos = Math.min(dueNanos, congestionWindow.getPauseEndNanos());
+        }
         for (Endpoint endpoint : membership.getEndpoints()) {
             dueNanos = Math.min(dueNanos, endpoint.stateEndNanos);
             Attempt oldest = endpoint.findOldestAttempt();

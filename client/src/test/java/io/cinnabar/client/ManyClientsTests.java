@@ -7,6 +7,7 @@ import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.ResultCode;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -66,18 +67,22 @@ final class ManyClientsTests {
     }
 
     @Test
-    void overloadedFollowerIsLeftAloneForHalfItsLatency() {
-        fixture.announceLoad(200);
-        IntStream.range(0, 20).forEach(index -> exchangeRequest(fixture, 200, 200, 200));
-        fixture.submit(true);
-        fixture.refuse(fixture.takeRequest(), Refusal.OVERLOADED);
-        fixture.refuse(fixture.takeRequest(), Refusal.OVERLOADED);
-        fixture.passMillis(99);
+    void refusedFrameIsSentFewTimesAndSucceedsOnceThereIsRoom() {
+        CompletableFuture<String> future = fixture.submit(true);
+        int attemptCount = 0;
+        for (int millis = 0; millis < 6000; millis++) {
+            for (; !fixture.requests.isEmpty(); attemptCount++) {
+                fixture.refuse(fixture.takeRequest(), Refusal.OVERLOADED);
+            }
+            fixture.passMillis(1);
+            fixture.recoverEndpoints();
+        }
+        assertThat(attemptCount).isBetween(8, 13);
+
+        fixture.passMillis(2000);
         fixture.recoverEndpoints();
-        assertThat(fixture.requests).isEmpty();
-        fixture.passMillis(1);
-        fixture.recoverEndpoints();
-        assertThat(fixture.takeRequest().endpoint().replicaId).isNotEqualTo(1);
+        fixture.answer(fixture.takeRequest(), ResultCode.EXECUTED);
+        assertThat(future).isCompletedWithValue(RouterFixture.RESULT);
     }
 
     @Test
