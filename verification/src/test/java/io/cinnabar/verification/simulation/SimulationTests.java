@@ -69,8 +69,9 @@ class SimulationTests {
     }
 
     private static void checkSeeds(int seedCount) throws InterruptedException {
-        SimulationRunner.Report report = SimulationRunner.runSeeds(
-                1, seedCount, Math.min(16, Runtime.getRuntime().availableProcessors()));
+        // The stress module may be running beside this one, and its races need two free cores.
+        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() - 2, 2, 16);
+        SimulationRunner.Report report = SimulationRunner.runSeeds(1, seedCount, threadCount);
 
         assertThat(report.failures()).isEmpty();
         assertThat(report.seedCount()).isEqualTo(seedCount);
