@@ -1,5 +1,7 @@
 package io.cinnabar.cli.faults;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cinnabar.localcluster.Directories;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -23,7 +25,11 @@ final class Installation {
     static synchronized Path installLauncher() throws IOException {
         if (!isInstalled) {
             Directories.delete(HOME);
-            copyLauncher(HOME);
+            recordAotCache(copyLauncher(HOME));
+            Files.writeString(
+                    HOME.resolve("bin/replica.options"),
+                    "%n-Xms%1$d -Xmx%1$d -Xmn64m -XX:MaxDirectMemorySize=%1$d%n".formatted(REPLICA_HEAP_BYTES),
+                    StandardOpenOption.APPEND);
             System.setProperty("cinnabar.home", HOME.toString());
             isInstalled = true;
         }
@@ -34,15 +40,27 @@ final class Installation {
     static Path copyLauncher(Path home) throws IOException {
         Directories.copy(BUILD_DIRECTORY.getParent().resolveSibling("bin"), home.resolve("bin"));
         Directories.copy(BUILD_DIRECTORY.resolve("lib"), home.resolve("lib"));
-        Files.writeString(
-                home.resolve("bin/replica.options"),
-                "%n-Xms%1$d -Xmx%1$d -Xmn64m -XX:MaxDirectMemorySize=%1$d%n".formatted(REPLICA_HEAP_BYTES),
-                StandardOpenOption.APPEND);
         try (DirectoryStream<Path> caches = Files.newDirectoryStream(home.resolve("lib"), "*.aot*")) {
             for (Path cache : caches) {
                 Files.delete(cache);
             }
         }
         return home.resolve("bin/cinnabar");
+    }
+
+    /** Precedes the reduction of the heap, because the recording runs three replicas in one process. */
+    private static void recordAotCache(Path launcher) throws IOException {
+        Path output = HOME.resolve("format.log");
+        ProcessBuilder builder = new ProcessBuilder(
+                        launcher.toString(),
+                        "format",
+                        HOME.resolve("unused-cluster").toString(),
+                        "--replicas",
+                        "127.0.0.1:7100")
+                .redirectErrorStream(true)
+                .redirectOutput(output.toFile());
+        int exitStatus = builder.start().onExit().join().exitValue();
+        assertThat(output).content().doesNotContain("recording failed");
+        assertThat(exitStatus).as(Files.readString(output)).isZero();
     }
 }
