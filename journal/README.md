@@ -54,3 +54,4 @@ of their time; [performance](../docs/performance.md) has the current ones.
 - [A deployment from the manual alone](deployment-trial.md)
 - [Limits on memory, descriptors and the heap](resource-limits.md)
 - [Safe defaults](safe-defaults.md)
+- [The time of the full test suite](test-time.md)

@@ -31,7 +31,8 @@ One replica in a control group of 10 GiB, on an 8-core virtual machine, filled w
 | After a checkpoint | 6.29 GB | 0.999 | 8.31 GB |
 | After a kill and a restart | 6.20 GB | 0.917 | 7.71 GB |
 
-A loaded state has less spare capacity than a grown one, so a restart always fits.
+A loaded state has less spare capacity than a grown one, so the restart needed less. The benchmark's workload with
+500 bytes of details counted 5.34 GB for a state of 4.35 GB. At that ratio, 20 GB use 88% of the default on 32 GiB.
 
 ## The other limits, on running replicas
 
@@ -40,7 +41,7 @@ A loaded state has less spare capacity than a grown one, so a restart always fit
 | `STORAGE_FULL`, `RESULT_STORE_FULL`, the connection limit | As documented, the first two also after a restart from a checkpoint (`CapacityLimitTests`). |
 | 48 MiB of booking records | As documented; purchases, extensions, cancellations and a new definition still work (`SellTests`). |
 | `ulimit -n 512`, and 700 idle connections | **The replica exited** at its next metadata write, and that needed no token. Listeners now leave descriptors for files. |
-| Twelve departures with 192 MiB of results each: a transfer | **The receiver ran out of heap**, because it allocated every large head when it was announced. It now assembles a bounded number of bytes at a time. |
+| Twelve departures with 192 MiB of results each: a transfer | **The receiver ran out of heap**, because it allocated every large head when it was announced. It now assembles a bounded number of bytes at a time, and the same transfer completes. |
 | The same: a checkpoint and a restart | Both worked. Eight heads at the limit of 384 MiB cannot fit, so heads above 32 MiB are now read one at a time. |
 
 The tests also showed that a replica skips a checkpoint marker while its previous checkpoint runs, which made

@@ -34,7 +34,7 @@ empty file's name records the last complete purge, so restarts cannot postpone i
 
 ## File readers
 
-The 11 CSV inputs, both properties files, the tokens and the PEM files were read in 10 to 62 variants each.
+The 11 CSV inputs, both properties files, the tokens, the PEM files and an HTTP body were read in 10 to 62 variants each.
 
 | Found | Fix |
 |---|---|

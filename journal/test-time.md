@@ -1,0 +1,23 @@
+# The time of the full test suite
+
+**Problem.** `bin/test --full` took almost 18 minutes, and ran one thing at a time on any number of cores.
+
+Single runs on an 8-core virtual machine, without the two browser tests. The second also has a fourth scheduler and
+more tests.
+
+| Seconds | Before | After | Change |
+|---|---|---|---|
+| `LogCrashTests` | 72 | 15 | Seeds in parallel. |
+| `RandomFaultTests` | 20 | under 8 | The same. |
+| `SchedulerEquivalenceTests` | 72 | 59 | Only the seeded half and the oracle. The runs on threads need free cores for their races. |
+| Model check; jcstress | 39; 56 | 36; 63 | They now run beside other modules. |
+| `SimulationTests` | 48 | 73 | Slower here, because it shares the cores and leaves two to jcstress. It uses up to 16 instead of 8. |
+| Integration tests | 294 | 253 | One cluster for each four cores. |
+| Peers; the archive's demo | 89; 57 | 84; 69 | None. |
+| **Total** | **1,028** | **823** | |
+
+I expected the integration tests to be mostly waiting. They are not: three clusters at once on 8 cores were no faster
+than two. Below eight cores, only the seeds run in parallel.
+
+Parallel clusters needed a block of ports for each process, since the ports of a killed replica look free. The logs
+also showed that the tests' AOT cache was empty: the recording ran out of their reduced heap, and nothing checked it.
