@@ -16,8 +16,8 @@ more tests.
 | Peers; the archive's demo | 89; 57 | 84; 69 | None. |
 | **Total** | **1,028** | **823** | |
 
-I expected the integration tests to be mostly waiting. They are not: three clusters at once on 8 cores were no faster
-than two. Below eight cores, only the seeds run in parallel.
+I expected the integration tests to be mostly waiting. They are not: three clusters at once on 8 cores took 262 s,
+each with its own AOT recording. Below eight cores, only the seeds run in parallel.
 
 Parallel clusters needed a block of ports for each process, since the ports of a killed replica look free. The logs
 also showed that the tests' AOT cache was empty: the recording ran out of their reduced heap, and nothing checked it.
