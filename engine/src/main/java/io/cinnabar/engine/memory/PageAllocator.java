@@ -43,16 +43,24 @@ final class PageAllocator {
     private long readyBytes;
 
     /** {@code byteCount} is a multiple of the page size, and {@code alignment} a power of two up to 2 MiB. */
-    synchronized long allocate(long byteCount, long alignment) {
+    long allocate(long byteCount, long alignment) {
+        while (true) {
+            long address = tryAllocate(byteCount, alignment);
+            if (address != 0) {
+                return address;
+            }
+            addPages(BitUtil.align(byteCount, (long) HUGE_PAGE_BYTES));
+        }
+    }
+
+    /** Returns 0 if no free run fits. */
+    private synchronized long tryAllocate(long byteCount, long alignment) {
         Run run = freeRunsBySize.ceiling(new Run(byteCount, 0));
         if (run != null && BitUtil.align(run.address, alignment) + byteCount > run.address + run.byteCount) {
             run = freeRunsBySize.ceiling(new Run(byteCount + alignment - PAGE_BYTES, 0));
         }
         if (run == null) {
-            // Whole huge pages, which the system would map anyway.
-            long untouchedBytes = BitUtil.align(byteCount, (long) HUGE_PAGE_BYTES);
-            free(takeUntouched(untouchedBytes), untouchedBytes);
-            return allocate(byteCount, alignment);
+            return 0;
         }
         removeRun(run);
         long address = BitUtil.align(run.address, alignment);
@@ -83,22 +91,32 @@ final class PageAllocator {
     }
 
     boolean prefault(long reserveBytes) {
-        long address;
         synchronized (this) {
             if (readyBytes >= reserveBytes) {
                 return false;
             }
-            address = takeUntouched(HUGE_PAGE_BYTES);
-            readyBytes += HUGE_PAGE_BYTES;
         }
-        for (long offset = 0; offset < HUGE_PAGE_BYTES; offset += PAGE_BYTES) {
+        addPages(HUGE_PAGE_BYTES);
+        return true;
+    }
+
+    /**
+     * Adds whole huge pages to the free runs. The last one is touched first, without the lock, so that threads that run
+     * out of memory together fault on different pages. The others can only belong to one large block.
+     */
+    private void addPages(long byteCount) {
+        long address;
+        synchronized (this) {
+            address = takeUntouched(byteCount);
+            readyBytes += byteCount;
+        }
+        for (long offset = byteCount - HUGE_PAGE_BYTES; offset < byteCount; offset += PAGE_BYTES) {
             UnsafeApi.putByte(address + offset, (byte) 0);
         }
         synchronized (this) {
-            readyBytes -= HUGE_PAGE_BYTES;
-            free(address, HUGE_PAGE_BYTES);
+            readyBytes -= byteCount;
+            free(address, byteCount);
         }
-        return true;
     }
 
     synchronized long getFootprintBytes() {
