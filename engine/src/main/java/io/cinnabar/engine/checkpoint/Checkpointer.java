@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * pacing yields when the snapshot's copies or the duration exceed their limits. Confined to the core thread.
  */
 public final class Checkpointer {
+    private static final double MAX_ABANDONED_SHARE = 0.75;
+
     private final CheckpointStore store;
     private final CheckpointSettings settings;
     private final Executor core;
@@ -27,6 +29,7 @@ public final class Checkpointer {
     private final Listener listener;
     private long nowNanos;
     private boolean isYielding;
+    private boolean hasAbandonedLastRun;
     private @Nullable Run run;
 
     /** Called on core. A checkpoint that is cancelled, or that the store refuses as outdated, reports nothing. */
@@ -73,8 +76,16 @@ public final class Checkpointer {
         }
     }
 
-    /** Suspends writing during the first half of {@code maxDuration}, for other work that needs the disk and cores. */
+    /**
+     * Gives way to another snapshot that needs the disk, the cores and the memory for copies. A running checkpoint is
+     * abandoned, unless it is nearly done, expedited, or the last one was abandoned too. Any other suspends writing
+     * during the first half of {@code maxDuration}.
+     */
     public void setYielding(boolean isYielding) {
+        if (isYielding && !this.isYielding && !hasAbandonedLastRun && run != null && run.isWorthAbandoning()) {
+            hasAbandonedLastRun = true;
+            run.end();
+        }
         this.isYielding = isYielding;
     }
 
@@ -116,6 +127,10 @@ public final class Checkpointer {
                 bucket.refill(nowNanos, settings.writeBytesPerSecond());
                 startSteps(job);
             }
+        }
+
+        boolean isWorthAbandoning() {
+            return !isExpedited && (job == null || job.nextKeyIndex().get() < MAX_ABANDONED_SHARE * job.keys().length);
         }
 
         void end() {
@@ -232,6 +247,7 @@ public final class Checkpointer {
         private void complete() {
             if (run == this) {
                 end();
+                hasAbandonedLastRun = false;
                 listener.onCompleted(snapshot.getPoint(), digest);
             }
         }

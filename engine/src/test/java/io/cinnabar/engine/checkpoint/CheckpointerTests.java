@@ -140,6 +140,23 @@ class CheckpointerTests {
     }
 
     @Test
+    void yieldingAbandonsARunningCheckpointButNotTwoInARow() {
+        try (SimulatedReplica replica = SimulatedReplica.start(fileSystem, createSettings(1 << 20, 0, 4, 100), 1)) {
+            replica.dispatchThrough(HISTORY, 40);
+            replica.startCheckpoint();
+            replica.checkpointer.setYielding(true);
+            assertThat(replica.checkpointer.isRunning()).isFalse();
+
+            replica.checkpointer.setYielding(false);
+            replica.dispatchThrough(HISTORY, 50);
+            replica.startCheckpoint();
+            replica.checkpointer.setYielding(true);
+            replica.finishCheckpoint();
+            assertThat(replica.digestsByIndex).containsOnlyKeys(50L);
+        }
+    }
+
+    @Test
     void maxDurationOverridesTheRate() {
         try (SimulatedReplica replica = startWithCheckpoint(createSettings(1, 0, 3, 100))) {
             assertThat(replica.nowNanos / 1e9).isBetween(2.0, 3.5);
