@@ -123,6 +123,7 @@ public final class FetchScheduler {
         }
         job.isAnswered = true;
         processingCount++;
+        request.source.addProcessingCount(1);
         context.background().execute(() -> processResponse(request, response, latencyNanos));
     }
 
@@ -149,6 +150,7 @@ public final class FetchScheduler {
         Runnable outcome = completion;
         context.core().execute(() -> {
             processingCount--;
+            request.source.addProcessingCount(-1);
             outcome.run();
         });
     }

@@ -23,6 +23,7 @@ public final class Source {
     private long commitIndex;
     private int window;
     private int inFlightCount;
+    private int processingCount;
     private int nextStreamIndex;
     private long receivedBytes;
     private long latencyNanos;
@@ -72,6 +73,15 @@ public final class Source {
 
     public long getReceivedBytes() {
         return receivedBytes;
+    }
+
+    /** Returns whether more of this source's work waits for the local disk and processors than for the network. */
+    public boolean isLocallyBound() {
+        return processingCount > inFlightCount;
+    }
+
+    void addProcessingCount(int delta) {
+        processingCount += delta;
     }
 
     /** Returns the bytes received and expected. */

@@ -133,12 +133,13 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
             return rangeFetches.remove();
         }
         while (preparedBatches.size() + preparingCount < MAX_PREPARED_BATCH_COUNT && !unrequested.isEmpty()) {
-            prepareBatch();
+            prepareBatch(!source.isLocallyBound());
         }
         return preparedBatches.poll();
     }
 
-    private void prepareBatch() {
+    /** A delta trades network bytes for a local read, which pays only while the network is the bottleneck. */
+    private void prepareBatch(boolean usesDeltas) {
         int batchSize = Math.clamp((long) (TARGET_FILL * chunkBytes / Math.max(1, segmentBytes)), 1, MAX_BATCH_SIZE);
         List<StoredSegment> segments = new ArrayList<>();
         LongArrayList baseKeys = new LongArrayList();
@@ -151,7 +152,7 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
             unrequested.clear(keyIndex);
             StoredSegment stored = sink.describeStored(keys[keyIndex]);
             segments.add(stored);
-            boolean hasBase = stored.hash() != SegmentHead.ABSENT_HASH && !deltaFailed.get(keyIndex);
+            boolean hasBase = usesDeltas && stored.hash() != SegmentHead.ABSENT_HASH && !deltaFailed.get(keyIndex);
             int baseLength = hasBase ? baseHeads.getHeadLength(stored.key()) : 0;
             if (baseLength > 0) {
                 baseKeys.addLong(stored.key());
