@@ -75,9 +75,10 @@ public final class StartCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         LogLayout.selectFormat(logFormat, replica.replicaId);
+        JavaHeapPrefaulter.start();
         Server server = startServer();
         server.startHttp(HttpSettings.DEFAULT);
-        JavaHeapPrefaulter.start(server.getReplica()::isServing);
+
         // The disk is consistent at every instant, so the process ends without freeing anything.
         server.getFailure().thenRun(() -> Runtime.getRuntime().halt(ExitCode.SOFTWARE));
         Runtime.getRuntime().addShutdownHook(new Thread(server::drain, "shutdown"));

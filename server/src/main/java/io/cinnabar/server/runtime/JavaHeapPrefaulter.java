@@ -1,33 +1,24 @@
 package io.cinnabar.server.runtime;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
 import java.io.IOException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.agrona.UnsafeApi;
 import org.slf4j.LoggerFactory;
 
 /**
- * Touches the Java heap's pages in the background. A collection that copies into untouched pages takes their faults
- * during its pause, which on a virtual machine lasts 100 ms instead of 5. {@code -XX:+AlwaysPreTouch} avoids that too,
- * but delays every restart. This needs Linux 5.14, and does nothing elsewhere.
+ * Touches the Java heap's pages on several threads while the replica starts. Otherwise a transfer spends its first
+ * second in page faults, and a collection that copies into new pages pauses for 100 ms instead of 5.
+ * {@code -XX:+AlwaysPreTouch} does the same before the start instead of beside it. This needs Linux, and a heap that
+ * does not shrink meanwhile, which {@code bin/replica.options} ensures.
  */
 public final class JavaHeapPrefaulter {
-    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
-
-    private static final int MADV_POPULATE_WRITE = 23;
-
-    /** One call holds the lock of the address space, so it is short. */
-    private static final long STEP_BYTES = 2L << 20;
+    private static final int PAGE_BYTES = 4096;
+    private static final long HUGE_PAGE_BYTES = 2L << 20;
 
     /** Compressed references put the heap below 4 GiB, where the JVM maps nothing else of this size. */
     private static final Pattern LOW_WRITABLE_MAPPING = Pattern.compile("(\\p{XDigit}{8})-(\\p{XDigit}+) rw-p .*");
@@ -38,17 +29,17 @@ public final class JavaHeapPrefaulter {
 
     private JavaHeapPrefaulter() {}
 
-    /** Begins once {@code isServing}, because a rejoin needs the processors more. */
-    public static void start(BooleanSupplier isServing) {
-        Thread.ofPlatform().name("prefault-heap").daemon().start(() -> {
+    public static void start() {
+        Thread.Builder builder = Thread.ofPlatform().name("prefault-heap").daemon();
+        builder.start(() -> {
             try {
-                do {
-                    Thread.sleep(POLL_INTERVAL);
-                } while (!isServing.getAsBoolean());
                 for (AddressRange range : findHeapRanges(Files.readAllLines(Path.of("/proc/self/maps")))) {
-                    populatePages(range);
+                    AtomicLong untouchedEnd = new AtomicLong(range.end());
+                    for (int index = 0; index < StatePrefaulter.PARALLEL_THREAD_COUNT; index++) {
+                        builder.start(() -> touchPages(range.start(), untouchedEnd));
+                    }
                 }
-            } catch (Throwable failure) {
+            } catch (IOException failure) {
                 LoggerFactory.getLogger(JavaHeapPrefaulter.class)
                         .info("the heap is not prefaulted: {}", failure.toString());
             }
@@ -64,17 +55,12 @@ public final class JavaHeapPrefaulter {
                 .toList();
     }
 
-    /** The call faults pages in as a write would, but changes no byte, so it is safe beside running threads. */
-    @SuppressWarnings("restricted")
-    private static void populatePages(AddressRange range) throws Throwable {
-        Linker linker = Linker.nativeLinker();
-        MethodHandle madvise = linker.downcallHandle(
-                linker.defaultLookup().findOrThrow("madvise"),
-                FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
-        for (long address = range.start(); address < range.end(); address += STEP_BYTES) {
-            long length = Math.min(STEP_BYTES, range.end() - address);
-            if ((int) madvise.invokeExact(address, length, MADV_POPULATE_WRITE) != 0) {
-                throw new IOException("madvise failed at address=0x%x".formatted(address));
+    /** Descends, as G1's young regions do. An atomic addition of 0 changes no byte, whatever other threads write. */
+    private static void touchPages(long start, AtomicLong untouchedEnd) {
+        long end;
+        while ((end = untouchedEnd.getAndAdd(-HUGE_PAGE_BYTES)) > start) {
+            for (long address = Math.max(start, end - HUGE_PAGE_BYTES); address < end; address += PAGE_BYTES) {
+                UnsafeApi.getAndAddInt(null, address, 0);
             }
         }
     }

@@ -19,8 +19,7 @@ public final class StatePrefaulter implements AutoCloseable {
     /** A large state is loaded on demand, so most of it is not needed yet. */
     private static final long MAX_LOADING_LEAD_BYTES = 1L << 30;
 
-    private static final int LOADING_THREAD_COUNT =
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 8);
+    static final int PARALLEL_THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 8);
 
     private final NativeHeap heap = NativeHeap.SHARED;
     private final Supplier<MemoryForecast> forecasts;
@@ -33,7 +32,7 @@ public final class StatePrefaulter implements AutoCloseable {
     public void start() {
         Thread.Builder builder = Thread.ofPlatform().name("prefault-", 0).daemon();
         builder.start(this::keepReserve);
-        for (int index = 0; index < LOADING_THREAD_COUNT; index++) {
+        for (int index = 0; index < PARALLEL_THREAD_COUNT; index++) {
             builder.start(this::prefaultForLoading);
         }
     }
