@@ -64,7 +64,8 @@ public final class Server implements AutoCloseable {
                     new ReplicaThreads(configuration.settings().engine().workerCount(), this::onTaskFailure);
             closeActions.add(threads::close);
             Executor background = threads.getBackground();
-            FileSystem fileSystem = new DiskFileSystem(configuration.dataDirectory(), new SpaceReclaimer()::tryReclaim);
+            SpaceReclaimer reclaimer = new SpaceReclaimer();
+            FileSystem fileSystem = new DiskFileSystem(configuration.dataDirectory(), reclaimer::tryReclaim);
             // The disk and the network stack each take about a tenth of a second to start, so they start together.
             CompletableFuture<ReplicaStorage> openingStorage = CompletableFuture.supplyAsync(
                     () -> ReplicaStorage.open(
@@ -106,6 +107,8 @@ public final class Server implements AutoCloseable {
             closeActions.remove(closeStorage);
             closeActions.addLast(replica::close);
             threads.startTimer(replica::tick, replica::isIdle);
+            reclaimer.pauseWhile(replica::isPeerRecovering);
+            closeActions.add(() -> reclaimer.pauseWhile(() -> false));
             StatePrefaulter prefaulter = new StatePrefaulter(replica::getMemoryForecast);
             closeActions.add(prefaulter::close);
             background.execute(prefaulter::start);

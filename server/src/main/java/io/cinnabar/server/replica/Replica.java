@@ -56,6 +56,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private volatile MemoryLimit memoryLimit = MemoryLimit.NONE;
     private volatile long logTime;
     private volatile boolean isIdle;
+    private volatile boolean isPeerRecovering;
     private volatile MemoryForecast memoryForecast = MemoryForecast.INITIAL;
     private volatile boolean isLeader;
     private long lastCommandLogTime;
@@ -229,6 +230,11 @@ public final class Replica implements RequestHandler, AutoCloseable {
         return logTime;
     }
 
+    /** Returns whether a recovering peer is using this replica, whose other disk work should then wait. */
+    public boolean isPeerRecovering() {
+        return isPeerRecovering;
+    }
+
     public MemoryForecast getMemoryForecast() {
         return memoryForecast;
     }
@@ -274,6 +280,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 markers.proposeDueMarkers(recovery.isPeerRecovering());
             }
         }
+        isPeerRecovering = recovery.isPeerRecovering();
         isIdle = logTime - lastCommandLogTime > IDLE_AFTER_MILLIS
                 && isServing()
                 && raft.getLeaderId() != Raft.NO_REPLICA

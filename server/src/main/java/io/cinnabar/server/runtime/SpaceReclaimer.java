@@ -7,6 +7,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -27,6 +28,13 @@ public final class SpaceReclaimer {
             new ArrayBlockingQueue<>(MAX_QUEUED_FILE_COUNT),
             Thread.ofPlatform().name("reclaim").daemon().factory());
 
+    private volatile BooleanSupplier isPaused = () -> false;
+
+    /** Suspends the work while {@code condition} holds. The bounded queue limits the space that this withholds. */
+    public void pauseWhile(BooleanSupplier condition) {
+        isPaused = condition;
+    }
+
     /** Takes ownership of the only handle of an unlinked file, unless too many are waiting. */
     public boolean tryReclaim(FileChannel file) {
         try {
@@ -37,11 +45,13 @@ public final class SpaceReclaimer {
         }
     }
 
-    private static void truncateGradually(FileChannel file) {
+    private void truncateGradually(FileChannel file) {
         try (file) {
             for (long size = file.size() - STEP_BYTES; size > 0; size -= STEP_BYTES) {
                 file.truncate(size);
-                LockSupport.parkNanos(STEP_INTERVAL_NANOS);
+                do {
+                    LockSupport.parkNanos(STEP_INTERVAL_NANOS);
+                } while (isPaused.getAsBoolean());
             }
         } catch (IOException e) {
             LoggerFactory.getLogger(SpaceReclaimer.class).warn("cannot truncate a deleted file: {}", e.toString());
