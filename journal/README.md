@@ -24,6 +24,7 @@ of their time; [performance](../docs/performance.md) has the current ones.
 - [Segments and snapshots](segments-and-snapshots.md)
 - [Schedulers](schedulers.md)
 - [Storing results for retries](deduplication.md)
+- [Tables without a stored index](tables.md)
 - [The layout of a departure](inventory-layout.md)
 - [The cost of a command](execution-cost.md)
 

@@ -19,7 +19,7 @@ These were compared on paper; only the last was built.
 
 A record is 28 bytes plus its result, which averages 6. The full 128-bit id is kept: a 64-bit hash would collide about
 once in some years on a hot segment. A rebuild is linear in its part, so on a very hot segment it is a pause; the
-remedy, if it shows in latency, is an incremental rebuild.
+remedy, if it shows in latency, is an incremental rebuild. It did show; see [tables.md](tables.md).
 
 ## Details that matter
 

@@ -84,3 +84,37 @@ Neither was built.
 Rebuilds and head copies are still linear in a segment's stored results. With the hot-train workload at 200,000
 commands/s and no prefault thread, the slowest entries took 11 to 15 ms, about one huge page fault, as with the standard
 workload. With 256,000 commands/s on one departure they took up to 100 ms. An incremental rebuild was not built.
+
+Both are incremental now; see [tables.md](tables.md).
+
+## A second attempt, aiming at 1.5 µs
+
+It failed: a command still takes as long on one thread. Versions were alternated in one JVM every 250,000 commands of a
+recorded 2 GB log, on 8-core virtual machines, which resolves about 3%. The same code there takes 2.0 to 3.5 µs from one
+second to the next, presumably with the load on the host.
+
+| Measurement | Result |
+|---|---|
+| Independent loads from C, per line | 18 to 23 ns at random; 11 to 14 ns within one page |
+| A state of 57 MB instead of 2.3 GB | 1.7 to 2.5 µs, on a busier machine. Only 1 MB of cache is private. |
+| Samples by instruction | 41% on the top 30, which includes the kernel's wake-ups; 47% spread over 12,700 others |
+| Prefetching, with its listing | 26 to 35% |
+| Compaction of tables; of details; allocation | 8%; 4%; 4% |
+| Parsing, which is the only validation that a follower repeats | 1.6% |
+| Waking the core thread and the workers | 9% of the engine's time |
+
+| Change | Own effect |
+|---|---|
+| Own map of segment keys, loaded for a whole entry at once | Dispatcher: 259 to 209 ns. Kept. |
+| A search for seats prefetches only the first coaches of its class; recent parts tracked by mask | 0 to -3.5% |
+| No reference stores on the command path, to avoid G1's fence | -1 to +2% |
+| One resize for all holds of a line; the id's hash cached between lookups | +4% |
+| One header line, and only the holds for a purchase | -1.5% |
+| Each group sorted by opcode, for the branch predictor | 0 to +2.5% |
+| Groups of 64 | -2%; the hot train's rate fell by 20% |
+| ParallelGC; no loop unrolling or strip mining; larger inlining limits | Within the noise of separate processes, on four machines |
+
+All but the first were dropped: together they changed the time by +2%. The wrong guess was that removing about 5 of 25
+lines and a few hundred instructions would show. No function holds enough time, and the stalls that remain would need a
+prefetch instruction, which overlaps with execution and which Java does not have. What did help a replica is the
+[scheduler](schedulers.md).
