@@ -89,12 +89,28 @@ received 110 to 160 MB/s, nearly all of it refused or duplicated. Four changes t
 
 - A refused frame tries two followers, not every replica.
 - Repeated refusals shrink a window to one frame. Its floor of 128 KiB was 200 MB for 1,600 clients.
-- A client waits half a latency after a refusal, and halves the window after silence.
+- A client waits half a latency after a refusal (since replaced), and halves the window after silence.
 - A follower waits a commit latency, not 10 ms, before it asks the leader for a payload that is late.
 
-**That misses the 90% that few clients get.** The peak is already near the tunnels' limit at this size, so each refused
-byte displaces a useful one, and followers with a full link fall behind and must catch up. Not built: admission by delay
-instead of 3 MiB, and a pong that is withheld until the replica has room, so that no frame is sent only to be refused.
+That was not enough. When all 200 generators preloaded 2 GB at once, commits stopped for 7 s and the leader stepped down.
+The frames were now 128 KiB, each replica had its own backoff of at most 250 ms, and clients that send rarely do not count
+as active, so they were not even spreading. The refused bytes alone filled the followers' links.
+
+The client now has one window over all replicas, and pauses for up to 2 s when refusals repeat with nothing in flight. The
+same preload then ran at 335,000 to 540,000/s with no stall and no election. 170 generators offering 1.8 million/s got
+699,000/s, against 594,000/s in the step before, which was not saturation.
+
+**It is not fair among so many.** Exponential backoff favours whoever succeeded last. Thirty generators got no room for
+10 s while they loaded their departures, and exited; the others' shares ranged from 0.3 to 1.8 of their earlier rate. Slower
+followers also fell behind and caught up repeatedly. Not built: a pong that is withheld until the replica has room, which
+would make the waiting clients a queue; and admission by delay instead of 3 MiB.
+
+## The full run
+
+Through a crash and a rejoin 24 million commands behind: 198,800/s, p50 34 ms, p99 78 ms, no election, verified. The
+generators' preloads were staggered, since that build lacked the common window. The first two shards had a p99 of 41 ms before
+the crash and about 67 ms with five followers. With an interval of up to two latencies they had 56 and 51 ms, in a run that
+had lost at least 13 generators in its preload; so that may be the better limit near saturation.
 
 ## The generator
 
