@@ -13,6 +13,7 @@ import io.cinnabar.engine.segment.SegmentInstaller;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.engine.snapshot.SnapshotReleasedException;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
@@ -67,6 +68,27 @@ final class EngineTests {
         assertThat(completedIndexes).containsExactlyInAnyOrder(0L, 1L, 2L, 3L, 4L);
         assertThat(engine.getAppliedPoint()).isEqualTo(new LogPoint(4, 1, 4, 4));
         assertThat(snapshot.isReady()).isTrue();
+    }
+
+    @Test
+    void oldEntryThatRunsAfterANewOneDoesNotLowerTheFormatVersion() {
+        startLoading(EngineSettings.TINY.withScheduler(SchedulerKind.LATE, 1));
+        install(2);
+        LogEntry oldEntry = createEntry(1, encodeCommand(1, 1, ALL_PARTS, 2, 1L << 9));
+        // Format version 1 has only the command count in this field.
+        Bytes.putInt(oldEntry.payload(), CommandBatch.HEADER_BYTES - Integer.BYTES, 1);
+        engine.dispatch(oldEntry, results -> completedIndexes.add(1L));
+        dispatch(encodeCommand(2, 2, 1L << 8));
+        runner.runAll();
+        install(1);
+        runner.runAll();
+
+        assertThat(completedIndexes).containsExactly(2L, 1L);
+        try (Snapshot snapshot = engine.openSnapshot()) {
+            ByteWriter head = new ByteWriter();
+            snapshot.copyHead(2, head);
+            assertThat(head.getArray()[0]).isEqualTo((byte) FormatVersion.CURRENT);
+        }
     }
 
     @Test

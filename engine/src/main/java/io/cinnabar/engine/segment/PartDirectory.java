@@ -1,5 +1,6 @@
 package io.cinnabar.engine.segment;
 
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.SegmentAccess;
 import org.agrona.UnsafeApi;
 
@@ -8,7 +9,7 @@ import org.agrona.UnsafeApi;
  *
  * <pre>
  *  0  i64  the cached hash of the head
- *  8  i32  the format version of the last entry that wrote, then 4 unused bytes
+ *  8  i32  the highest format version of the entries that wrote, minus 1, then 4 unused bytes
  * 16  per part, an entry: i64 address, i32 length, i32 capacity
  *     and if the part may have an index: i64 its address, i32 its length, 4 unused bytes
  * </pre>
@@ -45,11 +46,11 @@ final class PartDirectory {
     }
 
     static int getFormatVersion(long directory) {
-        return UnsafeApi.getInt(directory + FORMAT_VERSION_OFFSET);
+        return FormatVersion.FIRST + UnsafeApi.getInt(directory + FORMAT_VERSION_OFFSET);
     }
 
     static void setFormatVersion(long directory, int formatVersion) {
-        UnsafeApi.putInt(directory + FORMAT_VERSION_OFFSET, formatVersion);
+        UnsafeApi.putInt(directory + FORMAT_VERSION_OFFSET, formatVersion - FormatVersion.FIRST);
     }
 
     static long getEntry(long directory, int part) {

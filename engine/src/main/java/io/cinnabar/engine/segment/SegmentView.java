@@ -171,7 +171,8 @@ final class SegmentView implements SegmentAccess {
         if (PartDirectory.getHash(directory) != SegmentHead.ABSENT_HASH) {
             PartDirectory.setHash(directory, SegmentHead.ABSENT_HASH);
         }
-        if (PartDirectory.getFormatVersion(directory) != getFormatVersion()) {
+        // An entry of version 1 must write nothing here: on another part, it may run after or beside a later entry.
+        if (PartDirectory.getFormatVersion(directory) < getFormatVersion()) {
             PartDirectory.setFormatVersion(directory, getFormatVersion());
         }
     }
