@@ -26,6 +26,7 @@ class RoutePlannerTests {
 
     @Test
     void shortOutageNeverMovesMostOfTheState() {
+        assertThat(planner.chooseRoute(createGap(2000, 60), true, true)).isEqualTo(Route.REPLAY);
         assertThat(planner.chooseRoute(createGap(3000, 60), true, true)).isEqualTo(Route.REPLAY);
     }
 

@@ -1,5 +1,6 @@
 package io.cinnabar.server.network;
 
+import io.cinnabar.engine.ExecutionContext;
 import io.cinnabar.engine.StubStateMachine;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
@@ -72,6 +73,16 @@ record Echo(boolean isCommand, long value, int paddingBytes) implements Operatio
         @Override
         public boolean isAdministrative(byte[] array, int offset) {
             return getValue(array, offset, true) == ADMINISTRATIVE_VALUE;
+        }
+
+        @Override
+        public void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void executeRead(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
+            throw new UnsupportedOperationException();
         }
     }
 }
