@@ -19,7 +19,9 @@ public final class LoadGenerator implements AutoCloseable {
     /** What the Java client accepts by default. */
     private static final int CLIENT_IN_FLIGHT_COUNT = 1 << 17;
 
-    private static final int MAX_PRELOAD_IN_FLIGHT_COUNT = 8192;
+    /** What the Java client accepts even from an overloaded cluster. A refused purchase would make the state smaller. */
+    private static final int MAX_PRELOAD_IN_FLIGHT_COUNT = 2048;
+
     private static final int MAX_PRELOAD_IN_FLIGHT_BYTES = 4 << 20;
     private static final int MAX_IN_FLIGHT_DETAILS_BYTES = 128 << 20;
 
