@@ -95,6 +95,10 @@ At first, 1.2 million/s offered gave 370,000/s. Refused frames were sent again a
 
 With all three, 3 million/s offered gave 1.12 million/s. The generators' shares of that were 50, 31 and 19%.
 
+A wrapper for the metrics had hidden each connection's outstanding bytes from the admission, so the equal shares above were
+never in effect. With that fixed, and the client's limits of [many clients](many-clients.md#overload), four generators
+offering 3 million/s got 1.04 million/s; the excess was refused within 93 ms at p99, and a light client got all it sent.
+
 Not built: flow control from execution back to the leader. Under lasting overload the fastest replica sets the pace and a
 slower one falls behind, until it catches up by a transfer.
 
@@ -164,5 +168,6 @@ Fetching pages concurrently with guessed cursors would keep the nine scans, and 
 - A commit takes 1.2 to 1.4 ms on one machine, of which the sync is 0.35. The rest, and another 1 to 1.5 ms between the
   generator and the core thread, is about 20 thread hand-offs. Polling threads would remove most of that, at the price of
   four busy cores for each replica; that was not tried.
-- The steady state allocates a few copies of each payload on the Java heap, and is not free of allocation.
+- Under lasting overload a slower follower falls behind the leader's tail, and then receives each large payload twice: from
+  its origin, and in the log that it pulls. One received 233 MB/s instead of 125, and started 72 catch-ups in a run.
 - Checkpoints decide p99 near saturation. Stored results grow with the rate, and a busy departure's are copied at once.

@@ -14,7 +14,7 @@ public final class CinnabarException extends RuntimeException {
         TIMEOUT,
         /** The one replica that the request was pinned to is unreachable or refused it. */
         UNAVAILABLE,
-        /** The client already has the most requests or bytes in flight that its settings allow. */
+        /** The client already has the most requests or bytes in flight, or the cluster is overloaded. */
         BACKPRESSURE,
         /** The client is closed. */
         CLOSED,

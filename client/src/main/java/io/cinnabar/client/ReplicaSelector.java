@@ -31,9 +31,11 @@ final class ReplicaSelector {
     ReplicaSelector(List<Endpoint> endpoints, long affinitySeed, RandomGenerator random) {
         this.endpoints = endpoints;
         // Rendezvous hashing: the loss of a replica moves only its own clients, and evenly.
-        long[] ranksByReplicaId = new SplittableRandom(affinitySeed).longs(256).toArray();
+        long[] ranksByReplicaId = new SplittableRandom(affinitySeed)
+                .longs(Membership.MAX_ENDPOINT_COUNT)
+                .toArray();
         affinityOrder = Comparator.<Endpoint, Boolean>comparing(endpoint -> endpoint.load.isLeader())
-                .thenComparingLong(endpoint -> ranksByReplicaId[endpoint.replicaId]);
+                .thenComparingLong(endpoint -> ranksByReplicaId[endpoint.replicaId % ranksByReplicaId.length]);
         // A random start keeps clients that each send one request from all choosing the same replica.
         rotationIndex = random.nextInt(Membership.MAX_ENDPOINT_COUNT);
     }
