@@ -118,3 +118,10 @@ All but the first were dropped: together they changed the time by +2%. The wrong
 lines and a few hundred instructions would show. No function holds enough time, and the stalls that remain would need a
 prefetch instruction, which overlaps with execution and which Java does not have. What did help a replica is the
 [scheduler](schedulers.md).
+
+## Deoptimization
+
+When a load first makes tables shrink, the compiled code meets branches that it has never seen. The hot train at 600,000
+commands/s was then delayed twice, by 70 to 160 ms, in its first ten seconds, and by at most about 10 ms afterwards.
+`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` removed both delays, at 10% more CPU time for ever, and was not
+adopted. Keeping the compaction from being inlined removed only one.

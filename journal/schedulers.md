@@ -46,7 +46,7 @@ Times are wall time inside tasks, so they include preemption. The last three run
 different settings, in opposite directions; the likely cause is the machine's load, and no setting was changed on their
 account.
 
-**Early is the default.** Its throughput is not distinguishable from late's here (5.0 against 4.5 times sequential), but
+**Early became the default**, until [chain](#chain). Its throughput is not distinguishable from late's here (5.0 against 4.5 times sequential), but
 its dispatcher, which shares a thread with consensus, costs a third as much: late's was busy 88% of the time, so a
 faster state machine would not help it. Early's workers were equally busy to within two percentage points in every run.
 
@@ -65,7 +65,7 @@ at a time and queues all successors, instead of keeping one. The rates for each 
 | Hot train paced at 800,000/s | 5.0 µs | 7.0 µs |
 | 80% multi-train, saturated (sequential: 4.2 µs) | 10.7 to 11.8 µs | 6.5 µs |
 
-**Early stays the default, narrowly.** It is faster on standard traffic when its workers have cores, which is the case
+**Early stayed the default, narrowly.** It is faster on standard traffic when its workers have cores, which is the case
 of replay, uses less CPU time at high paced rates, and loads the consensus thread half as much. Late is far less
 sensitive to preemption and to chains across segments: in early, each link of such a chain is a message to another
 worker. Early has a cliff on multi-train traffic. The comparison should be repeated on an idle machine.
@@ -88,3 +88,51 @@ command. So early does not split a segment.
 - Early does not split one segment's parts over workers. A command declares a result part, a booking part and coaches,
   each chosen independently, so nearly every command on a split segment would need several workers. The guess that late
   would win when one departure alone exceeds a worker was wrong; see above.
+
+## Chain
+
+Early loses when a chain of commands crosses workers, because each link waits for one particular thread. Late has no
+such wait, but pays for edges by part, and runs one link of a chain per group. Chain keeps one link per access, by
+segment. A worker that takes an operation follows the links ahead while it is the only thing that a successor waits
+for, so a busy segment's commands are prefetched and run together, as in early.
+
+Speedup over `sequential` (whose rate is in parentheses) by worker count, with a 300 MB preload and entries of 512: the
+median of three slices, and the worst for 8 workers. The machines have 8 cores and differ in speed, so 16 and 24 workers
+show the effect of preemption, not scaling. Commit be6e3bc.
+
+| Traffic | Scheduler | 1 | 2 | 4 | 8 | 16 | 24 |
+|---|---|---|---|---|---|---|---|
+| Zipf 0.99 (0.31 M/s) | `chain` | 1.0 | 2.0 | 4.0 | 6.8 (6.2) | 5.7 | 5.0 |
+| | `early` | 1.0 | 1.9 | 3.6 | 5.7 (5.0) | 3.7 | 3.4 |
+| | `late` | 0.9 | 1.8 | 3.4 | 5.0 (4.9) | 4.3 | 3.5 |
+| Uniform (0.44 M/s) | `chain` | 1.0 | 1.8 | 3.2 | 5.8 (5.5) | 5.1 | 4.3 |
+| | `early` | 0.9 | 1.8 | 3.1 | 5.7 (5.2) | 4.6 | 4.3 |
+| | `late` | 1.0 | 2.0 | 3.4 | 4.9 (4.1) | 4.2 | 3.0 |
+| One train gets 50% (0.28 M/s) | `chain` | 1.1 | 2.1 | 4.2 | 5.3 (4.2) | 4.1 | 4.4 |
+| | `early` | 1.1 | 1.8 | 4.3 | 5.3 (3.9) | 3.3 | 3.1 |
+| | `late` | 1.0 | 1.8 | 3.5 | 5.5 (4.6) | 4.2 | 3.1 |
+| 80% multi-train (0.15 M/s) | `chain` | 0.9 | 1.5 | 2.8 | 3.9 (3.7) | 3.7 | 3.6 |
+| | `early` | 0.8 | 1.0 | 1.5 | 3.0 (2.8) | 2.3 | 2.1 |
+| | `late` | 0.7 | 1.7 | 3.0 | 5.0 (4.5) | 4.1 | 3.7 |
+| Hot set moves every second (0.24 M/s) | `chain` | 0.9 | 1.9 | 3.5 | 4.3 (3.5) | 3.6 | 3.6 |
+| | `early` | 1.0 | 1.9 | 3.2 | 4.7 (4.1) | 2.8 | 2.6 |
+| | `late` | 0.9 | 1.8 | 3.4 | 5.1 (4.7) | 4.2 | 3.2 |
+
+| Paced, entries of 128 | Early | Chain |
+|---|---|---|
+| Zipf at 650,000/s: CPU time per command, workers and dispatcher | 3.9 to 4.1 and 0.8 µs | 3.0 to 3.1 and 0.47 µs |
+| Hot train at 600,000/s, early with the old tables | 4.7 and 0.66 µs | 3.3 and 0.44 µs |
+
+**Chain is the default.** It leads or ties on three kinds of traffic, loses less than early to preemption, and uses the
+least CPU time of the two below saturation, where a replica runs. Its dispatcher costs half of late's. Late wins by a
+quarter at saturation when most bookings span trains, and by a fifth with the moving hot set; the cause was not
+profiled. With entries of 128 the multi-train order was the reverse: chain 1.25 to 1.37 million/s, late 1.06 to 1.26.
+
+| Tried | Result |
+|---|---|
+| One more worker per 64 requests, not 256 | 36% more CPU time |
+| Per 1,024 | The same CPU time, and a median latency of 1.6 to 2.5 ms instead of 0.5 |
+| `spinCount` 0 or 50 | No difference |
+| A window of 1 or 16 MiB, hot train | +6% and -9% of the rate. 4 MiB stayed, as slack for pauses. |
+
+At saturation, following a link is a cache miss that overlaps nothing: 4% of the time, and under 1% when paced.
