@@ -62,6 +62,14 @@ public final class CinnabarSystem implements SystemUnderTests {
         return new ReplicaSession(CinnabarClient.connect(settings), replicaId);
     }
 
+    /** A running cluster may be preloaded by other generators too, whose common start time leaves room instead. */
+    @Override
+    public void finishPreload() {
+        if (!getProcesses().isEmpty()) {
+            new ClusterObserver(this).storeCheckpoint(() -> {});
+        }
+    }
+
     @Override
     public boolean canFollowersAnswer() {
         return true;

@@ -24,6 +24,9 @@ public interface SystemUnderTests extends AutoCloseable {
         return false;
     }
 
+    /** Blocks until the background work that the preload caused is done, so that it does not count as the load's. */
+    default void finishPreload() {}
+
     /** Blocks while the running replicas do what shortens the recovery of a replica that is about to be restarted. */
     default void prepareRestart(boolean isDiskEmpty) {}
 
