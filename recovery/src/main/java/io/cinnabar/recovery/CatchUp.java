@@ -288,7 +288,11 @@ final class CatchUp implements Transfer.Listener {
         } else {
             mode = Mode.TRANSFERRING;
             long expectedBytes = isCheckpointTrusted ? gap.getTransferBytes() : gap.stateBytes();
-            Transfer.Plan plan = new Transfer.Plan(nextSessionId++, isCheckpointTrusted, expectedBytes);
+            Transfer.Plan plan = new Transfer.Plan(
+                    nextSessionId++,
+                    isCheckpointTrusted,
+                    RoutePlanner.shouldUseDeltas(gap, host.arePeersOnThisMachine()),
+                    expectedBytes);
             transfer = new Transfer(stateFactory, sources, report.getTimeline(), plan, this);
             scheduler.setSuppliers(List.of(transfer));
         }

@@ -74,4 +74,6 @@ public interface RecoveryHost {
 
     /** Returns the recent commit latency divided by the normal one: 1 if undisturbed, idle or unknown. */
     double getLatencyRatio();
+
+    boolean arePeersOnThisMachine();
 }

@@ -286,6 +286,11 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     }
 
     @Override
+    public boolean arePeersOnThisMachine() {
+        return false;
+    }
+
+    @Override
     public double getLatencyRatio() {
         return latencyRatio;
     }

@@ -34,7 +34,10 @@ public final class RoutePlanner {
     private static final int SWITCH_FACTOR = 4;
 
     /** Peers pay for a transfer, so it moves over half of the state only if the missed log is this share of that. */
-    private static final double MIN_MISSED_SHARE = 0.25;
+    private static final double MIN_MISSED_SHARE = 0.1;
+
+    /** An outage is short while the missed log is under this share of the stored heads. */
+    private static final double SHORT_OUTAGE_SHARE = 0.25;
 
     private final RouteChoice choice;
     private double commandsPerSecond = INITIAL_COMMANDS_PER_SECOND;
@@ -74,6 +77,15 @@ public final class RoutePlanner {
                 (double) (gap.getTransferBytes() - receivedBytes), (double) receivedBytes * (1 / installedShare - 1));
         double replaySeconds = (double) gap.storedHeadBytes() / LOAD_BYTES_PER_SECOND + estimateReplaySeconds(gap);
         return choice == RouteChoice.AUTO && SWITCH_FACTOR * replaySeconds < remainingBytes / networkBytesPerSecond;
+    }
+
+    /**
+     * Returns whether a transfer should send heads as deltas, for which it reads the stored ones. On one machine that
+     * takes longer than the bytes it saves, so only a short outage does it there. See journal/rejoin-delta.md.
+     */
+    public static boolean shouldUseDeltas(Gap gap, boolean arePeersOnThisMachine) {
+        return !arePeersOnThisMachine
+                || (double) gap.missedLogBytes() < SHORT_OUTAGE_SHARE * (double) gap.storedHeadBytes();
     }
 
     /** Updates the rate that limited a finished replay of {@code gap}. */

@@ -49,6 +49,7 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
     private final CheckpointLoader loader;
     private final int chunkBytes;
     private final long maxLargeHeadBytes;
+    private final boolean areDeltasAllowed;
     private final long[] keys;
     private final BitSet unrequested = new BitSet();
     private final BitSet installed = new BitSet();
@@ -72,7 +73,6 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
     private long digest;
     private long changedBytes;
 
-    /** @param expectedBytes an estimate of the bytes to fetch, which sizes the first requests */
     SegmentFetcher(
             SnapshotFetch.Session session,
             SegmentSink sink,
@@ -80,7 +80,8 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
             CheckpointLoader loader,
             RecoverySettings settings,
             long[] keys,
-            long expectedBytes) {
+            Transfer.Plan plan) {
+        this.areDeltasAllowed = plan.usesDeltas();
         this.session = session;
         this.sink = sink;
         this.baseHeads = baseHeads;
@@ -90,7 +91,7 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
         this.keys = keys;
         pendingCount = keys.length;
         unrequested.set(0, keys.length);
-        segmentBytes = (double) expectedBytes / Math.max(1, keys.length);
+        segmentBytes = (double) plan.expectedBytes() / Math.max(1, keys.length);
     }
 
     void demand(long key) {
@@ -133,7 +134,7 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
             return rangeFetches.remove();
         }
         while (preparedBatches.size() + preparingCount < MAX_PREPARED_BATCH_COUNT && !unrequested.isEmpty()) {
-            prepareBatch(!source.isLocallyBound());
+            prepareBatch(areDeltasAllowed && !source.isLocallyBound());
         }
         return preparedBatches.poll();
     }

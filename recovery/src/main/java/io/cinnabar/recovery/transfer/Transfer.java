@@ -41,7 +41,7 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
      * @param isCheckpointTrusted false if the local checkpoint may be damaged or wrong, so that all bytes are fetched
      * @param expectedBytes an estimate of the bytes to fetch
      */
-    public record Plan(long sessionId, boolean isCheckpointTrusted, long expectedBytes) {}
+    public record Plan(long sessionId, boolean isCheckpointTrusted, boolean usesDeltas, long expectedBytes) {}
 
     /** Called on the core thread. Exactly one of the last two methods ends a transfer that is not cancelled. */
     public interface Listener {
@@ -224,13 +224,7 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
             CheckpointWriter writer = store.createWriter(base);
             SegmentSink sink = new SegmentSink(state.getInstaller(), writer, base, plan.isCheckpointTrusted());
             SegmentFetcher fetcher = new SegmentFetcher(
-                    this,
-                    sink,
-                    new BaseHeadReader(context, base),
-                    state.getLoader(),
-                    context.settings(),
-                    keys,
-                    plan.expectedBytes());
+                    this, sink, new BaseHeadReader(context, base), state.getLoader(), context.settings(), keys, plan);
             download = new Download(fetcher, writer, context.getNanos());
             saveNanos = context.getNanos();
             timeline.recordEvent("engine_started");

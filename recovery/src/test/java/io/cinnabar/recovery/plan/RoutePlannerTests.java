@@ -31,6 +31,20 @@ class RoutePlannerTests {
     }
 
     @Test
+    void outageOfHalfAMinuteIsTransferredEvenWithoutACheckpoint() {
+        assertThat(planner.chooseRoute(
+                        new Gap(15_000_000, 15_000_000, 550 * MB, 2000 * MB, 2400 * MB, 0, 0, 0, true), true, true))
+                .isEqualTo(Route.TRANSFER);
+    }
+
+    @Test
+    void onOneMachineOnlyAShortOutageUsesDeltas() {
+        assertThat(RoutePlanner.shouldUseDeltas(createGap(600, 60), true)).isTrue();
+        assertThat(RoutePlanner.shouldUseDeltas(createGap(600, 2400), true)).isFalse();
+        assertThat(RoutePlanner.shouldUseDeltas(createGap(600, 2400), false)).isTrue();
+    }
+
+    @Test
     void smallGapIsReplayedWhenTheMajorityNeedsThisReplica() {
         assertThat(planner.chooseRoute(
                         new Gap(1_540_000, 1_540_000, 54 * MB, 154 * MB, 110 * MB, 0, 0, 0, true), true, true))

@@ -43,6 +43,7 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     private volatile @Nullable PeerListener listener;
     private volatile @Nullable Channel serverChannel;
     private volatile boolean isClosed;
+    private volatile boolean hasRemotePeer;
 
     /** Creates a transport that drops every message until {@link #start}. */
     public NettyPeerTransport(
@@ -100,6 +101,11 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     @Override
     public void sendBulk(int peerId, int streamIndex, byte[] message) {
         getPeer(peerId).getLane(1 + Math.floorMod(streamIndex, BULK_LANE_COUNT)).send(message);
+    }
+
+    @Override
+    public boolean arePeersOnThisMachine() {
+        return !hasRemotePeer;
     }
 
     @Override
@@ -164,6 +170,10 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
             throw new ConnectionException(Code.UNAUTHENTICATED, "the certificate is not that of replicaId=" + peer.id);
         }
         peer.recordAddress(ReplicaAddress.parse(hello.senderAddress()));
+        if (channel.remoteAddress() instanceof InetSocketAddress address
+                && !address.getAddress().isLoopbackAddress()) {
+            hasRemotePeer = true;
+        }
         return peer.getLane(hello.laneIndex());
     }
 

@@ -33,6 +33,11 @@ abstract class RaftRecoveryHost implements RecoveryHost {
     }
 
     @Override
+    public boolean arePeersOnThisMachine() {
+        return transport.arePeersOnThisMachine();
+    }
+
+    @Override
     public void proposeSnapshotMarker(byte[] payload) {
         proposals.propose(EntryType.SNAPSHOT, payload);
     }
