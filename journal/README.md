@@ -7,7 +7,7 @@ of their time; [performance](../docs/performance.md) has the current ones.
 
 - [What the design takes from prior work](research.md)
 - [Decisions that shape every module](architecture.md)
-- [Design review before 0.1](design-review.md)
+- [Design reviews](design-review.md)
 
 ## Consensus and storage
 

@@ -32,11 +32,11 @@ netty-handler 4.2.21 could not be downloaded, so the Netty and TLS rows below re
 
 ## Left open
 
-- **The tables' id hash is unkeyed and linear.** 40,000 commands on one departure take 61 ms with random request ids,
+- **The tables' id hash was unkeyed and linear.** 40,000 commands on one departure take 61 ms with random request ids,
   8-40 ms with five sequential patterns, and 4,287 ms with ids built to collide; every replica pays that, and again in a
   replay. A limit on the probe length fails when a table shrinks around a cluster. A seed from the log time can be
   guessed. A secret seed works, but must be replicated, and changes the stored format and every oracle's digest. It
-  takes a `sell` token, so the manual states it.
+  takes a `sell` token. Format 2 ended this: the index is no longer stored, and each process has its own key.
 - **The state had no memory limit.** It [has one now](resource-limits.md).
 - **A head still passes through the heap whole** while it is stored, loaded or received, for several heads at once. The
   receiver also allocates the length that an authenticated peer announces.
@@ -60,3 +60,28 @@ found a bug. Each planted bug failed its test in one such run, on two cores:
 
 The parsers without a fuzz test got 3,000 mutations each, and the transfer 200 seeds of wrong bytes under valid
 checksums. They found nothing.
+
+## After 0.1.0
+
+A second reading, of the changes since the release. It rests on our code and on tests; no library source was opened.
+
+**One bug.** A segment's head names the format of the last entry that wrote it, and every write stored its own entry's
+version. The `late` scheduler runs commands on different parts of a segment in any order, so an entry of 0.1.0 could run
+after a newer one and store 1 again. That replica's digest then differed until the segment's next write, and a comparison
+in between would have made it repair itself. The migration's test is sequential, and the simulator writes only the new
+format, so neither could see it. Now the version only rises, and an old entry never writes the field. `EngineTests` has
+the interleaving.
+
+| Suspected, but right | Why |
+|---|---|
+| The chain scheduler claims a successor whose count is 1 without decrementing it. | The claimer's own dependency is unresolved, so it is that one. A wait for an installation is counted before the batch is published. |
+| Reads build a table's index, so two reads could race. | No scheduler overlaps two accesses to one part, whether or not they write, and the shared header part has no index. |
+| The random key of the index could reach replies or stored bytes. | Compaction and iteration follow the records and the header only. Of two records with one id, at most one is visible. |
+| A collision of 24-bit piece hashes could give a malformed head. | The head's hash is compared before it is parsed, and the segment is then requested whole. |
+| `MEMORY_FULL` from one replica while another attempt is in flight could be reported as "not applied". | The batch counts its unresolved attempts, and its remainder inherits the count. |
+| Netty logs a task's exception and continues, which would leave the core running. | `FailStopExecutor` catches it first and discards all later tasks. |
+| The Java heap's prefaulter writes to live memory. | The addition of 0 is atomic. It relies on `MaxHeapFreeRatio=100`: a heap that shrank in that first second would crash the process. |
+| A paused fill of a spare file could block the log. | Every path that finds no spare removes the pacing. |
+
+While a peer recovers, up to 64 deleted files keep their blocks, about 4 GiB. The manual's disk size had no term for
+that, and has one now.
