@@ -69,6 +69,24 @@ for 4 more cores).
 When the host withholds CPU time, every wake-up waits for it. One build gave p50 3 ms and p99 9 ms with no steal time, and
 p50 12 ms and p99 31 ms with five cores of it. Nothing in the replica fixes that, so figures need their steal time.
 
+## 5. First touch during a rejoin
+
+An empty replica received only 550 MB/s, with five cores in page faults: 500 huge pages a second at 10 ms each. A C program
+touches 4.4 GB/s on 8 threads, at 4 ms a page. The difference was that the allocator gave one fresh page to eight arenas, so
+their threads all faulted on it together.
+
+| Change | Effect |
+|---|---|
+| Up to 8 threads keep up to 1 GiB touched ahead of a load | Empty disk: 6.0 s before; 4.1 and 3.6 s after, limited by the disk |
+| A thread that exhausts the reserve touches a page of its own before it publishes it | Not measured by itself |
+| The Java heap is touched in parallel from the start of `main` | The first collections of a transfer had paused for 71, 39 and 40 ms. Serving time on a quiet machine: 2.50 and 2.72 s without, median 2.4 s with, which is within the spread. I had expected a second. |
+| A source abandons its running checkpoint when a transfer begins | Two open snapshots had exhausted the reserve once, and the survivors' worst second was 42%. It has not recurred. |
+| No space is freed while a peer recovers | Discards had occupied the disk for 60 to 100% of some transfers. Not measured by itself. |
+
+The first 1.2 s of a transfer remain slow. A response takes 100 ms to process while 4 or 5 cores compile, and 10 ms
+afterwards. Not replaying the recorded profiles, a fixed number of compiler threads and more `malloc` arenas each changed
+nothing (one or two runs each).
+
 ## A crash found on the way
 
 The engine's window is larger while segments load, and shrank as soon as a background thread installed the last one. If
