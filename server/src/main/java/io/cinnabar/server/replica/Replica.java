@@ -46,6 +46,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private final ReadPipeline reads;
     private final RequestPath requests;
     private final StateHolder state;
+    private final MemoryForecaster forecaster = new MemoryForecaster();
     private final MarkerScheduler markers;
     private final DiskMonitor disk;
     private final PurgeScheduler purges;
@@ -265,8 +266,12 @@ public final class Replica implements RequestHandler, AutoCloseable {
         state.tick(nowNanos, recovery.isServingTransfer());
         MemoryUsage usage = state.getEngine().getMemoryUsage();
         memoryForecast = recovery.isRecovering()
-                ? MemoryForecast.forRecovery(usage, recovery.getExpectedStateBytes())
-                : MemoryForecast.forServing(usage);
+                ? forecaster.forecastRecovery(usage, recovery.getExpectedStateBytes())
+                : forecaster.forecastServing(
+                        usage,
+                        state.getEngine().getSegmentCount(),
+                        state.getEngine().getAppliedPoint().position(),
+                        nowNanos);
         memory.update(memoryLimit.computeUtilization(usage, state.getEngine().getSegmentCount()), nowNanos);
         if (recovery.isLogDiscardable()) {
             storage.log().discardBefore(storage.checkpoints().getPoint().index(), recovery.getRetainIndex());
