@@ -5,7 +5,6 @@ import io.cinnabar.benchmark.metrics.Window;
 import io.cinnabar.benchmark.report.Report;
 import io.cinnabar.benchmark.system.ClusterObserver;
 import io.cinnabar.localcluster.ReplicaProcess;
-import io.cinnabar.protocol.admin.ReplicaStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,10 +27,7 @@ public record CheckpointUnderLoad(int checkpointCount) implements Scenario {
     @Override
     public Measurement measure(BenchmarkRun run) {
         ClusterObserver observer = run.getObserver();
-        observer.waitUntil(
-                "the preload's checkpoints are complete",
-                ClusterObserver.RECOVERY_TIMEOUT,
-                () -> observer.fetchStatuses().stream().noneMatch(ReplicaStatus::isCheckpointing));
+        observer.waitUntilCheckpointsEnd();
         long stateBytes = observer.fetchLeaderStatus().stateBytes();
         ResidentPeak peak = new ResidentPeak(run.getSystem().getProcesses());
         long startNanos = EpochClock.getNanos();

@@ -66,7 +66,9 @@ public final class CinnabarSystem implements SystemUnderTests {
     @Override
     public void finishPreload() {
         if (!getProcesses().isEmpty()) {
-            new ClusterObserver(this).storeCheckpoint(() -> {});
+            ClusterObserver observer = new ClusterObserver(this);
+            observer.waitUntilCheckpointsEnd();
+            observer.storeCheckpoint(() -> {});
         }
     }
 

@@ -71,6 +71,14 @@ public final class ClusterObserver {
         });
     }
 
+    /** A replica skips a checkpoint that is requested while another is running. */
+    public void waitUntilCheckpointsEnd() {
+        waitUntil(
+                "no replica is storing a checkpoint",
+                RECOVERY_TIMEOUT,
+                () -> fetchStatuses().stream().noneMatch(ReplicaStatus::isCheckpointing));
+    }
+
     public void waitUntilAllServe() {
         waitUntil(
                 "every replica serves and votes",
