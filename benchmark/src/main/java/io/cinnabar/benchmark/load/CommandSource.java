@@ -21,9 +21,14 @@ final class CommandSource extends RequestSource<PlannedCommand, Result<Receipt>>
     /** Replies closer together than this do not update the shared clock of gaps, which overstates a gap by as much. */
     private static final long GAP_RESOLUTION_NANOS = 50_000;
 
+    private static final long PRELOAD_TIMEOUT_NANOS = 30_000_000_000L;
+
     private final Seller seller;
     private final AtomicLong latestChangeNanos;
     private final ByteWriter sizeWriter = new ByteWriter();
+    /** When a preloading command first failed since the last result, or 0. */
+    private long firstFailureNanos;
+
     private long latestOwnChangeNanos;
     private long sentCount;
 
@@ -54,6 +59,7 @@ final class CommandSource extends RequestSource<PlannedCommand, Result<Receipt>>
     void handleResult(
             PlannedCommand planned, Result<Receipt> result, long intendedNanos, long replyNanos, Interval interval) {
         Counter outcome = seller.applyResult(planned, result, replyNanos);
+        firstFailureNanos = 0;
         interval.increment(outcome);
         interval.recordLatency(Latency.COMMAND, replyNanos - intendedNanos);
         if (outcome == Counter.CHANGED && replyNanos - latestOwnChangeNanos > GAP_RESOLUTION_NANOS) {
@@ -69,6 +75,14 @@ final class CommandSource extends RequestSource<PlannedCommand, Result<Receipt>>
         seller.applyFailure(planned, failure.isOutcomeUnknown(), replyNanos);
         interval.increment(failure.isOutcomeUnknown() ? Counter.UNKNOWN : Counter.NOT_APPLIED);
         interval.recordLatency(Latency.FAILED_COMMAND, replyNanos - intendedNanos);
+        // A burst can overload a replica, and the state would silently stay below its requested size.
+        if (planned.kind() == PlannedCommand.Kind.BUY && !failure.isOutcomeUnknown()) {
+            if (replyNanos - firstFailureNanos > PRELOAD_TIMEOUT_NANOS && firstFailureNanos != 0) {
+                throw new IllegalStateException("the preload makes no progress", failure);
+            }
+            firstFailureNanos = firstFailureNanos == 0 ? replyNanos : firstFailureNanos;
+            sendPreloadCommand(replyNanos);
+        }
     }
 
     private void send(PlannedCommand planned, long intendedNanos) {
