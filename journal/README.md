@@ -34,6 +34,10 @@ of their time; [performance](../docs/performance.md) has the current ones.
 - [The baseline](baseline.md)
 - [A transfer at the speed of the disk](rejoin-transfer.md)
 - [Starting a replica quickly](rejoin-startup.md)
+- [Rejoin on separate machines](rejoin-network.md)
+- [Sending only the records that changed](rejoin-delta.md)
+- [Choosing between replay and transfer](rejoin-planner.md)
+- [What each mechanism of a rejoin gains](rejoin-mechanisms.md)
 
 ## Requests and interfaces
 

@@ -53,7 +53,9 @@ The largest share of one peer was 27 to 29% in every run.
 - **Replay is bound by execution.** Run 4 executed about 0.8 GB of log in 15 s. The planner had assumed 400 MB/s for
   replay and 1,000 MB/s for a transfer; it now starts from 50 and 250 MB/s.
 
-## Open
+## Open at the time
+
+The `rejoin-*.md` entries take these up.
 
 - Starting takes 1.5 s until the plan, half of the target. Thread dumps show the core thread linking lambdas.
 - Executing the entries that arrived during a transfer took 7 to 8 s at full size (runs 1 and 5). In the smaller runs the

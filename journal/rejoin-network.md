@@ -1,0 +1,74 @@
+# Rejoin on separate machines
+
+## Problem
+
+A rejoin took 12 to 16 s with an intact disk and 27 s or more with an empty one, against a target of 6 s.
+
+The machines have 8 cores, and their network is a tunnel that runs on those cores. The load is the standard one, with TLS.
+Unless stated, a figure is one run, and a time is the replica's `execution_done`. Runs differ by 20% and more, by host and
+by the age of the local checkpoint, so small differences here mean nothing.
+
+## Limits of these machines
+
+| Quantity | Measured |
+|---|---|
+| Plain TCP from four idle peers, 1 to 4 streams each | 470 to 530 MB/s, for 2.3 of the receiver's cores |
+| The same while 175 more machines shared the network | 72 to 143 MB/s |
+| A transfer that executes nothing meanwhile, peers under load | 408 MB/s, with three cores idle |
+| Disk | 1.9 GB/s written, 2.9 GB/s read, about 11,000 scattered reads/s |
+
+The second row is the likely cause of the 27 s: those runs also shared the network with 200 machines. Without them the
+same code took 10.6 s with an intact disk and 11.0 s with an empty one. An empty disk needs 2.5 GB, which is 6.1 s at
+408 MB/s, so it cannot meet the target here.
+
+## Where the time went
+
+**Wrong guesses: streams, windows, pacing and TLS.** One stream from each peer fills the link. The sources waited 0 ms for
+their pacers. Decryption was 15 of 2,769 samples. The receiver was short of processors instead:
+
+| Cores of the receiver, during a transfer at 310 MB/s | |
+|---|---|
+| C2 compiler | 2.0, for the whole rejoin |
+| Tunnel | 1.6 to 3 |
+| Netty and TLS | 0.5 |
+| Verifying, installing and writing | 0.7 |
+| Dispatch and execution | 0.85 |
+| First touch of memory | up to 0.9 |
+
+After the last segment, the entries that had arrived meanwhile took another 1.6 to 3.1 s. Compactions waited for details
+on the disk, and those loaded only after all heads.
+
+## Changes
+
+| Change | Gain by itself |
+|---|---|
+| Heads as deltas | See `rejoin-delta.md`. |
+| BoringSSL, the JDK's TLS provider and its curve tables initialize together, and the key skips the password stretching of PKCS #12 | `recovery_started` fell from 790-1,230 ms to 350-530 ms after short outages; the two were measured together. |
+| Details load behind the arriving heads | None beyond the spread, once the `chain` scheduler had shortened the end: 0.9 to 1.4 s after the last segment, against 1.2 to 1.4 s with details held back. It is kept for small states, which are then resident when the replica serves. |
+| The share limit rose from 37% to 38.5%, since the fastest source sat at it | Not measured. |
+
+## What failed
+
+| Attempt, empty disk | Segments received, s | End, s |
+|---|---|---|
+| Unchanged (2 runs) | 10.2, 10.9 | 13.0, 13.8 |
+| No method profiles from the AOT cache | 11.1 | 14.4 |
+| Compiler threads at nice 15 | 10.5 | 12.6 |
+| Less inlining | 10.2 | 12.8 |
+| C1 only | 9.4 | 12.6 |
+| One C2 thread | 8.6 | 11.5 |
+
+One C2 thread looked like a gain, but with an intact disk it lost all four later pairs, by 0.5 to 2.2 s: the backlog then
+executes in slow code. Holding execution back until all heads had arrived failed for the same reason; with one C2 thread,
+the backlog took 5 and 7 s instead of about 2. `-XX:+AOTCompileEagerly` gave 8.6 s between runs of 5.1 and 6.1 s without it.
+
+## The large state
+
+A machine has 24 GB of free disk. With 500 bytes of details the log grows by 86 MB/s, and preloads of 12 GB and 8 GB both
+ended in full disks, on which replicas stopped. The first showed a defect: a replica that stayed slightly behind skipped
+every checkpoint and discarded no log, and had 17 GB of it. It now stores one after each log retention.
+
+With 8 GB the replica received 6.7 GB in 27 s, and then needed 24 s for the log that had grown meanwhile, although a source
+had stopped by then. So **rejoin does grow with the state**. An outage of 120 s appends 8.4 GB of details, and each
+compaction resends the surviving ones. Serving sooner needs details that are fetched from peers on demand, and a vote
+before the checkpoint is complete; neither is built.
