@@ -129,7 +129,7 @@ final class Router {
                 handleStateEnd(endpoint, nowNanos);
             }
         }
-        shedLateBatches(nowNanos);
+        withholdLateBatches(nowNanos);
         while (!awaitingReplica.isEmpty()
                 && congestionWindow.isOpen(sumInFlightBytes(), nowNanos)
                 && trySend(awaitingReplica.first(), nowNanos)) {
@@ -153,12 +153,12 @@ final class Router {
         }
     }
 
-    /** An overloaded cluster should not spend its time on results that would come too late. */
-    private void shedLateBatches(long nowNanos) {
+    /** An overloaded cluster should not spend its time on results that would come too late. These batches time out. */
+    private void withholdLateBatches(long nowNanos) {
         while (backlogLimit.isReduced()
                 && !awaitingReplica.isEmpty()
                 && awaitingReplica.first().expiryNanos - nowNanos < attemptTimeout.getNanos()) {
-            fail(awaitingReplica.first(), new Failure(Reason.BACKPRESSURE, "the cluster is overloaded"));
+            awaitingReplica.pollFirst();
         }
     }
 

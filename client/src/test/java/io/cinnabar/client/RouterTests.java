@@ -201,6 +201,28 @@ final class RouterTests {
     }
 
     @Test
+    void outageAfterAnOverloadFailsAcceptedRequestsOnlyAtTheirTimeout() {
+        CompletableFuture<String> last = null;
+        for (int index = 0; index < 4 * Frame.MAX_IN_FLIGHT_COUNT; index++) {
+            last = fixture.enqueue(true);
+        }
+        fixture.submit(true);
+        for (int index = 0; index < 12; index++) {
+            fixture.passMillis(100);
+            fixture.answer(fixture.takeRequest(), ResultCode.EXECUTED);
+        }
+        while (!fixture.requests.isEmpty()) {
+            fixture.refuse(fixture.takeRequest(), Refusal.NO_LEADER);
+        }
+
+        fixture.passMillis(8799);
+        fixture.submit(true); // Any event makes the router examine the waiting batches.
+        assertThat(last).isNotDone();
+        fixture.passMillis(1);
+        assertFailure(last, Reason.TIMEOUT, false);
+    }
+
+    @Test
     void everyCommandEndsAndNoneThatMayBeAppliedIsReportedAsNotApplied() {
         Set<String> outcomes = new HashSet<>();
         for (int seed = 0; seed < 3000; seed++) {
