@@ -86,7 +86,12 @@ final class DataFile {
         Bytes.putLong(target, Long.BYTES, id);
     }
 
-    void append(byte[] source, int byteCount) {
+    /** Fails rather than leave less than {@code reservedBytes} free. */
+    void append(byte[] source, int byteCount, long reservedBytes) {
+        if (fileSystem.getFreeBytes() - byteCount < reservedBytes) {
+            throw new StorageException("No space for file=%s beside reservedBytes=%d"
+                    .formatted(fileSystem.getPath(formatName(id)), reservedBytes));
+        }
         long position = length;
         if (position == 0) {
             handle = fileSystem.create(formatName(id));

@@ -36,7 +36,7 @@ final class FileAppender {
             copiedBytes += byteCount;
             bufferedBytes += byteCount;
             if (bufferedBytes == buffer.length) {
-                file.append(buffer, bufferedBytes);
+                file.append(buffer, bufferedBytes, getReservedBytes());
                 bufferedBytes = 0;
             }
         }
@@ -48,7 +48,7 @@ final class FileAppender {
         if (file != null && bufferedBytes > 0) {
             int paddedBytes = Math.ceilDiv(bufferedBytes, FileSystem.BLOCK_BYTES) * FileSystem.BLOCK_BYTES;
             Arrays.fill(buffer, bufferedBytes, paddedBytes, (byte) 0);
-            file.append(buffer, paddedBytes);
+            file.append(buffer, paddedBytes, getReservedBytes());
             bufferedBytes = 0;
         }
     }
@@ -60,5 +60,10 @@ final class FileAppender {
             file.sync();
             file = null;
         }
+    }
+
+    /** A failed write of the log or the metadata stops the replica, so a checkpoint leaves them room for two files. */
+    private long getReservedBytes() {
+        return 2L * fileBytes;
     }
 }

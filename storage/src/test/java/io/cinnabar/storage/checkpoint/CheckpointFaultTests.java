@@ -73,6 +73,7 @@ class CheckpointFaultTests {
             fileSystem.setCapacityBytes(fileSystem.getUsedBytes() + freeBytes);
             Throwable failure = catchThrowable(() -> next.store(store));
             if (failure == null) {
+                assertThat(freeBytes).as("room for the log").isGreaterThan(2L * StoreSettings.TINY.fileBytes());
                 break;
             }
             assertThat(failure).isInstanceOf(StorageException.class).hasMessageContaining("No space");

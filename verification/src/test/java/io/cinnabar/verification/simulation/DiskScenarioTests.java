@@ -122,7 +122,7 @@ class DiskScenarioTests {
     @CsvSource({"3, true", "3, false", "5, true", "5, false"})
     void replicaWithAFullDiskKeepsItsCheckpointAndCatchesUpLater(int replicaCount, boolean isDownloading) {
         long failureCount = 0;
-        for (long freeBytes : List.of(0, 1000, 5000, 10_000, 20_000, 40_000)) {
+        for (long freeBytes : List.of(0, 1000, 5000, 10_000, 20_000, 40_000, 50_000, 70_000)) {
             try (Scenario scenario = new Scenario(replicaCount, new TestProfile().setRoute(RouteChoice.TRANSFER))) {
                 SimulatedMachine follower = scenario.listFollowers().getFirst();
                 scenario.startLoad();
