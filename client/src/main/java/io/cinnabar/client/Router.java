@@ -237,8 +237,18 @@ final class Router {
         attemptTimeout.recordLatency(latencyNanos);
         pacer.recordResults(latencyNanos, endpoint.load.activeClientCount());
         selector.recordLoad(endpoint.load, membership.getMembers().size(), nowNanos);
-        backlogLimit.recordResults(attempt.batch().getCount(), !awaitingReplica.isEmpty(), nowNanos);
-        queue.setMaxInFlightCount(backlogLimit.getCount());
+        if (showsBacklogProgress(attempt.batch())) {
+            backlogLimit.recordResults(attempt.batch().getCount(), !awaitingReplica.isEmpty(), nowNanos);
+            queue.setMaxInFlightCount(backlogLimit.getCount());
+        }
+    }
+
+    /** Pinned batches bypass the backlog, and reads can succeed during an outage in which no command commits. */
+    private boolean showsBacklogProgress(Batch answered) {
+        return !answered.isPinned()
+                && (answered.type == FrameType.COMMANDS
+                        || awaitingReplica.isEmpty()
+                        || awaitingReplica.first().type == answered.type);
     }
 
     private static List<InvalidRequest> decodeInvalidRequests(ByteReader reader, int requestCount) {

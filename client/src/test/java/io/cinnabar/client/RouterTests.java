@@ -223,6 +223,24 @@ final class RouterTests {
     }
 
     @Test
+    void readsThatSucceedWhileNoCommandCommitsDoNotLowerTheLimit() {
+        for (int index = 0; index < 12; index++) {
+            fixture.submit(false);
+        }
+        List<SentFrame> reads = List.copyOf(fixture.requests);
+        for (int index = 0; index < 4 * Frame.MAX_IN_FLIGHT_COUNT; index++) {
+            fixture.enqueue(true);
+        }
+        fixture.submit(true);
+        for (SentFrame read : reads) {
+            fixture.passMillis(100);
+            fixture.answer(read, ResultCode.EXECUTED);
+        }
+
+        assertThat(fixture.submit(true)).isNotDone();
+    }
+
+    @Test
     void everyCommandEndsAndNoneThatMayBeAppliedIsReportedAsNotApplied() {
         Set<String> outcomes = new HashSet<>();
         for (int seed = 0; seed < 3000; seed++) {
