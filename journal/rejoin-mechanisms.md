@@ -36,5 +36,5 @@ An outage of 3 s with `--route replay`, and 5.0 to 5.6 million commands since th
 ## Pacing
 
 Pacing was not switched off again; `rejoin-transfer.md` has its cost. In the 2 GB rejoins on separate machines whose sources
-were examined, no request waited for it, and the survivors' p99 stayed within 2.3 times the normal, since the link limits
+were examined, no request waited for it, and the survivors' p99 stayed within 2.5 times the normal, since the link limits
 the sources first.

@@ -62,6 +62,15 @@ One C2 thread looked like a gain, but with an intact disk it lost all four later
 executes in slow code. Holding execution back until all heads had arrived failed for the same reason; with one C2 thread,
 the backlog took 5 and 7 s instead of about 2. `-XX:+AOTCompileEagerly` gave 8.6 s between runs of 5.1 and 6.1 s without it.
 
+## Result
+
+At `04c8799`, with three clusters running at once, `rejoin_seconds` was 8.2, 9.7 and 9.9 with an intact disk, and 9.3, 11.9
+and 12.3 with an empty one. Against the single runs of 10.6 and 11.0 s above, the first is a small gain and the second none.
+Fewer bytes did not help as much as expected, because the receiver's processors, not the link, set the pace.
+
+At 500,000 commands/s the replica served after 15.2 s, but its probes were slow until 26.9 s. One ordinary run served after
+9.3 s and met the criteria only at 24.6 s; the cause was not found.
+
 ## The large state
 
 A machine has 24 GB of free disk. With 500 bytes of details the log grows by 86 MB/s, and preloads of 12 GB and 8 GB both
@@ -72,3 +81,6 @@ With 8 GB the replica received 6.7 GB in 27 s, and then needed 24 s for the log 
 had stopped by then. So **rejoin does grow with the state**. An outage of 120 s appends 8.4 GB of details, and each
 compaction resends the surviving ones. Serving sooner needs details that are fetched from peers on demand, and a vote
 before the checkpoint is complete; neither is built.
+
+With 5 GB preloaded the disks sufficed. The replica received 8.4 GB in 29 s and had caught up after 55 s, but did not meet the
+criteria in two minutes. At 86 MB/s of log it kept falling out of the leader's tail, as it had before it was killed.

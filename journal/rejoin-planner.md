@@ -19,7 +19,8 @@ compactions wait for the disk, and 1.7 to 2.1 million/s afterwards.
 | 3 s | 4.5 to 7 million | 9.3, 9.9, 9.9 s | 5.1 s, 895 MB; 6.4 s, 436 MB |
 | 3 s, link of 140 MB/s | 4.6 to 8.1 million | | 7.5, 8.3, 8.9 s; 511 to 741 MB |
 | 30 s, link of 140 MB/s | 9.7 million | | 10.6 s, 928 MB |
-| 120 s | 29 million |  | 8.3 s, 1,223 MB |
+| 120 s | 29 million | 25.0 s | 8.3 s, 1,223 MB |
+| 35 s, link of 100 MB/s and 50 ms | 10.7 million | | 21.7 s, 1,122 MB |
 | 600 s, link perhaps slowed | | the log is gone | 16.1 s, 2,551 MB |
 
 A transfer wins wherever the checkpoint is more than a few seconds old, so the planner now counts commands since the
@@ -59,5 +60,8 @@ whole state, and these runs say nothing of deltas. All verified.
 | The replica crashes again | 11.0 |
 | Old disk, leader and quorum together | 8.9 |
 
-The last run lasted 211 s, because an old disk first waits for two checkpoints. That explains the earlier run that was
+With the factor of 4, and a checkpoint after the preload, the hot train's first cycle served after 3.7 s. A run without
+details served after 5.5 s. Two replicas at once, on separate machines, ended after 8.9 and 10.9 s.
+
+The table's last run lasted 211 s, because an old disk first waits for two checkpoints. That explains the earlier run that was
 stopped after 200 s without output.
