@@ -140,7 +140,21 @@ is what stretches each round trip, so the experiments tried to send fewer packet
 The wrong guess was that message counts decide: halving the commit notices gained 5%, and the rest nothing. The same build
 had a p50 of 9 ms beside the reads in one run and 24 ms minutes later, when the host withheld up to 2.3 of a replica's cores.
 
+## Checkpoints near saturation
+
+On separate machines no step from 700,000 to 1.1 million/s met the limit in three runs: p99 was 33 to 46 ms at 700,000/s
+between checkpoints, and 146 to 245 ms over a step. Sampling one replica showed its resident size growing by 300 MB in the
+0.6 s after a marker, with the prefaulting thread saturated and the workers taking about 60 huge-page faults. With a reserve
+that grows with the rate, one run had a p99 of 189, 191 and 281 ms at 700,000, 850,000 and 1 million/s, against 146 to 245,
+342 to 371 and 485 to 840. So it helps near saturation, and does not remove the stall.
+
+## A round trip of 50 ms
+
+200,000/s for 47 s had no election. The p50 of 135 ms is a follower's path; the leader's would take about 77. Presumably the
+many requests in flight make the client spread although the leader is not busy. That was not changed.
+
 ## Allocation
+
 
 Nothing allocates an object for a command, but each payload is copied on the heap. The leader allocated about 800 bytes for
 each command, half of it to encode the payload once for each follower. Messages are now sent as parts that share the
