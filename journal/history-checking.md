@@ -64,3 +64,58 @@ The schedule "two others fail during a recovery" also ran once on real processes
 commands/s. Replica 1 restarted 24.6 million commands behind. About 0.2 s after it had chosen a transfer, the leader and
 one more replica were killed. It finished from the two others 3.0 s after its start, sales resumed on those three, no
 command failed, and the run verified.
+
+## On 0.1.1, under peak load
+
+A model that had written none of the code ran these checks. Five 8-core machines held 2 GB of state, with TLS, a purge
+every two minutes and 1 GB of log retention; one replica ran `late`, and one `early` with three workers. `bench latency
+--cluster` offered 200,000 commands/s from a sixth machine, and `verify faults --client --rate 10000` ran on a seventh.
+
+| Promise | Check | Result |
+|---|---|---|
+| Durability, with power loss of one, two and all five | The sales audit; the benchmark's audit of 7.4 million bookings | Held in three runs |
+| One order, no seat sold twice, fresh reads | Linearizability; both audits | Held |
+| Retries take effect once; "not applied" is final | 56,000 repeats and 33,000 such failures in the last run | Held |
+| Equal digests, without a repair | 408 comparisons in the last run | Held |
+| No majority, no sale | No command was acknowledged with three down, or split 2, 2 and 1 | Held |
+| An empty disk catches up first, also after a second crash | Power loss during the transfer | Held |
+| A valid request fails only as the manual says | The reason of each failure | **Violated in two runs**, then fixed |
+| A replica serves within 30 s | The replicas' timelines | **Missed once**, see below; otherwise at most 26 s |
+| 80% throughput during a recovery | Not judged: the faults overlapped | |
+| The same expiry everywhere | Only the digests | Held |
+
+**The client took an outage for an overload.** Both failures came when a source lost power while two other replicas were
+catching up, so that nothing committed for 3 s. The manual says that requests then wait for their timeout.
+
+1. In the first run, accepted requests failed early with `BACKPRESSURE`, because the client dropped late batches while its
+   backlog limit was lowered. They are still not sent, but time out. The guess that a real overload had lowered the limit
+   was probably wrong, so this fixed only a symptom.
+2. In the second run, new requests were refused at submission. Replicas that are catching up confirm read rounds, so
+   reads can succeed while no command commits, and their results counted as the drain rate of a standing backlog. Now only
+   results of the waiting kind count. The client's state was not captured in the run; a unit test reproduces the refusal.
+
+The third run had the same seed and checks, met that outage twice (1.6 and 3.0 s), and passed. A violation ends the history,
+so in the first two runs only the benchmark's audit covered the later faults, among them the split into three.
+`bench overload` was not repeated after these two changes.
+
+| Event | No new acknowledgement for |
+|---|---|
+| Power loss, pause or partition of the leader | 0.6 s |
+| A source fails while the only other two are catching up | 1.6 to 3.1 s |
+| A partition moves, and the new majority needs two replicas that are 15 s behind | 4.7 and 9.2 s |
+| Power loss of all, with a restart after about 1 s | 5.7 and 5.8 s |
+
+Two weaknesses cost only time, and remain:
+
+- In the 9.2 s case the replica chose a transfer although the peers could not commit without it, so it waited 1.5 s for the
+  marker and then had one source.
+- After one power loss of all, four replicas had checkpoints about a minute old, having just served three transfers, for which a
+  checkpoint yields. Replaying took 18 to 26 s with eight workers, and 39 s with three. Sales resumed after 5.8 s only because
+  the fifth had a recent checkpoint. A replica that misses no entries does not consider a transfer.
+
+**Upgrade.** 0.1.0 ran under the same two loads, from its own clients. All replicas were killed, one of them 23 s earlier,
+and the new build started on their directories: sales resumed after 9.3 s, no command failed in the benchmark, and both
+audits passed. On one machine the changelog's steps passed with SIGTERM and with SIGKILL. 0.1.0 then refused the directory,
+and its backups of 0.3 and 1.8 GB restored with the new build.
+
+**Simulator.** Seeds 7,000,001-7,008,000, 8,000,001-8,020,000 and 9,000,001-9,060,000 passed on successive builds.
