@@ -77,10 +77,10 @@ every two minutes and 1 GB of log retention; one replica ran `late`, and one `ea
 | One order, no seat sold twice, fresh reads | Linearizability; both audits | Held |
 | Retries take effect once; "not applied" is final | 56,000 repeats and 33,000 such failures in the last run | Held |
 | Equal digests, without a repair | 408 comparisons in the last run | Held |
-| No majority, no sale | No command was acknowledged with three down, or split 2, 2 and 1 | Held |
+| No majority, no sale | No command was acknowledged with three down | Held |
 | An empty disk catches up first, also after a second crash | Power loss during the transfer | Held |
 | A valid request fails only as the manual says | The reason of each failure | **Violated in two runs**, then fixed |
-| A replica serves within 30 s | The replicas' timelines | **Missed once**, see below; otherwise at most 26 s |
+| A replica serves within 30 s | The replicas' timelines | **Missed twice** by the replica with three workers (39 and 35 s, after a power loss of all); otherwise at most 26 s |
 | 80% throughput during a recovery | Not judged: the faults overlapped | |
 | The same expiry everywhere | Only the digests | Held |
 
@@ -94,7 +94,7 @@ catching up, so that nothing committed for 3 s. The manual says that requests th
    reads can succeed while no command commits, and their results counted as the drain rate of a standing backlog. Now only
    results of the waiting kind count. The client's state was not captured in the run; a unit test reproduces the refusal.
 
-The third run had the same seed and checks, met that outage twice (1.6 and 3.0 s), and passed. A violation ends the history,
+The third run was shorter, with the same seed and checks; the faults of each run were injected from outside, in a different order. It met that outage twice (1.6 and 3.0 s), and passed. A violation ends the history,
 so in the first two runs only the benchmark's audit covered the later faults, among them the split into three.
 `bench overload` was not repeated after these two changes.
 
@@ -118,4 +118,5 @@ and the new build started on their directories: sales resumed after 9.3 s, no co
 audits passed. On one machine the changelog's steps passed with SIGTERM and with SIGKILL. 0.1.0 then refused the directory,
 and its backups of 0.3 and 1.8 GB restored with the new build.
 
-**Simulator.** Seeds 7,000,001-7,008,000, 8,000,001-8,020,000 and 9,000,001-9,060,000 passed on successive builds.
+**Simulator.** Seeds 7,000,001-7,008,000, 8,000,001-8,020,000, 9,000,001-9,060,000 and 10,000,001-10,060,000 passed on
+successive builds. On one machine, `verify faults` passed with seeds 9301 and 9302, and after the last fix with 9303 and 9304.
