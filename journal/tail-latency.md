@@ -87,6 +87,12 @@ The first 1.2 s of a transfer remain slow. A response takes 100 ms to process wh
 afterwards. Not replaying the recorded profiles, a fixed number of compiler threads and more `malloc` arenas each changed
 nothing (one or two runs each).
 
+## What did not hold
+
+The 900,000/s at p99 40 ms of section 3 was one step of 14 s on a machine that had run for hours. On a new machine, three seeds
+with steps of 20 s passed no rate from 700,000/s up, with p99 of 168 to 831 ms, and Aeron failed at a rate that it had passed
+elsewhere. My guess is memory that the host had never backed. It was not tested, nor was the larger reserve for copies by itself.
+
 ## A crash found on the way
 
 The engine's window is larger while segments load, and shrank as soon as a background thread installed the last one. If
