@@ -73,7 +73,13 @@ class CheckpointFaultTests {
             fileSystem.setCapacityBytes(fileSystem.getUsedBytes() + freeBytes);
             Throwable failure = catchThrowable(() -> next.store(store));
             if (failure == null) {
-                assertThat(freeBytes).as("room for the log").isGreaterThan(2L * StoreSettings.TINY.fileBytes());
+                long writtenBytes = fileSystem.copy().files().entrySet().stream()
+                        .filter(file -> file.getKey().endsWith(".data") && !expectedFiles.contains(file.getKey()))
+                        .mapToLong(file -> file.getValue().content().length)
+                        .sum();
+                assertThat(freeBytes - writtenBytes)
+                        .as("room for the log")
+                        .isGreaterThanOrEqualTo(2L * StoreSettings.TINY.fileBytes());
                 break;
             }
             assertThat(failure).isInstanceOf(StorageException.class).hasMessageContaining("No space");
