@@ -46,3 +46,10 @@ Plain ZGC was the first guess and was wrong: it grew to 27 GB, and the first tou
 - The criteria are strict enough that an oversubscribed machine never meets them: at a load average of 60, a replica that had caught up in 15 s found no clean window in 90 s. The run now prints which criterion is unmet, and the demo uses a window of 2 s.
 - The quorum variant cannot wait for the reported instant, which is known only 10 s later. It kills at the first healthy status sample, which is never later.
 - `--backlog-rate` shortens the outage in proportion to the rate. It is off by default because fewer holds and stored results expire in a short outage, so the state is larger (2.5 GB at the restart, after a backlog offered at 500,000/s), and the survivors are judged over less time.
+
+## A checkpoint after the preload
+
+The kill came 20 s after the preload, often before any checkpoint held all of it. An "intact" disk then received 2.6 GB instead
+of 1.3 to 1.5, and rejoined in 5.3 to 8.0 s (three first cycles), and that checkpoint also fell into `latency`. A local run now
+stores a checkpoint before the load starts. This changes the measurement and not the product, so figures from before it do not
+compare directly. The first version requested it while another was running, and waited a minute for the periodic one.

@@ -84,3 +84,10 @@ of 1.8 to 1.9 s.
 
 A command's demand promotes the block around its head instead of reading the head alone. A backlog demands most heads
 at once, and 72,000 separate reads would replace 500 large ones. This was reasoned, not measured.
+
+## Room for the log
+
+With 8 GB of state on a 24 GB disk, a checkpoint took the last free bytes, the next write of the log failed, and three of five
+replicas stopped. Commands are refused earlier, but that threshold counts only heads, and this checkpoint also wrote gigabytes of
+details. A checkpoint now fails rather than leave less than two files' worth of space. That run was not repeated; a unit test
+covers the reserve. Its first assertion passed without the reserve too, and was replaced.
