@@ -15,16 +15,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * Sends one replica three linearizable reads each millisecond, on its own thread: of a uniformly random departure, of a
+ * Sends one replica three linearizable reads in each period, on its own thread: of a uniformly random departure, of a
  * uniformly random booking, and of a booking that was acknowledged 100 ms ago. A wrong answer is a violation.
  */
 final class ReadProber implements AutoCloseable {
-    private static final long PERIOD_NANOS = EpochClock.NANOS_PER_MILLI;
-    private static final int RECENT_AGE_PERIOD_COUNT = (int) (RejoinCriteria.MAX_LAG_NANOS / PERIOD_NANOS);
+    private static final int BOOKING_READS_PER_PERIOD = 2;
+    private static final int MAX_DETAILS_BYTES_PER_MILLI = 32 * 1024;
 
     private final Workload workload;
     private final Session session;
     private final SplittableRandom random;
+    private final long periodNanos;
     private final ArrayDeque<Optional<BookingSample>> recentBookings = new ArrayDeque<>();
     private final List<CompletableFuture<Probe>> probes = new ArrayList<>(); // Guarded by this.
     private final CompletableFuture<Void> termination;
@@ -35,8 +36,15 @@ final class ReadProber implements AutoCloseable {
         this.workload = workload;
         this.session = session;
         this.random = new SplittableRandom(workload.getSettings().seed());
+        this.periodNanos = computePeriodNanos(workload.getSettings().getMeanDetailsLength());
         termination = CompletableFuture.runAsync(
                 this::run, task -> Thread.ofPlatform().name("prober").daemon().start(task));
+    }
+
+    /** Returns 1 ms, or more if the details that the probes read would otherwise saturate the connection. */
+    static long computePeriodNanos(int meanDetailsLength) {
+        int millis = Math.ceilDiv(BOOKING_READS_PER_PERIOD * meanDetailsLength, MAX_DETAILS_BYTES_PER_MILLI);
+        return Math.max(1, millis) * EpochClock.NANOS_PER_MILLI;
     }
 
     /** Returns the probes in the order of sending, up to the first one that is still in flight. */
@@ -59,7 +67,7 @@ final class ReadProber implements AutoCloseable {
     }
 
     private void run() {
-        for (long intendedNanos = EpochClock.getNanos(); !isClosed; intendedNanos += PERIOD_NANOS) {
+        for (long intendedNanos = EpochClock.getNanos(); !isClosed; intendedNanos += periodNanos) {
             EpochClock.sleepUntil(intendedNanos);
             sendProbes(intendedNanos);
         }
@@ -70,7 +78,7 @@ final class ReadProber implements AutoCloseable {
         send(query, intendedNanos, false, result -> workload.checkAvailability(query, result));
         BookingSample.drawRandom(workload, random).ifPresent(sample -> readBooking(sample, intendedNanos, false));
         recentBookings.add(BookingSample.drawLatest(workload, random));
-        if (recentBookings.size() > RECENT_AGE_PERIOD_COUNT) {
+        if (recentBookings.size() > RejoinCriteria.MAX_LAG_NANOS / periodNanos) {
             recentBookings.remove().ifPresent(sample -> readBooking(sample, intendedNanos, true));
         }
     }
