@@ -13,6 +13,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -31,7 +32,7 @@ final class CommandPipeline {
     private final LatencyMonitor latencyMonitor;
     private final CommandBatch.Builder builder = new CommandBatch.Builder();
     private final ArrayDeque<RequestBatch> unsent = new ArrayDeque<>();
-    private final Map<Long, Payload> uncommittedBySequence = new LinkedHashMap<>();
+    private final SequencedMap<Long, Payload> uncommittedBySequence = new LinkedHashMap<>();
     private final ArrayDeque<RequestGroup> executing = new ArrayDeque<>();
     private long lastSequence;
 
@@ -92,6 +93,12 @@ final class CommandPipeline {
             }
         }
         executing.removeIf(RequestGroup::isAnswered);
+    }
+
+    /** Returns how long the oldest uncommitted payload has waited, or 0 if there is none. */
+    long getUncommittedNanos(long nowNanos) {
+        Map.Entry<Long, Payload> oldest = uncommittedBySequence.firstEntry();
+        return oldest == null ? 0 : nowNanos - oldest.getValue().group.getStartNanos();
     }
 
     /** Returns the receiver of the entry's results if this replica is waiting for them. */

@@ -9,6 +9,9 @@ final class LatencyMonitor {
     private static final double FALL_WEIGHT = 0.05;
     private static final double RISE_WEIGHT = 0.004;
 
+    /** A window counts as at most this multiple of the normal latency, which therefore needs 9 s to double. */
+    private static final double MAX_COUNTED_RATIO = 2;
+
     private long windowStartNanos;
     private long totalNanos;
     private int sampleCount;
@@ -27,16 +30,18 @@ final class LatencyMonitor {
         return recentNanos;
     }
 
-    void tick(long nowNanos) {
+    /** @param uncommittedNanos how long the oldest uncommitted payload has waited, or 0 */
+    void tick(long nowNanos, long uncommittedNanos) {
         if (Math.abs(nowNanos - windowStartNanos) < WINDOW_NANOS) {
             return;
         }
-        ratio = 1;
         if (totalNanos > 0) {
             double meanNanos = (double) totalNanos / sampleCount;
-            double weight = normalNanos == 0 ? 1 : meanNanos < normalNanos ? FALL_WEIGHT : RISE_WEIGHT;
-            normalNanos += weight * (meanNanos - normalNanos);
+            updateNormalLatency(meanNanos);
             ratio = meanNanos / normalNanos;
+        } else {
+            // In a severe stall, whole windows pass without a commit.
+            ratio = normalNanos == 0 ? 1 : Math.max(1, (double) uncommittedNanos / normalNanos);
         }
         windowStartNanos = nowNanos;
         totalNanos = 0;
@@ -46,5 +51,13 @@ final class LatencyMonitor {
     /** Returns the last window's mean latency divided by the normal one, or 1 without traffic. */
     double getRatio() {
         return ratio;
+    }
+
+    private void updateNormalLatency(double meanNanos) {
+        if (normalNanos == 0) {
+            normalNanos = meanNanos;
+        }
+        double weight = meanNanos < normalNanos ? FALL_WEIGHT : RISE_WEIGHT;
+        normalNanos += weight * (Math.min(meanNanos, MAX_COUNTED_RATIO * normalNanos) - normalNanos);
     }
 }

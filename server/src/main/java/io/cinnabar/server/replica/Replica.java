@@ -262,7 +262,9 @@ public final class Replica implements RequestHandler, AutoCloseable {
         recovery.tick();
         commands.tick(nowNanos);
         reads.tick(nowNanos);
-        latencyMonitor.tick(nowNanos);
+        // Without a leader, commands may be waiting for the very recovery that a high latency would slow down.
+        latencyMonitor.tick(
+                nowNanos, raft.getLeaderId() == Raft.NO_REPLICA ? 0 : commands.getUncommittedNanos(nowNanos));
         state.tick(nowNanos, recovery.isServingTransfer());
         MemoryUsage usage = state.getEngine().getMemoryUsage();
         memoryForecast = recovery.isRecovering()
