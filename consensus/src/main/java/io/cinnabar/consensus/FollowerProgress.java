@@ -160,10 +160,21 @@ final class FollowerProgress {
 
     /** Returns the index through which this follower does not need the leader's tail. */
     long getUnneededIndex() {
-        if (!isActive() || sentIndex < log.getBaseIndex()) {
+        if (!isActive() || (sentIndex < log.getBaseIndex() && !isApproachingTail())) {
             return Long.MAX_VALUE;
         }
         return isCatchingUp ? sentIndex : matchIndex;
+    }
+
+    /**
+     * A follower stops pulling at the base index of the last heartbeat, so the base must stand still before it gets
+     * there. The bytes of the evicted entries are estimated from those of the tail.
+     */
+    private boolean isApproachingTail() {
+        long lastIndex = log.getLastIndex();
+        long tailCount = lastIndex - log.getBaseIndex();
+        long entryBytes = log.getByteCount(log.getBaseIndex(), lastIndex) / Math.max(1, tailCount);
+        return (lastIndex - sentIndex) * entryBytes <= context.settings.maxCacheBytes() / 2;
     }
 
     long getVotingMatchIndex() {

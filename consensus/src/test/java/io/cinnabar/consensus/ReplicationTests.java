@@ -161,6 +161,28 @@ class ReplicationTests {
     }
 
     @Test
+    void leaderKeepsItsTailOnlyForAPullingFollowerThatApproachesIt() {
+        TestCluster cluster = new TestCluster(3, 1, SMALL);
+        TestReplica leader = cluster.waitUntilStable();
+        TestReplica follower = cluster.getOthers(List.of(leader)).getFirst();
+        follower.isCatchingUp = true;
+        follower.isPullEnabled = false;
+        proposePayloads(cluster, leader, 200);
+        long firstCachedIndex = leader.raft.getFirstCachedIndex();
+        assertThat(leader.raft.getLastIndex() - firstCachedIndex).isLessThan(20);
+
+        follower.raft.appendCommitted(
+                leader.raft.getTerm(),
+                cluster.history.getEntries(follower.raft.getCommitIndex(), firstCachedIndex - 10));
+        cluster.run(2 * SMALL.heartbeatMillis());
+        firstCachedIndex = leader.raft.getFirstCachedIndex();
+        proposePayloads(cluster, leader, 10);
+
+        assertThat(follower.raft.isBehindLeaderTail()).isTrue();
+        assertThat(leader.raft.getFirstCachedIndex()).isEqualTo(firstCachedIndex);
+    }
+
+    @Test
     void followerThatIsCatchingUpGetsOnlyHeartbeats() {
         TestCluster cluster = new TestCluster(3);
         TestReplica leader = cluster.waitUntilStable();
@@ -249,5 +271,13 @@ class ReplicationTests {
         raft.receive(5, new AppendRequest(3, 1, 1, 1, 1, 0, 0, 0, entries));
 
         assertThat(raft.getLastIndex()).isEqualTo(2);
+    }
+
+    private static void proposePayloads(TestCluster cluster, TestReplica leader, int payloadCount) {
+        for (int count = 0; count < payloadCount; count++) {
+            assertThat(leader.raft.propose(EntryType.COMMANDS, PAYLOAD)).isNotEqualTo(Raft.REFUSED);
+            cluster.step();
+        }
+        cluster.runUntil(() -> leader.appliedIndex == leader.raft.getLastIndex());
     }
 }

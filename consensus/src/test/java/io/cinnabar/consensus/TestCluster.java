@@ -225,7 +225,7 @@ final class TestCluster {
     private void pullIfBehind(TestReplica replica) {
         Raft raft = replica.raft;
         raft.setCatchingUp(replica.isCatchingUp || raft.isBehindLeaderTail());
-        if (!raft.isBehindLeaderTail() || random.nextInt(4) != 0) {
+        if (!raft.isBehindLeaderTail() || !replica.isPullEnabled || random.nextInt(4) != 0) {
             return;
         }
         List<TestReplica> sources = getReachablePeers(replica).stream()

@@ -23,6 +23,7 @@ final class TestReplica implements RaftOutput {
     int syncMillis = 1;
     boolean isPaused;
     boolean isCatchingUp;
+    boolean isPullEnabled = true;
 
     private final TestCluster cluster;
     private final ArrayDeque<Write> logWrites = new ArrayDeque<>();

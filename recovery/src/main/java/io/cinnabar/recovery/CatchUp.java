@@ -31,6 +31,8 @@ final class CatchUp implements Transfer.Listener {
 
     /** After this many consecutive failed transfers, a possible replay is preferred whatever it costs. */
     private static final int MAX_TRANSFER_FAILURES = 2;
+    /** The backlog, in chunks, that a replay leaves to the leader. */
+    private static final int MAX_HANDOVER_CHUNKS = 8;
 
     private final RecoveryContext context;
     private final RecoveryHost host;
@@ -58,6 +60,7 @@ final class CatchUp implements Transfer.Listener {
     private long earliestPlanNanos;
     private long lastLeaderNanos;
     private long routeStartNanos;
+    private long lastOutOfReachNanos;
     private @Nullable Gap routeGap;
     private double entryBytes;
     private long expectedStateBytes;
@@ -279,6 +282,7 @@ final class CatchUp implements Transfer.Listener {
         host.setCatchingUp(true);
         isReplayStalled = false;
         routeStartNanos = context.getNanos();
+        lastOutOfReachNanos = routeStartNanos;
         routeGap = gap;
         expectedStateBytes = gap.stateBytes();
         entryBytes = sources.estimateEntryBytes(host.getCommitIndex() + 1);
@@ -330,7 +334,10 @@ final class CatchUp implements Transfer.Listener {
         boolean isWithinReach =
                 host.getLeaderId() == RecoveryHost.NO_LEADER ? !isPeerAhead() : !host.isBehindLeaderTail();
         long nextIndex = activePuller.getNextIndex();
-        if (isWithinReach && !activePuller.hasUnappendedEntries()) {
+        if (!isWithinReach) {
+            lastOutOfReachNanos = context.getNanos();
+        }
+        if (isWithinReach && !activePuller.hasUnappendedEntries() && isHandoverDue(activePuller)) {
             if (routeGap != null) {
                 planner.recordReplay(routeGap, context.getNanos() - routeStartNanos);
             }
@@ -339,6 +346,16 @@ final class CatchUp implements Transfer.Listener {
         } else if (nextIndex <= sources.getHighestCommitIndex() && !sources.hasEntry(nextIndex)) {
             startPlanning(0);
         }
+    }
+
+    /**
+     * Heartbeats queue behind the pulled log, so the tail that they report may have moved on. All peers together are also
+     * faster than the leader. The timeout ends a replay whose round trip alone keeps it further behind.
+     */
+    private boolean isHandoverDue(LogPuller activePuller) {
+        RecoverySettings settings = context.settings();
+        return activePuller.estimateMissingBytes() <= (long) MAX_HANDOVER_CHUNKS * settings.chunkBytes()
+                || context.getNanos() - lastOutOfReachNanos > settings.planTimeoutNanos();
     }
 
     private void startFollowing() {

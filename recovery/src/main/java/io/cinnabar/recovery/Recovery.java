@@ -180,6 +180,11 @@ public final class Recovery implements AutoCloseable {
         return server.getRetainIndex() != Long.MAX_VALUE;
     }
 
+    /** Returns whether the peer is planning or pulling now, so that the leader sends it no entries. */
+    public boolean isPeerCatchingUp(int peerId) {
+        return server.isPeerCatchingUp(peerId);
+    }
+
     /** Returns the size of the state that a recovery ends with: the peers' if known, or else the local checkpoint's. */
     public long getExpectedStateBytes() {
         return catchUp.getExpectedStateBytes();

@@ -232,6 +232,36 @@ class RecoveryTests {
     }
 
     @Test
+    void replayContinuesPastTheStartOfALongTail() {
+        missEntries(13, RouteChoice.REPLAY, 3000);
+        cluster.leaderTailLength = 2900;
+        limitLinks(1000);
+        long missedBytes = cluster.entries.reversed().stream()
+                .limit(3000)
+                .mapToLong(entry -> entry.getEncodedLength())
+                .sum();
+
+        subject.start();
+        cluster.verifyConvergence();
+
+        assertThat(subject.recovery.getStatus().getBytesReceived()).isGreaterThan(missedBytes * 9 / 10);
+    }
+
+    @Test
+    void peersReportACatchUpOnlyWhileItRuns() {
+        missEntries(13, RouteChoice.TRANSFER, 300);
+        limitLinks(10);
+        restartUnderLoad();
+        cluster.runUntil(() -> subject.engine != null);
+        Recovery source = cluster.get(2).recovery;
+        assertThat(source.isPeerCatchingUp(5)).isTrue();
+
+        cluster.runUntil(() -> !subject.isRecovering());
+        cluster.runFor(250);
+        assertThat(source.isPeerCatchingUp(5)).isFalse();
+    }
+
+    @Test
     void lostLeasesRestartTheTransferAtANewerIndex() {
         missEntries(13, RouteChoice.TRANSFER, 300);
         limitLinks(10);

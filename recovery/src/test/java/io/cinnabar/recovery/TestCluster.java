@@ -27,6 +27,8 @@ final class TestCluster implements AutoCloseable {
     private static final int CHUNK_BYTES = 1024;
     private static final int TIMEOUT_MILLIS = 90_000;
 
+    int leaderTailLength = TAIL_LENGTH;
+
     final Random random;
     final RecoverySettings settings;
     final List<LogEntry> entries = new ArrayList<>();

@@ -205,7 +205,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
 
     @Override
     public boolean isBehindLeaderTail() {
-        return getLeaderCommitIndex() - commitIndex > TestCluster.TAIL_LENGTH;
+        return getLeaderCommitIndex() - commitIndex > cluster.leaderTailLength;
     }
 
     @Override

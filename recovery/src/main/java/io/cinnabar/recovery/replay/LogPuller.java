@@ -79,6 +79,11 @@ public final class LogPuller implements Fetch.Supplier {
         return nextOrderedIndex;
     }
 
+    /** Estimates the bytes that the peers are known to have committed, and that have not arrived. */
+    public long estimateMissingBytes() {
+        return (long) (entryBytes * (double) Math.max(0, sources.getHighestCommitIndex() + 1 - nextOrderedIndex));
+    }
+
     /** Appends the entries that have arrived, as far as the log has room. */
     public void appendEntries() {
         RecoveryHost host = context.host();

@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class FetchServer {
     private static final Logger LOGGER = LoggerFactory.getLogger(FetchServer.class);
+    private static final int MAX_PROBE_AGE_INTERVALS = 2;
 
     private final RecoveryContext context;
     private final Log log;
@@ -64,6 +65,14 @@ public final class FetchServer {
     /** Keeps the log from {@code firstIndex} on, until the peer falls silent. */
     public void leaseLog(int peerId, long firstIndex) {
         logLeasesByPeerId.put(peerId, new LogLease(firstIndex, context.getNanos()));
+    }
+
+    /** A peer that catches up renews its lease on every replica at each probe interval. */
+    public boolean isPeerCatchingUp(int peerId) {
+        LogLease lease = logLeasesByPeerId.get(peerId);
+        return lease != null
+                && context.getNanos() - lease.renewalNanos()
+                        <= MAX_PROBE_AGE_INTERVALS * context.settings().probeIntervalNanos();
     }
 
     /** Returns the first entry that a recovering peer needs, or {@code Long.MAX_VALUE}. */

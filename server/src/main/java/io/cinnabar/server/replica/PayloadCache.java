@@ -1,6 +1,5 @@
 package io.cinnabar.server.replica;
 
-import io.cinnabar.engine.CommandBatch;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -15,13 +14,7 @@ final class PayloadCache {
     /** Shorter than any payload, so the length tells a reference from a payload. */
     private static final int REFERENCE_BYTES = 2 * Long.BYTES;
 
-    private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    private record PayloadId(long origin, long sequence) {
-        PayloadId(byte[] payloadOrReference) {
-            this(CommandBatch.getOrigin(payloadOrReference), CommandBatch.getSequence(payloadOrReference));
-        }
-    }
+    static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private record CachedPayload(byte[] bytes, long addedNanos) {}
 

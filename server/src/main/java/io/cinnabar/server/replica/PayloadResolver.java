@@ -41,6 +41,7 @@ final class PayloadResolver {
     }
 
     private final PayloadCache cache;
+    private final PayloadRecipients recipients = new PayloadRecipients();
     private final PeerTransport transport;
     private final ObjIntConsumer<AppendRequest> receiver;
 
@@ -57,7 +58,16 @@ final class PayloadResolver {
         this.receiver = receiver;
     }
 
-    /** Accepts a payload that every replica has been sent, or that this one asked for. */
+    PayloadRecipients getRecipients() {
+        return recipients;
+    }
+
+    /** Accepts a payload that its origin has sent to every recipient. */
+    void addSharedPayload(byte[] payload) {
+        recipients.recordSharedPayload(new PayloadId(payload));
+        addPayload(payload);
+    }
+
     void addPayload(byte[] payload) {
         cache.add(payload);
         deliverResolvedRequests();
@@ -77,11 +87,13 @@ final class PayloadResolver {
         }
     }
 
-    /** Returns the leader's request with references in place of the payloads that the followers have been sent. */
-    AppendRequest insertReferences(AppendRequest request) {
+    /** Returns the leader's request with references in place of the payloads that the follower has been sent. */
+    AppendRequest insertReferences(int followerId, AppendRequest request) {
         return replacePayloads(
                 request,
-                payload -> cache.findPayload(payload) == null ? payload : PayloadCache.createReference(payload));
+                payload -> recipients.hasPayload(followerId, new PayloadId(payload))
+                        ? PayloadCache.createReference(payload)
+                        : payload);
     }
 
     void receive(int peerId, AppendRequest request) {
@@ -107,6 +119,7 @@ final class PayloadResolver {
         long fetchDelayNanos = Math.clamp(commitLatencyNanos, FETCH_DELAY_NANOS, MAX_FETCH_DELAY_NANOS);
         nowNanos = newNowNanos;
         cache.tick(nowNanos);
+        recipients.tick(nowNanos);
         while (!waiting.isEmpty() && nowNanos - waiting.getFirst().arrivalNanos > TIMEOUT_NANOS) {
             waiting.remove();
             deliverResolvedRequests();

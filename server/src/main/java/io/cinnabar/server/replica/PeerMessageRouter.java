@@ -31,6 +31,7 @@ record PeerMessageRouter(
     @Override
     public void onConnected(int peerId) {
         core.execute(() -> {
+            raftEffects.getPayloadResolver().getRecipients().onPeerConnected(peerId);
             raftEffects.getRaft().onPeerConnected(peerId);
             recovery.onPeerConnected(peerId);
             connectionListener.accept(peerId);

@@ -77,9 +77,11 @@ final class ProposalRouter {
                 .writeInt(payload.length)
                 .finish();
         if (isShared) {
-            payloads.addPayload(payload);
+            payloads.addSharedPayload(payload);
             for (int peerId = 1; peerId <= replicaCount; peerId++) {
-                if (peerId != replicaId && peerId != leaderId) {
+                if (peerId != replicaId
+                        && peerId != leaderId
+                        && payloads.getRecipients().isRecipient(peerId)) {
                     transport.sendControlParts(peerId, header, payload);
                 }
             }
@@ -104,7 +106,7 @@ final class ProposalRouter {
         }
         return () -> {
             if (isShared && type == EntryType.COMMANDS) {
-                payloads.addPayload(payload);
+                payloads.addSharedPayload(payload);
             }
             resetOnNewTerm();
             if (senderTerm == term && number > lastNumberByIncarnation.getOrDefault(senderIncarnation, 0L)) {

@@ -43,7 +43,7 @@ final class RaftEffects implements RaftOutput {
                 this,
                 environment.incarnation());
         payloads = new PayloadResolver(
-                2L * settings.raft().maxPendingBytes(),
+                settings.raft().maxCacheBytes(),
                 environment.transport(),
                 (request, peerId) -> raft.receive(peerId, request));
     }
@@ -98,7 +98,7 @@ final class RaftEffects implements RaftOutput {
 
     @Override
     public void send(int to, RaftMessage message) {
-        RaftMessage sent = message instanceof AppendRequest request ? payloads.insertReferences(request) : message;
+        RaftMessage sent = message instanceof AppendRequest request ? payloads.insertReferences(to, request) : message;
         environment
                 .transport()
                 .sendControlParts(

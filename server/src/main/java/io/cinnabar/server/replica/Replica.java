@@ -260,6 +260,10 @@ public final class Replica implements RequestHandler, AutoCloseable {
         isLeader = raft.getRole() == Role.LEADER;
         raftEffects.getPayloadResolver().tick(nowNanos, latencyMonitor.getRecentNanos());
         recovery.tick();
+        for (int peerId = 1; peerId <= environment.getReplicaCount(); peerId++) {
+            // A peer that pulls the log would receive each payload twice.
+            raftEffects.getPayloadResolver().getRecipients().setRecipient(peerId, !recovery.isPeerCatchingUp(peerId));
+        }
         commands.tick(nowNanos);
         reads.tick(nowNanos);
         // Without a leader, commands may be waiting for the very recovery that a high latency would slow down.

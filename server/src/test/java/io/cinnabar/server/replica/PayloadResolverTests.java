@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class PayloadResolverTests implements PeerTransport {
     private static final int LEADER_ID = 1;
+    private static final int FOLLOWER_ID = 3;
     private static final int MAX_CACHE_BYTES = 3 * CommandBatch.HEADER_BYTES;
 
     private final List<byte[]> deliveredPayloads = new ArrayList<>();
@@ -24,22 +25,51 @@ class PayloadResolverTests implements PeerTransport {
             (request, _) -> request.entries().forEach(entry -> deliveredPayloads.add(entry.payload())));
 
     @Test
-    void leaderSendsReferencesOnlyForSharedPayloadsThatAreNotDispatched() {
-        leader.addPayload(createPayload(1));
-        leader.addPayload(createPayload(2));
+    void leaderSendsReferencesForSharedPayloadsAlsoAfterTheirDispatch() {
+        leader.addSharedPayload(createPayload(1));
+        leader.addSharedPayload(createPayload(2));
         leader.onDispatched(createRequest(2).entries().getFirst());
 
         assertThat(getSentLength(1)).isLessThan(CommandBatch.HEADER_BYTES);
-        assertThat(getSentLength(2)).isEqualTo(CommandBatch.HEADER_BYTES);
+        assertThat(getSentLength(2)).isLessThan(CommandBatch.HEADER_BYTES);
         assertThat(getSentLength(3)).isEqualTo(CommandBatch.HEADER_BYTES);
     }
 
     @Test
-    void cacheEvictsItsOldestPayloadAtTheByteLimit() {
-        List.of(1, 2, 3, 4).forEach(index -> leader.addPayload(createPayload(index)));
+    void leaderSendsAPayloadThatTheFollowerIsAboutToDrop() {
+        leader.addSharedPayload(createPayload(1));
+        leader.tick(PayloadRecipients.MAX_AGE_NANOS + 1, 0);
 
         assertThat(getSentLength(1)).isEqualTo(CommandBatch.HEADER_BYTES);
-        assertThat(getSentLength(2)).isLessThan(CommandBatch.HEADER_BYTES);
+    }
+
+    @Test
+    void leaderSendsThePayloadsThatWereSharedWithoutTheFollower() {
+        leader.addSharedPayload(createPayload(1));
+        leader.getRecipients().onPeerConnected(FOLLOWER_ID);
+        assertThat(getSentLength(1)).isEqualTo(CommandBatch.HEADER_BYTES);
+
+        leader.getRecipients().setRecipient(FOLLOWER_ID, false);
+        leader.tick(PayloadRecipients.RESUME_DELAY_NANOS, 0);
+        leader.addSharedPayload(createPayload(2));
+        leader.getRecipients().setRecipient(FOLLOWER_ID, true);
+        leader.addSharedPayload(createPayload(3));
+        leader.tick(2 * PayloadRecipients.RESUME_DELAY_NANOS, 0);
+        leader.addSharedPayload(createPayload(4));
+        leader.getRecipients().setRecipient(FOLLOWER_ID, true);
+
+        assertThat(getSentLength(2)).isEqualTo(CommandBatch.HEADER_BYTES);
+        assertThat(getSentLength(3)).isEqualTo(CommandBatch.HEADER_BYTES);
+        assertThat(getSentLength(4)).isLessThan(CommandBatch.HEADER_BYTES);
+    }
+
+    @Test
+    void cacheEvictsItsOldestPayloadAtTheByteLimit() {
+        List.of(1, 2, 3, 4).forEach(index -> follower.addSharedPayload(createPayload(index)));
+        receiveReference(2);
+        receiveReference(1);
+
+        assertThat(deliveredPayloads).containsExactly(createPayload(2));
     }
 
     @Test
@@ -109,7 +139,7 @@ class PayloadResolverTests implements PeerTransport {
     }
 
     private int getSentLength(int index) {
-        return leader.insertReferences(createRequest(index))
+        return leader.insertReferences(FOLLOWER_ID, createRequest(index))
                 .entries()
                 .getFirst()
                 .payload()
@@ -117,8 +147,8 @@ class PayloadResolverTests implements PeerTransport {
     }
 
     private void receiveReference(int index) {
-        leader.addPayload(createPayload(index));
-        follower.receive(LEADER_ID, leader.insertReferences(createRequest(index)));
+        leader.addSharedPayload(createPayload(index));
+        follower.receive(LEADER_ID, leader.insertReferences(FOLLOWER_ID, createRequest(index)));
     }
 
     private static AppendRequest createRequest(int index) {
