@@ -7,13 +7,15 @@ import io.cinnabar.storage.file.FileSystem;
  *
  * @param minFileBytes the size of new files while the log is small; later they are as large as the whole log
  * @param maxFileBytes the largest size of a new file; while no spare file is ready, the last file is extended
- *     up to twice this size
+ *     up to four times this size
  * @param retentionBytes the size up to which entries below the checkpoint are kept for peers
  */
 public record LogSettings(int minFileBytes, int maxFileBytes, long retentionBytes) {
     public static final int SMALLEST_FILE_BYTES = 2 * FileSystem.BLOCK_BYTES;
     public static final int LARGEST_FILE_BYTES = 64 << 20;
     public static final LogSettings DEFAULT = forRetention(4L << 30);
+
+    static final int MAX_EXTENSION_FACTOR = 4;
 
     private static final int DEFAULT_MIN_FILE_BYTES = 512 << 10;
     private static final int FILES_PER_RETENTION = 64;
@@ -35,6 +37,6 @@ public record LogSettings(int minFileBytes, int maxFileBytes, long retentionByte
     }
 
     int getMaxExtendedFileBytes() {
-        return 2 * maxFileBytes;
+        return MAX_EXTENSION_FACTOR * maxFileBytes;
     }
 }

@@ -62,7 +62,7 @@ final class LogWriter {
         int completedCount = switch (queue.peek()) {
             case null -> 0;
             case Barrier _ -> 1;
-            case BeginFile begin -> tryBeginFile(begin.firstIndex(), begin.resetTerm()) ? 1 : 0;
+            case BeginFile begin -> tryBeginFile(begin.firstIndex(), begin.resetTerm()) ? 1 : waitForSpareFile();
             case AppendEntry append -> appendEntries(append);
         };
         if (completedCount == 0) {
@@ -87,7 +87,6 @@ final class LogWriter {
     private boolean tryBeginFile(long firstIndex, long resetTerm) {
         LogFile file = files.getNextSpareFile();
         if (file == null) {
-            spareFileProvider.scheduleUnpaced();
             return false;
         }
         LogFile previousFile = files.getLastUsedFile();
@@ -103,21 +102,30 @@ final class LogWriter {
         return true;
     }
 
+    /** Returns 0 completed operations. The provider schedules this writer again. */
+    private int waitForSpareFile() {
+        spareFileProvider.scheduleUnpaced();
+        return 0;
+    }
+
     /** Returns the number of entries written, or 0 if they have to wait for a spare file. */
     private int appendEntries(AppendEntry first) {
         LogFile file = getLastFile();
         int requiredSectors = countSectors(first.entry().getEncodedLength());
         int limitSector = file.getSectorCount();
         boolean hasEntries = file.getEndSector() > LogFile.FIRST_DATA_SECTOR;
-        if (hasEntries
-                && (file.isDamaged() || files.isExpired(file) || file.getEndSector() + requiredSectors > limitSector)) {
+        boolean isReplacementDue = file.isDamaged() || files.isExpired(file);
+        if (hasEntries && (isReplacementDue || file.getEndSector() + requiredSectors > limitSector)) {
             if (tryBeginFile(first.entry().index(), LogFileHeader.NO_RESET)) {
                 return appendEntries(first);
             }
             // Extending the file is slower than overwriting a spare, but faster than waiting for one.
             limitSector = Math.max(limitSector, settings.getMaxExtendedFileBytes() / SECTOR_BYTES);
             if (file.getEndSector() + requiredSectors > limitSector) {
-                return 0;
+                return waitForSpareFile();
+            }
+            if (isReplacementDue) {
+                spareFileProvider.scheduleUnpaced();
             }
         }
         int maxSectors = Math.clamp(limitSector - file.getEndSector(), 0, Sectors.MAX_PER_WRITE);

@@ -10,8 +10,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates, recycles and deletes log files off the append path, in short steps of one {@link SerialTask}. */
 final class SpareFileProvider implements AutoCloseable {
-    /** A paced fill advances this many times as fast as the log, so it ends long before the file is needed. */
-    private static final int FILL_SPEEDUP = 3;
+    /** A paced fill advances this many times as fast as the log. A faster one saturates a busy disk in bursts. */
+    private static final double FILL_SPEEDUP = 1.25;
+
+    /**
+     * A fill doubles the bytes written, so that a sync need not change the file's length. That pays only for small
+     * writes. Larger ones let the fill fall behind, and extend the last file meanwhile.
+     */
+    private static final int MAX_SMALL_WRITE_SECTORS = (48 << 10) / FileSystem.SECTOR_BYTES;
+
+    /** A fill at this speed still ends before the last file reaches its limit. */
+    private static final double SLOW_FILL_SPEEDUP = FILL_SPEEDUP / LogSettings.MAX_EXTENSION_FACTOR;
 
     private static final long UNLIMITED_CREDIT = Long.MAX_VALUE / 2;
 
@@ -68,7 +77,8 @@ final class SpareFileProvider implements AutoCloseable {
     }
 
     void onSectorsWritten(int sectorCount) {
-        long addedSectors = (long) FILL_SPEEDUP * sectorCount;
+        double speedup = sectorCount <= MAX_SMALL_WRITE_SECTORS ? FILL_SPEEDUP : SLOW_FILL_SPEEDUP;
+        long addedSectors = (long) Math.ceil(speedup * sectorCount);
         long previousSectors = creditSectors.getAndAdd(addedSectors);
         if (previousSectors <= 0 && previousSectors + addedSectors > 0) {
             task.schedule();

@@ -63,7 +63,7 @@ class LogTests {
         large.appendEach(createEntries(1, 4, 1, fileBytes / 64));
         long initialBytes = large.fileSystem.open(NewLogFile.TEMPORARY_NAME).getSize();
 
-        large.append(createEntries(5, 8, 1, fileBytes / 64), 4);
+        large.append(createEntries(5, 20, 1, fileBytes / 64), 4);
         large.runTasks();
         assertThat(large.fileSystem.open(NewLogFile.TEMPORARY_NAME).getSize())
                 .isBetween(initialBytes + 1, fileBytes / 2L);
@@ -71,6 +71,24 @@ class LogTests {
         large.append(createEntries(6, 6, 2, 10), 4);
         large.runTasks();
         assertThat(large.syncedSequence).isEqualTo(6);
+    }
+
+    @Test
+    void largeWritesExtendFilesAndSmallWritesFindThemFilled() {
+        int fileBytes = 16 * FileSystem.BACKGROUND_WRITE_BYTES;
+
+        assertThat(measureLargestFileBytes(fileBytes, 16 << 10)).isEqualTo(fileBytes);
+        assertThat(measureLargestFileBytes(fileBytes, 128 << 10)).isStrictlyBetween(2L * fileBytes, 7L * fileBytes / 2);
+    }
+
+    private static long measureLargestFileBytes(int fileBytes, int entryBytes) {
+        LogFixture large = new LogFixture(1, new LogSettings(fileBytes, fileBytes, 64L * fileBytes));
+        large.openAndStart(LogPoint.ORIGIN);
+        large.appendEach(createEntries(1, 8 * fileBytes / entryBytes, 1, entryBytes));
+        return large.fileSystem.listFiles().stream()
+                .mapToLong(name -> large.fileSystem.open(name).getSize())
+                .max()
+                .orElseThrow();
     }
 
     @Test
