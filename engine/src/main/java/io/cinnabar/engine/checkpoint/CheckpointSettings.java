@@ -10,6 +10,8 @@ import java.time.Duration;
  * @param startDelay the wait before a checkpoint that is not urgent
  * @param maxDuration a checkpoint is urgent while it would otherwise take longer
  * @param maxRetainedPercent a checkpoint is urgent while its snapshot's copies exceed this share of the state
+ * @param copyBurstDuration the first part of a checkpoint, in which copies do not make it urgent, because the workers
+ *     that make them need the processors
  * @param urgentWriteTaskCount the concurrent tasks of a checkpoint that is expedited or overdue; any other has one
  * @param headTaskCount the concurrent tasks that load heads
  * @param detailsTaskCount the concurrent tasks that load details in the background
@@ -21,6 +23,7 @@ public record CheckpointSettings(
         Duration startDelay,
         Duration maxDuration,
         int maxRetainedPercent,
+        Duration copyBurstDuration,
         int urgentWriteTaskCount,
         int headTaskCount,
         int detailsTaskCount,
@@ -32,6 +35,7 @@ public record CheckpointSettings(
             /* startDelay= */ Duration.ZERO,
             /* maxDuration= */ Duration.ofSeconds(30),
             /* maxRetainedPercent= */ 20,
+            /* copyBurstDuration= */ Duration.ofMillis(1500),
             /* urgentWriteTaskCount= */ 2,
             /* headTaskCount= */ 8,
             /* detailsTaskCount= */ 4,
@@ -45,6 +49,7 @@ public record CheckpointSettings(
             /* startDelay= */ Duration.ZERO,
             /* maxDuration= */ Duration.ofMillis(200),
             /* maxRetainedPercent= */ 15,
+            /* copyBurstDuration= */ Duration.ofMillis(10),
             /* urgentWriteTaskCount= */ 2,
             /* headTaskCount= */ 3,
             /* detailsTaskCount= */ 2,
@@ -73,6 +78,7 @@ public record CheckpointSettings(
                 Duration.ofNanos(maxDuration.toNanos() / STAGGER_DIVISOR * (replicaId - 1L)),
                 maxDuration,
                 maxRetainedPercent,
+                copyBurstDuration,
                 urgentWriteTaskCount,
                 headTaskCount,
                 detailsTaskCount,

@@ -211,9 +211,10 @@ public final class Checkpointer {
             }
             // Without a stored checkpoint, the bytes written so far are the only lower bound of the state's size.
             long writtenLimit = currentJob.writer().getWrittenBytes() * settings.maxRetainedPercent() / 100;
-            boolean isUrgent = snapshot.getRetainedBytes() > Math.max(maxRetainedBytes, writtenLimit)
-                    || currentJob.nextKeyIndex().get() < elapsedShare * currentJob.keys().length - 1;
-            return isUrgent ? 1 : 0;
+            boolean isMemoryHigh = snapshot.getRetainedBytes() > Math.max(maxRetainedBytes, writtenLimit)
+                    && nowNanos - preparedNanos >= settings.copyBurstDuration().toNanos();
+            boolean isLate = currentJob.nextKeyIndex().get() < elapsedShare * currentJob.keys().length - 1;
+            return isMemoryHigh || isLate ? 1 : 0;
         }
 
         private long getWritingNanos() {

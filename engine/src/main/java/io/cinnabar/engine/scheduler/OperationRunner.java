@@ -153,10 +153,9 @@ final class OperationRunner {
         }
         context.begin(batch.segmentsById, batch.logTime, RequestContext.toGeneration(batch.entryIndex, 0), true);
         context.declare(segment.getKey(), batch.getSegmentId(access), Envelope.ALL_PARTS);
-        if (batch.snapshotEpoch != SnapshotRegistry.NO_EPOCH) {
-            // Most sweeps change nothing, and so need no copy.
-            context.setFirstWriteListener(() -> preserve(batch, access));
-        }
+        // Most sweeps change nothing, and so need no copy. The listener is set without a snapshot too, or its first use
+        // would deoptimize every method that writes.
+        context.setFirstWriteListener(() -> preserve(batch, access));
         stateMachine.sweep(context);
     }
 

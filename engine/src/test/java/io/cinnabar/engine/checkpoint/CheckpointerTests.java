@@ -180,6 +180,23 @@ class CheckpointerTests {
         }
     }
 
+    @Test
+    void retainedCopiesDoNotOverrideThePacingDuringTheCopyBurst() {
+        startWithCheckpoint(CheckpointSettings.TINY).close();
+        CheckpointSettings settings = createSettings(1, 1000, 1000, 1, Duration.ofSeconds(5));
+        try (SimulatedReplica replica = SimulatedReplica.start(fileSystem, settings, 1)) {
+            long limitBytes = fileSystem.getUsedBytes() / 100;
+            Snapshot snapshot = replica.engine.openSnapshot();
+            replica.checkpointer.start(snapshot);
+            replica.dispatchThrough(HISTORY, ENTRY_COUNT);
+            replica.runTicks(100);
+            assertThat(snapshot.getRetainedBytes()).isGreaterThan(limitBytes);
+
+            replica.runTicks(5_000);
+            assertThat(snapshot.getRetainedBytes()).isLessThanOrEqualTo(limitBytes);
+        }
+    }
+
     private SimulatedReplica startWithCheckpoint(CheckpointSettings settings) {
         SimulatedReplica replica = SimulatedReplica.start(fileSystem, settings, 1);
         replica.dispatchThrough(HISTORY, 40);
@@ -216,12 +233,22 @@ class CheckpointerTests {
 
     private static CheckpointSettings createSettings(
             long bytesPerSecond, int startDelaySeconds, int maxDurationSeconds, int maxRetainedPercent) {
+        return createSettings(bytesPerSecond, startDelaySeconds, maxDurationSeconds, maxRetainedPercent, Duration.ZERO);
+    }
+
+    private static CheckpointSettings createSettings(
+            long bytesPerSecond,
+            int startDelaySeconds,
+            int maxDurationSeconds,
+            int maxRetainedPercent,
+            Duration copyBurstDuration) {
         return new CheckpointSettings(
                 2048,
                 bytesPerSecond,
                 Duration.ofSeconds(startDelaySeconds),
                 Duration.ofSeconds(maxDurationSeconds),
                 maxRetainedPercent,
+                copyBurstDuration,
                 2,
                 2,
                 2,
