@@ -3,7 +3,6 @@ package io.cinnabar.server.replica;
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.consensus.Role;
 import io.cinnabar.engine.Engine;
-import io.cinnabar.engine.segment.MemoryUsage;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.admin.AdminRequest;
@@ -46,19 +45,13 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private final ReadPipeline reads;
     private final RequestPath requests;
     private final StateHolder state;
-    private final MemoryForecaster forecaster = new MemoryForecaster();
-    private final MarkerScheduler markers;
-    private final DiskMonitor disk;
-    private final PurgeScheduler purges;
-    private final MemoryMonitor memory;
+    private final Maintenance maintenance;
     private final Recovery recovery;
     private final long startMillis;
     private final AtomicBoolean isTickQueued = new AtomicBoolean();
-    private volatile MemoryLimit memoryLimit = MemoryLimit.NONE;
     private volatile long logTime;
     private volatile boolean isIdle;
     private volatile boolean isPeerRecovering;
-    private volatile MemoryForecast memoryForecast = MemoryForecast.INITIAL;
     private volatile boolean isLeader;
     private long lastCommandLogTime;
     private int repairCount;
@@ -84,12 +77,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         commands = new CommandPipeline(environment.incarnation(), settings.requests(), proposals, latencyMonitor);
         requests = new RequestPath(commands, reads, core, environment.nanoClock());
         state = new StateHolder(environment, settings, storage.checkpoints(), core, observer, this::repairState);
-        markers = new MarkerScheduler(
-                settings.maintenance(), settings.log().retentionBytes(), proposals, this::getHeadBytes);
-        disk = new DiskMonitor(
-                environment, settings, storage, core, () -> proposals.propose(EntryType.CHECKPOINT, NO_PAYLOAD));
-        purges = new PurgeScheduler(environment, settings.maintenance().purgeMillis(), storage, core, observer);
-        memory = new MemoryMonitor(environment.getReplicaId(), environment.getReplicaCount(), environment.transport());
+        maintenance = new Maintenance(environment, settings, storage, state, proposals, core, observer);
         recovery = new Recovery(
                 new RecoveryContext(
                         environment.getReplicaId(),
@@ -145,7 +133,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 recovery,
                 proposals,
                 state.getDigestMonitor(),
-                memory,
+                maintenance.getMemoryMonitor(),
                 peerId -> {
                     if (peerId == raft.getLeaderId()) {
                         commands.resendAll(environment.getNanos());
@@ -195,10 +183,10 @@ public final class Replica implements RequestHandler, AutoCloseable {
                     leadership.getLeaderChangeCount(),
                     engine.isStarted() ? engine.getDispatchedPoint().position() - status.position() : 0,
                     storage.checkpoints().getPoint().logTime(),
-                    disk.getFreeBytes(),
+                    maintenance.getDiskMonitor().getFreeBytes(),
                     engine.getMemoryUsage(),
-                    memoryLimit,
-                    memory.getPressure(),
+                    maintenance.getMemoryLimit(),
+                    maintenance.getMemoryMonitor().getPressure(),
                     raftEffects.getSyncDurations(),
                     engine.getHotSegments(ReplicaDiagnostics.MAX_HOT_SEGMENT_COUNT),
                     engine.isStarted()
@@ -214,11 +202,11 @@ public final class Replica implements RequestHandler, AutoCloseable {
 
     @Override
     public MemoryPressure getMemoryPressure() {
-        return memory.getPressure();
+        return maintenance.getMemoryMonitor().getPressure();
     }
 
     public void setMemoryLimit(MemoryLimit limit) {
-        memoryLimit = limit;
+        maintenance.setMemoryLimit(limit);
     }
 
     @Override
@@ -237,7 +225,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     }
 
     public MemoryForecast getMemoryForecast() {
-        return memoryForecast;
+        return maintenance.getMemoryForecast();
     }
 
     /** Refuses new requests, and runs {@code listener} once the others are answered and another replica leads. */
@@ -270,26 +258,9 @@ public final class Replica implements RequestHandler, AutoCloseable {
         latencyMonitor.tick(
                 nowNanos, raft.getLeaderId() == Raft.NO_REPLICA ? 0 : commands.getUncommittedNanos(nowNanos));
         state.tick(nowNanos, recovery.isServingTransfer());
-        MemoryUsage usage = state.getEngine().getMemoryUsage();
-        memoryForecast = recovery.isRecovering()
-                ? forecaster.forecastRecovery(usage, recovery.getExpectedStateBytes())
-                : forecaster.forecastServing(
-                        usage,
-                        state.getEngine().getSegmentCount(),
-                        state.getEngine().getAppliedPoint().position(),
-                        nowNanos);
-        memory.update(memoryLimit.computeUtilization(usage, state.getEngine().getSegmentCount()), nowNanos);
-        if (recovery.isLogDiscardable()) {
-            storage.log().discardBefore(storage.checkpoints().getPoint().index(), recovery.getRetainIndex());
-        }
+        maintenance.tick(nowNanos, logTime, recovery, raft.getRole() == Role.LEADER);
         if (!recovery.isRecovering()) {
-            disk.tick(nowNanos);
-            purges.tick(logTime, state.isCheckpointing());
-            requests.setDiskFull(disk.getFreeBytes() < settings.maintenance().minFreeBytes() + getHeadBytes());
-
-            if (raft.getRole() == Role.LEADER) {
-                markers.proposeDueMarkers(recovery.isPeerRecovering());
-            }
+            requests.setDiskFull(maintenance.isDiskFull());
         }
         isPeerRecovering = recovery.isPeerRecovering();
         isIdle = logTime - lastCommandLogTime > IDLE_AFTER_MILLIS
@@ -298,7 +269,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 && requests.getOutstandingBytes() == 0
                 && !state.isCheckpointing()
                 && !recovery.isPeerRecovering()
-                && usage.nonResidentBytes() == 0;
+                && state.getEngine().getMemoryUsage().nonResidentBytes() == 0;
         if (drainListener != null
                 && !leadership.transferLeadership(Raft.NO_REPLICA)
                 && requests.getOutstandingBytes() == 0) {
@@ -366,10 +337,6 @@ public final class Replica implements RequestHandler, AutoCloseable {
         raft.markDamaged();
     }
 
-    private long getHeadBytes() {
-        return state.getEngine().getMemoryUsage().mutableBytes();
-    }
-
     /** Core executor only; other threads use {@link #administer}. */
     public ReplicaStatus getStatus() {
         Engine engine = state.getEngine();
@@ -397,7 +364,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 state.isCheckpointing(),
                 engine.getMemoryUsage().getStateBytes(),
                 engine.getSegmentCount(),
-                repairCount + disk.getDamageCount(),
+                repairCount + maintenance.getDiskMonitor().getDamageCount(),
                 startMillis,
                 state.getDigestMonitor().getLocalDigests(),
                 recovery.getStatus());
@@ -417,7 +384,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
             }
             state.getEngine().dispatch(entry, commands.claimEntry(entry, environment.nanoClock()));
             raftEffects.getPayloadResolver().onDispatched(entry);
-            markers.onDispatched(entry);
+            maintenance.onDispatched(entry);
             if (entry.type() == EntryType.SNAPSHOT) {
                 recovery.onSnapshotMarker(entry);
             } else if (entry.type() == EntryType.CHECKPOINT

@@ -1,0 +1,106 @@
+package io.cinnabar.server.replica;
+
+import io.cinnabar.engine.Engine;
+import io.cinnabar.engine.segment.MemoryUsage;
+import io.cinnabar.recovery.Recovery;
+import io.cinnabar.storage.EntryType;
+import io.cinnabar.storage.LogEntry;
+import java.util.concurrent.Executor;
+
+/** Keeps a replica's disk and memory use within their bounds. Confined to the core thread unless stated. */
+final class Maintenance {
+    private final MaintenanceSettings settings;
+    private final ReplicaStorage storage;
+    private final StateHolder state;
+    private final MarkerScheduler markers;
+    private final DiskMonitor disk;
+    private final PurgeScheduler purges;
+    private final MemoryMonitor memory;
+    private final MemoryForecaster forecaster = new MemoryForecaster();
+    private volatile MemoryLimit memoryLimit = MemoryLimit.NONE;
+    private volatile MemoryForecast memoryForecast = MemoryForecast.INITIAL;
+
+    Maintenance(
+            ReplicaEnvironment environment,
+            ReplicaSettings replicaSettings,
+            ReplicaStorage storage,
+            StateHolder state,
+            ProposalRouter proposals,
+            Executor core,
+            ReplicaObserver observer) {
+        this.settings = replicaSettings.maintenance();
+        this.storage = storage;
+        this.state = state;
+        markers = new MarkerScheduler(settings, replicaSettings.log().retentionBytes(), proposals, this::getHeadBytes);
+        disk = new DiskMonitor(
+                environment,
+                replicaSettings,
+                storage,
+                core,
+                () -> proposals.propose(EntryType.CHECKPOINT, new byte[0]));
+        purges = new PurgeScheduler(environment, settings.purgeMillis(), storage, core, observer);
+        memory = new MemoryMonitor(environment.getReplicaId(), environment.getReplicaCount(), environment.transport());
+    }
+
+    void onDispatched(LogEntry entry) {
+        markers.onDispatched(entry);
+    }
+
+    void tick(long nowNanos, long logTime, Recovery recovery, boolean isLeader) {
+        updateMemory(nowNanos, recovery);
+        if (recovery.isLogDiscardable()) {
+            storage.log().discardBefore(storage.checkpoints().getPoint().index(), recovery.getRetainIndex());
+        }
+        if (!recovery.isRecovering()) {
+            disk.tick(nowNanos);
+            purges.tick(logTime, state.isCheckpointing());
+            if (isLeader) {
+                markers.proposeDueMarkers(recovery.isPeerRecovering());
+            }
+        }
+    }
+
+    boolean isDiskFull() {
+        return disk.getFreeBytes() < settings.minFreeBytes() + getHeadBytes();
+    }
+
+    DiskMonitor getDiskMonitor() {
+        return disk;
+    }
+
+    /** Thread-safe. */
+    MemoryMonitor getMemoryMonitor() {
+        return memory;
+    }
+
+    MemoryLimit getMemoryLimit() {
+        return memoryLimit;
+    }
+
+    /** Thread-safe. */
+    void setMemoryLimit(MemoryLimit limit) {
+        memoryLimit = limit;
+    }
+
+    /** Thread-safe. */
+    MemoryForecast getMemoryForecast() {
+        return memoryForecast;
+    }
+
+    private void updateMemory(long nowNanos, Recovery recovery) {
+        Engine engine = state.getEngine();
+        MemoryUsage usage = engine.getMemoryUsage();
+        memoryForecast = recovery.isRecovering()
+                ? forecaster.forecastRecovery(usage, recovery.getExpectedStateBytes())
+                : forecaster.forecastServing(
+                        usage,
+                        engine.getSegmentCount(),
+                        engine.getAppliedPoint().position(),
+                        nowNanos);
+        memory.update(memoryLimit.computeUtilization(usage, engine.getSegmentCount()), nowNanos);
+    }
+
+    private long getHeadBytes() {
+        return state.getEngine().getMemoryUsage().mutableBytes();
+    }
+}
