@@ -31,6 +31,7 @@ public final class Engine implements AutoCloseable {
     private final SegmentTable table;
     private final SnapshotRegistry snapshots;
     private final ArrayDeque<UnappliedEntry> unappliedEntries = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> repeatedReads = new ArrayDeque<>();
     private @Nullable SegmentInstaller installer;
     private @Nullable Dispatcher dispatcher;
     private LogPoint dispatchedPoint = LogPoint.ORIGIN;
@@ -126,10 +127,18 @@ public final class Engine implements AutoCloseable {
 
     /**
      * Schedules {@code count} valid, adjacent read envelopes at {@link #getDispatchedPoint}. The count is at most
-     * {@link CommandBatch#MAX_COUNT}, and {@code array} must stay unchanged until the callback.
+     * {@link CommandBatch#MAX_COUNT}, and {@code array} must stay unchanged until the callback. If one of them needs
+     * details that have not arrived, all run again at a later point, and hold up nothing meanwhile.
      */
     public void dispatchReads(byte[] array, int offset, int count, Consumer<BatchResults> callback) {
-        requireCapacity(hasReadCapacity()).dispatchReads(array, offset, count, dispatchedPoint.logTime(), callback);
+        requireCapacity(hasReadCapacity())
+                .dispatchReads(
+                        array,
+                        offset,
+                        count,
+                        dispatchedPoint.logTime(),
+                        callback,
+                        () -> repeatReads(() -> dispatchReads(array, offset, count, callback)));
     }
 
     public LogPoint getDispatchedPoint() {
@@ -194,6 +203,14 @@ public final class Engine implements AutoCloseable {
         return dispatcher;
     }
 
+    /** Thread-safe. */
+    private void repeatReads(Runnable dispatch) {
+        executors.core().execute(() -> {
+            repeatedReads.add(dispatch);
+            reportProgress();
+        });
+    }
+
     private void reportProgress() {
         if (dispatcher == null || memory.isClosed()) {
             return;
@@ -201,6 +218,9 @@ public final class Engine implements AutoCloseable {
         while (!unappliedEntries.isEmpty()
                 && dispatcher.isComplete(unappliedEntries.getFirst().batchSequence())) {
             appliedPoint = unappliedEntries.removeFirst().point();
+        }
+        while (!repeatedReads.isEmpty() && hasReadCapacity()) {
+            repeatedReads.remove().run();
         }
         markSnapshotsReady();
         progressListener.run();

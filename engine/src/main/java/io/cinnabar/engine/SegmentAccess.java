@@ -1,6 +1,7 @@
 package io.cinnabar.engine;
 
 import io.cinnabar.protocol.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One segment, restricted to the parts that a request declared; any other access throws {@link IllegalStateException}.
@@ -43,12 +44,29 @@ public interface SegmentAccess {
     /** Appends a record to the part's details and returns its offset. It occupies {@code length + 4} bytes. */
     int appendDetails(int part, byte[] source, int sourceOffset, int length);
 
-    /** Appends the record at {@code detailsOffset}, as a 32-bit length and its bytes, to {@code target}. */
+    /**
+     * Is {@link #appendDetails} for a record of {@code length} bytes in the same part of {@code source}, another segment
+     * of this request. The record need not have arrived.
+     */
+    int copyDetails(int part, SegmentAccess source, int sourceDetailsOffset, int length);
+
+    /**
+     * Appends the record at {@code detailsOffset}, as a 32-bit length and its bytes, to {@code target}. During a
+     * heads-first transfer the record may not have arrived. A read is then repeated, but a command fails.
+     */
     void readDetails(int part, int detailsOffset, ByteWriter target);
 
     /**
      * Replaces the part's details by the records at the first {@code count} of {@code detailsOffsets}, in that order,
      * and overwrites each offset with the new one. A count of zero frees the details.
+     *
+     * @param lengths the length that each record was appended with; if null, the records must have arrived, as for
+     *     {@link #readDetails}
      */
-    void compactDetails(int part, int[] detailsOffsets, int count);
+    void compactDetails(int part, int[] detailsOffsets, int @Nullable [] lengths, int count);
+
+    /** Is {@link #compactDetails(int, int[], int[], int)} without lengths. */
+    default void compactDetails(int part, int[] detailsOffsets, int count) {
+        compactDetails(part, detailsOffsets, null, count);
+    }
 }

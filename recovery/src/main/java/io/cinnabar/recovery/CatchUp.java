@@ -7,10 +7,12 @@ import io.cinnabar.recovery.plan.Gap;
 import io.cinnabar.recovery.plan.PeerProbe;
 import io.cinnabar.recovery.plan.Route;
 import io.cinnabar.recovery.plan.RoutePlanner;
+import io.cinnabar.recovery.replay.EntrySpool;
 import io.cinnabar.recovery.replay.LogPuller;
 import io.cinnabar.recovery.transfer.Transfer;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
+import io.cinnabar.storage.file.StorageException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -130,6 +132,19 @@ final class CatchUp implements Transfer.Listener {
         return mode != Mode.FOLLOWING;
     }
 
+    /** Returns whether a heads-first transfer has started the state, and the local log has not reached it yet. */
+    boolean isExecutingAheadOfLog() {
+        return puller != null && puller.hasSpool();
+    }
+
+    /** Returns whether the state is verified and executes new entries, although the replica still needs its peers. */
+    boolean isStateLive() {
+        return isExecutingAheadOfLog()
+                && !isRepairNeeded
+                && !isRepairDeferred
+                && (transfer == null || transfer.isStateVerified());
+    }
+
     boolean isPulling() {
         return mode == Mode.REPLAYING || mode == Mode.TRANSFERRING;
     }
@@ -167,8 +182,14 @@ final class CatchUp implements Transfer.Listener {
         if (mode != Mode.FOLLOWING || isLeaderless) {
             probe.tick(getNeededIndex());
         }
+        if (isStateLive() && host.getLeaderCommitIndex() > sources.getHighestCommitIndex()) {
+            probe.sendRequests(getNeededIndex()); // Clients wait for entries that no source is known to have.
+        }
+        StorageException spoolFailure = puller == null ? null : puller.getSpoolFailure();
         if (mode == Mode.FOLLOWING && (host.isBehindLeaderTail() || (isLeaderless && isPeerAhead()))) {
             startPlanning(0);
+        } else if (spoolFailure != null) {
+            handleSpoolFailure(spoolFailure);
         } else if (transfer != null) {
             transfer.tick();
             reviewTransfer();
@@ -187,13 +208,19 @@ final class CatchUp implements Transfer.Listener {
         }
         if (mode == Mode.REPLAYING && puller != null) {
             continueReplay(puller);
+        } else if (puller != null) {
+            puller.appendEntries();
         }
     }
 
     @Override
     public void onStateStarted(LocalState newState) {
         setState(newState);
-        startPuller(newState, newState.getFeed().getNextIndex());
+        LogPuller newPuller = startPuller(newState, newState.getFeed().getNextIndex());
+        if (transfer != null && transfer.isHeadsFirst()) {
+            newPuller.enableSpool(
+                    new EntrySpool(context, report.getTimeline(), stateFactory.store()::createScratchFile));
+        }
     }
 
     @Override
@@ -292,11 +319,13 @@ final class CatchUp implements Transfer.Listener {
         } else {
             mode = Mode.TRANSFERRING;
             long expectedBytes = isCheckpointTrusted ? gap.getTransferBytes() : gap.stateBytes();
+            boolean isHeadsFirst = planner.shouldMoveHeadsFirst(gap, isCheckpointTrusted, transferFailureCount == 0);
             Transfer.Plan plan = new Transfer.Plan(
                     nextSessionId++,
                     isCheckpointTrusted,
                     RoutePlanner.shouldUseDeltas(gap, host.arePeersOnThisMachine()),
-                    expectedBytes);
+                    isHeadsFirst,
+                    isHeadsFirst ? Math.min(expectedBytes, gap.storedHeadBytes()) : expectedBytes);
             transfer = new Transfer(stateFactory, sources, report.getTimeline(), plan, this);
             scheduler.setSuppliers(List.of(transfer));
         }
@@ -319,6 +348,15 @@ final class CatchUp implements Transfer.Listener {
             transferFailureCount = MAX_TRANSFER_FAILURES;
             abandonState();
             startPlanning(0);
+        }
+    }
+
+    private void handleSpoolFailure(StorageException failure) {
+        if (transfer == null) {
+            LOGGER.warn("spooled entries are lost and will be pulled again: {}", failure.getMessage());
+            startPlanning(0);
+        } else if (transfer.cancel()) {
+            onTransferFailed(String.valueOf(failure.getMessage()), failure);
         }
     }
 
@@ -369,7 +407,8 @@ final class CatchUp implements Transfer.Listener {
         LogPuller newPuller =
                 new LogPuller(context, sources, target.getFeed(), report.getTimeline(), firstIndex, entryBytes);
         puller = newPuller;
-        scheduler.setSuppliers(transfer == null ? List.of(newPuller) : List.of(newPuller, transfer));
+        scheduler.setSuppliers(
+                transfer == null ? List.of(newPuller) : List.of(transfer::pollStarvedFetch, newPuller, transfer));
         return newPuller;
     }
 

@@ -43,6 +43,9 @@ public final class Recovery implements AutoCloseable {
     /** Even an idle leader commits an entry every 100 ms. */
     private static final long MAX_COMMIT_AGE_NANOS = 200_000_000;
 
+    /** Pulled entries share the network with details, so they arrive later than a leader's would. */
+    private static final long MAX_LIVE_LAG_NANOS = 200_000_000;
+
     private final RecoveryContext context;
     private final RecoveryHost host;
     private final Log log;
@@ -57,6 +60,9 @@ public final class Recovery implements AutoCloseable {
 
     /** A commit index from after the replica last needed its peers: the rejoin ends once it is applied and synced. */
     private long rejoinIndex;
+
+    /** The commit index when the replica was last recovering. */
+    private long pulledIndex;
 
     private long rejoinIndexNanos;
     private boolean isExecutionCurrent;
@@ -96,6 +102,10 @@ public final class Recovery implements AutoCloseable {
         }
         scheduler.expireRequests();
         catchUp.tick();
+        Transfer transfer = catchUp.getTransfer();
+        if (transfer != null) {
+            transfer.setExecutingBacklog(!isExecutionCurrent);
+        }
         snapshotLeases.tick();
         server.tick();
         LocalState state = catchUp.getState();
@@ -201,16 +211,17 @@ public final class Recovery implements AutoCloseable {
         return state == null ? 0 : state.getDispatchedIndex();
     }
 
-    /** Returns whether the replica needs its peers or has a large backlog, so that clients should go elsewhere. */
+    /** Returns whether the replica needs its peers or has a large backlog. */
     public boolean isRecovering() {
-        return catchUp.needsPeers()
-                || host.getLeaderCommitIndex() - getDispatchedIndex()
-                        > context.settings().maxBacklogEntries();
+        return catchUp.needsPeers() || hasLargeBacklog();
     }
 
-    /** Returns whether a rejoin has dispatched a backlog that a client's request would have to wait for. */
-    public boolean isExecutingBacklog() {
-        return report.isOpen() && !isExecutionCurrent;
+    /**
+     * Returns whether the state is verified, and a client's request would wait for no backlog. After a heads-first
+     * transfer has verified its heads, that can hold while the replica {@link #isRecovering}.
+     */
+    public boolean canServeClients() {
+        return isFollowingCommits() && (isExecutionCurrent || !report.isOpen());
     }
 
     /** Returns whether the entry that was just dispatched is recent, so that a digest or checkpoint there is useful. */
@@ -249,6 +260,15 @@ public final class Recovery implements AutoCloseable {
         if (state != null) {
             state.close();
         }
+    }
+
+    private boolean hasLargeBacklog() {
+        return host.getLeaderCommitIndex() - getDispatchedIndex()
+                > context.settings().maxBacklogEntries();
+    }
+
+    private boolean isFollowingCommits() {
+        return (!catchUp.needsPeers() || catchUp.isStateLive()) && !hasLargeBacklog();
     }
 
     private void handleMessage(int peerId, Message message) {
@@ -343,20 +363,25 @@ public final class Recovery implements AutoCloseable {
             timeline.recordEvent("heads_loaded");
         }
         if (isRecovering()) {
+            pulledIndex = host.getCommitIndex();
+        }
+        if (!isFollowingCommits()) {
             isExecutionCurrent = false;
             advanceRejoinIndex();
             return;
         }
         if (!isExecutionCurrent && state.getAppliedIndex() >= rejoinIndex) {
             // The entries that were committed meanwhile are a new backlog, unless they are few.
-            isExecutionCurrent =
-                    context.getNanos() - rejoinIndexNanos <= context.settings().probeIntervalNanos()
-                            || state.getAppliedIndex() >= host.getCommitIndex();
+            long maxLagNanos = catchUp.isStateLive()
+                    ? MAX_LIVE_LAG_NANOS
+                    : context.settings().probeIntervalNanos();
+            isExecutionCurrent = context.getNanos() - rejoinIndexNanos <= maxLagNanos
+                    || state.getAppliedIndex() >= getExecutableIndex();
             if (!isExecutionCurrent) {
                 advanceRejoinIndex();
             }
         }
-        boolean isSynced = host.getSyncedIndex() >= rejoinIndex;
+        boolean isSynced = !isRecovering() && host.getSyncedIndex() >= Math.max(rejoinIndex, pulledIndex);
         if (isExecutionCurrent) {
             timeline.recordEvent("execution_done");
         }
@@ -368,8 +393,12 @@ public final class Recovery implements AutoCloseable {
         }
     }
 
+    private long getExecutableIndex() {
+        return catchUp.isExecutingAheadOfLog() ? host.getLeaderCommitIndex() : host.getCommitIndex();
+    }
+
     private void advanceRejoinIndex() {
-        rejoinIndex = host.getCommitIndex();
+        rejoinIndex = getExecutableIndex();
         rejoinIndexNanos = context.getNanos();
     }
 }

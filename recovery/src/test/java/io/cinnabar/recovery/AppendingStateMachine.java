@@ -13,6 +13,7 @@ import java.util.Arrays;
 final class AppendingStateMachine extends StubStateMachine {
     private static final int PART = Envelope.FIRST_APPLICATION_PART;
     private static final int COMPACTION_INTERVAL = 23;
+    private static final int FIRST_LENGTH_OFFSET = Long.BYTES;
 
     private final PartBuffer view = new PartBuffer();
 
@@ -41,13 +42,19 @@ final class AppendingStateMachine extends StubStateMachine {
         long state = value;
         for (int keyIndex = 0; keyIndex < Envelope.getKeyCount(array, offset); keyIndex++) {
             SegmentAccess segment = context.getSegment(keyIndex);
-            segment.resizePart(PART, Math.max(partLength, segment.getPartLength(PART)), view);
+            segment.resizePart(
+                    PART,
+                    Math.max(Math.max(partLength, FIRST_LENGTH_OFFSET + Integer.BYTES), segment.getPartLength(PART)),
+                    view);
             state = 31 * view.getLong(0) + state;
             view.putLong(0, state);
             Arrays.fill(details, (byte) state);
             int detailsOffset = segment.appendDetails(PART, details, 0, details.length);
-            if (value % COMPACTION_INTERVAL == 0 && detailsOffset > 0) {
-                segment.compactDetails(PART, new int[] {0, detailsOffset}, 2);
+            if (detailsOffset == 0) {
+                view.putInt(FIRST_LENGTH_OFFSET, details.length);
+            } else if (value % COMPACTION_INTERVAL == 0) {
+                int[] lengths = {view.getInt(FIRST_LENGTH_OFFSET), details.length};
+                segment.compactDetails(PART, new int[] {0, detailsOffset}, lengths, 2);
             }
         }
     }

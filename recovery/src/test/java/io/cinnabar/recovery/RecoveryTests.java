@@ -2,7 +2,9 @@ package io.cinnabar.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.engine.Engine;
 import io.cinnabar.protocol.admin.RecoveryStatus;
+import io.cinnabar.recovery.message.Query;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.file.MemoryFileSystem.RestoreMode;
 import java.util.Collections;
@@ -25,14 +27,14 @@ class RecoveryTests {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"REPLAY", "TRANSFER"})
+    @EnumSource(names = {"REPLAY", "TRANSFER", "HEADS_FIRST"})
     void routeReachesTheDigestAndSpreadsTheBytes(RouteChoice route) {
         missEntries(1, route, 2000);
         restartUnderLoad();
         cluster.verifyConvergence();
 
         RecoveryStatus status = subject.recovery.getStatus();
-        assertThat(status.route()).isEqualToIgnoringCase(route.name());
+        assertThat(status.route()).isEqualTo(route == RouteChoice.REPLAY ? "replay" : "transfer");
         assertThat(status.timeline()).extracting(RecoveryStatus.Event::name).contains("plan", "first_byte");
         List<Long> peerBytes = status.bytesByReplica().subList(0, 4);
         assertThat(Collections.max(peerBytes)).isLessThan((long) (0.4 * status.getBytesReceived()));
@@ -40,7 +42,7 @@ class RecoveryTests {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"REPLAY", "TRANSFER"})
+    @EnumSource(names = {"REPLAY", "TRANSFER", "HEADS_FIRST"})
     void recoveredDiskRestartsWithoutPeers(RouteChoice route) {
         missEntries(2, route, 600);
         restartUnderLoad();
@@ -102,6 +104,19 @@ class RecoveryTests {
         assertThat(mutator.getRemainingCount()).isLessThan(6);
     }
 
+    @ParameterizedTest
+    @MethodSource("listMutationSeeds")
+    void wrongHeadsOrDetailsUnderAValidChecksumOnlyDelayAHeadsFirstTransfer(int seed) {
+        missEntries(seed, RouteChoice.HEADS_FIRST, 600);
+        SnapshotResponseMutator mutator = new SnapshotResponseMutator(
+                seed, 6, seed % 2 == 0 ? Query.SnapshotQuery.class : Query.DetailsQuery.class);
+        cluster.messageFilter = mutator;
+        restartUnderLoad();
+        cluster.verifyConvergence();
+
+        assertThat(mutator.getRemainingCount()).isLessThan(6);
+    }
+
     @Test
     void replicaThatStaysBehindStillStoresCheckpoints() {
         missEntries(17, RouteChoice.REPLAY, 500);
@@ -139,7 +154,7 @@ class RecoveryTests {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"REPLAY", "TRANSFER"})
+    @EnumSource(names = {"REPLAY", "TRANSFER", "HEADS_FIRST"})
     void workOfDeadAndSilentSourcesMovesToTheOthers(RouteChoice route) {
         missEntries(7, route, 1000);
         limitLinks(100);
@@ -150,7 +165,7 @@ class RecoveryTests {
         long faultMillis = cluster.nowMillis;
         cluster.runUntil(() -> !subject.isRecovering());
         assertThat(cluster.nowMillis - faultMillis).isLessThan(cluster.settings.leaseNanos() / 1_000_000);
-        assertThat(subject.installCount).isEqualTo(route == RouteChoice.TRANSFER ? 1 : 0);
+        assertThat(subject.installCount).isEqualTo(route == RouteChoice.REPLAY ? 0 : 1);
         cluster.get(3).isPaused = false;
         cluster.verifyConvergence();
     }
@@ -172,6 +187,21 @@ class RecoveryTests {
     }
 
     @Test
+    void logThatFillsTheLinksDoesNotStarveTheDetails() {
+        missEntries(18, RouteChoice.HEADS_FIRST, 2000);
+        limitLinks(5);
+        restartUnderLoad();
+        cluster.runUntil(() -> subject.engine != null);
+        Engine firstEngine = subject.engine;
+
+        cluster.runUntil(() -> subject.installCount == 1);
+
+        assertThat(subject.engine).isSameAs(firstEngine);
+        limitLinks(Double.POSITIVE_INFINITY);
+        cluster.verifyConvergence();
+    }
+
+    @Test
     void secondCrashKeepsTheSavedSegments() {
         missEntries(9, RouteChoice.TRANSFER, 300);
         subject.disk.erase();
@@ -186,7 +216,7 @@ class RecoveryTests {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"REPLAY", "TRANSFER"})
+    @EnumSource(names = {"REPLAY", "TRANSFER", "HEADS_FIRST"})
     void powerLossAfterEachFileOperationIsSurvived(RouteChoice route) {
         missEntries(10, route, 200);
         var image = subject.disk.copy();
@@ -221,14 +251,14 @@ class RecoveryTests {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"REPLAY", "TRANSFER"})
+    @EnumSource(names = {"REPLAY", "TRANSFER", "HEADS_FIRST"})
     void recoveryNeedsNoLeader(RouteChoice route) {
         missEntries(12, route, 300);
         cluster.runFor(50);
         cluster.hasLeader = false;
         subject.start();
         cluster.verifyConvergence();
-        assertThat(subject.recovery.getStatus().route()).isEqualToIgnoringCase(route.name());
+        assertThat(subject.recovery.getStatus().route()).isEqualTo(route == RouteChoice.REPLAY ? "replay" : "transfer");
     }
 
     @Test
@@ -323,9 +353,9 @@ class RecoveryTests {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16})
     void twoReplicasRecoverOverAFaultyNetwork(long seed) {
-        missEntries(seed, RouteChoice.values()[(int) (seed % 3)], 200);
+        missEntries(seed, seed > 12 ? RouteChoice.HEADS_FIRST : RouteChoice.values()[(int) (seed % 3)], 200);
         cluster.get(4).crash();
         cluster.commitCommands(300);
         if (seed % 2 == 0) {

@@ -18,9 +18,15 @@ import java.util.function.UnaryOperator;
 final class SnapshotResponseMutator implements UnaryOperator<byte[]> {
     private final Random random;
     private final Set<Long> snapshotRequestIds = new HashSet<>();
+    private final Class<? extends Query.SnapshotQuery> queryClass;
     private int remainingCount;
 
     SnapshotResponseMutator(long seed, int mutationCount) {
+        this(seed, mutationCount, Query.SnapshotQuery.class);
+    }
+
+    SnapshotResponseMutator(long seed, int mutationCount, Class<? extends Query.SnapshotQuery> queryClass) {
+        this.queryClass = queryClass;
         random = new Random(seed);
         remainingCount = mutationCount;
     }
@@ -33,7 +39,7 @@ final class SnapshotResponseMutator implements UnaryOperator<byte[]> {
     public byte[] apply(byte[] message) {
         if (!FetchResponse.isFetchResponse(message)) {
             if (MessageCodec.decode(message) instanceof Message.FetchRequest request
-                    && request.query() instanceof Query.SnapshotQuery) {
+                    && queryClass.isInstance(request.query())) {
                 snapshotRequestIds.add(request.requestId());
             }
             return message;

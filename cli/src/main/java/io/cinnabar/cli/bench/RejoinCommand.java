@@ -23,7 +23,7 @@ final class RejoinCommand extends ScenarioCommand {
             description = "What the replica restarts with: intact, old or empty. A list runs one cycle for each.")
     List<Disk> disks;
 
-    @Option(names = "--route", description = "auto, replay or transfer.")
+    @Option(names = "--route", description = "auto, replay, transfer or heads_first.")
     RouteChoice route = RouteChoice.AUTO;
 
     @Option(names = "--leader", description = "Kill the leader, not a follower.")

@@ -115,11 +115,14 @@ public final class Dispatcher {
         return submit(batch);
     }
 
-    public void dispatchReads(byte[] array, int offset, int count, long logTime, Consumer<BatchResults> callback) {
+    /** If a read needs details that have not arrived, {@code repeater} runs once they have, instead of the callback. */
+    public void dispatchReads(
+            byte[] array, int offset, int count, long logTime, Consumer<BatchResults> callback, Runnable repeater) {
+        ResultCollector results =
+                new ResultCollector(count, settings.workerCount(), settings.maxReadResultBytes(), callback);
+        results.setRepeater(repeater);
         Batch batch = createBatch(
-                new Batch.Source(Batch.Kind.READS, array, 0, logTime, SnapshotRegistry.NO_EPOCH),
-                count,
-                new ResultCollector(count, settings.workerCount(), settings.maxReadResultBytes(), callback));
+                new Batch.Source(Batch.Kind.READS, array, 0, logTime, SnapshotRegistry.NO_EPOCH), count, results);
         addRequests(batch, offset, count);
         submit(batch);
     }

@@ -1,6 +1,7 @@
 package io.cinnabar.engine.scheduler;
 
 import io.cinnabar.engine.StateMachine;
+import io.cinnabar.engine.segment.MissingDetailsException;
 import io.cinnabar.engine.segment.Prefetcher;
 import io.cinnabar.engine.segment.RequestContext;
 import io.cinnabar.engine.segment.Segment;
@@ -138,7 +139,13 @@ final class OperationRunner {
         if (isCommand) {
             stateMachine.executeCommand(array, offset, context, result);
         } else {
-            stateMachine.executeRead(array, offset, context, result);
+            try {
+                stateMachine.executeRead(array, offset, context, result);
+            } catch (MissingDetailsException e) {
+                e.demandRecord();
+                Objects.requireNonNull(results).addMissingDetails(e);
+                return;
+            }
         }
         if (results != null) {
             results.add(workerIndex, requestIndex, result);

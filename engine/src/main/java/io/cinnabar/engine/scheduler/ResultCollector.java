@@ -1,10 +1,14 @@
 package io.cinnabar.engine.scheduler;
 
 import io.cinnabar.engine.BatchResults;
+import io.cinnabar.engine.segment.MissingDetailsException;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +30,8 @@ final class ResultCollector implements BatchResults {
     private final Consumer<BatchResults> callback;
     private final @Nullable ByteWriter[] buffers;
     private final AtomicLong remainingBytes;
+    private @Nullable List<MissingDetailsException> missingDetails;
+    private @Nullable Runnable repeater;
 
     /** By request index: worker << 32 | offset of the length field. */
     private volatile long @Nullable [] locations;
@@ -56,8 +62,33 @@ final class ResultCollector implements BatchResults {
         }
     }
 
+    /** Records that a read has no result, because it needs details that have not arrived. Called by any worker. */
+    synchronized void addMissingDetails(MissingDetailsException missing) {
+        if (missingDetails == null) {
+            missingDetails = new ArrayList<>();
+        }
+        missingDetails.add(missing);
+    }
+
+    /** Sets what runs instead of the callback, on any thread, once missing details have arrived. */
+    void setRepeater(Runnable newRepeater) {
+        repeater = newRepeater;
+    }
+
     void deliver() {
-        callback.accept(this);
+        if (missingDetails == null) {
+            callback.accept(this);
+            return;
+        }
+        Runnable repeat = Objects.requireNonNull(repeater);
+        AtomicInteger remainingCount = new AtomicInteger(missingDetails.size());
+        for (MissingDetailsException missing : missingDetails) {
+            missing.whenRecordArrives(() -> {
+                if (remainingCount.decrementAndGet() == 0) {
+                    repeat.run();
+                }
+            });
+        }
     }
 
     @Override

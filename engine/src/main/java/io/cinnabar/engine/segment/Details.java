@@ -4,7 +4,9 @@ import static io.cinnabar.engine.segment.DetailsRecords.RECORD_HEADER_BYTES;
 
 import io.cinnabar.engine.memory.NativeHeap;
 import io.cinnabar.protocol.ByteWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.agrona.BufferUtil;
 import org.agrona.UnsafeApi;
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The request that holds the part appends and reads without a lock. Snapshots hold a reference and read only below
  * the length at their point; they take the monitor to look up an extent.
+ *
+ * <p>An extent may be a {@link DetailsGap}, which has no memory until another thread fills it. The hash is incomplete
+ * until then.
  */
 public final class Details {
     // The words of an extent.
@@ -27,6 +32,7 @@ public final class Details {
     private static final int MAX_PREFETCH_BYTES = 256 << 10;
     private static final int HASH_CHUNK_BYTES = 64 << 10;
     private static final long[] NO_EXTENTS = {};
+    private static final DetailsGap[] NO_GAPS = {};
 
     private final SegmentMemory memory;
     private final long key;
@@ -44,6 +50,10 @@ public final class Details {
     private int length;
     private long hash;
     private int referenceCount = 1;
+
+    // Written under the monitor. Removing a gap publishes the address of its extent.
+    private volatile DetailsGap[] gaps = NO_GAPS;
+    private volatile long filledGapsHash;
 
     /** Creates details that consist of a non-resident prefix, which may be empty. */
     Details(SegmentMemory memory, long key, DetailsDescriptor prefix, DetailsLoader loader) {
@@ -67,6 +77,10 @@ public final class Details {
         return part;
     }
 
+    long getKey() {
+        return key;
+    }
+
     long getGeneration() {
         return generation;
     }
@@ -76,11 +90,15 @@ public final class Details {
     }
 
     long getHash() {
-        return hash;
+        return hash + filledGapsHash;
     }
 
     boolean isResident() {
         return prefixLength == 0 || prefixAddress != 0;
+    }
+
+    boolean hasGaps() {
+        return gaps.length > 0;
     }
 
     int appendRecord(byte[] source, int sourceOffset, int contentLength) {
@@ -114,12 +132,64 @@ public final class Details {
         copyRecord(detailsOffset, recordBytes, target.getArray(), BufferUtil.ARRAY_BASE_OFFSET + targetOffset);
     }
 
-    /** Returns a new generation with the given records, and overwrites each offset with the new one. */
-    Details compact(long newGeneration, int[] detailsOffsets, int count, CacheLines lines) {
+    /** Appends a record of {@code source}, which may be in a gap, and returns its offset. */
+    int appendCopy(Details source, int sourceOffset, int contentLength) {
+        int detailsOffset = length;
+        DeferredCopy.Source missing = source.findMissing(new int[] {sourceOffset}, new int[] {contentLength}, 1);
+        if (missing != null) {
+            DeferredCopy.appendRecords(memory, this, missing);
+            return detailsOffset;
+        }
+        ByteWriter record = new ByteWriter(RECORD_HEADER_BYTES + contentLength);
+        source.readRecord(sourceOffset, record);
+        DetailsRecords.checkStatedLength(contentLength, record.getLength() - RECORD_HEADER_BYTES);
+        return appendRecord(record.getArray(), RECORD_HEADER_BYTES, contentLength);
+    }
+
+    /** Adds an extent without memory for {@code gap}. */
+    synchronized void appendGap(DetailsGap gap) {
+        recordExtent(0, gap.length);
+        spareBytes = 0;
+        length = Math.addExact(length, gap.length);
+        DetailsGap[] newGaps = Arrays.copyOf(gaps, gaps.length + 1);
+        newGaps[newGaps.length - 1] = gap;
+        gaps = newGaps;
+        memory.addNonResidentBytes(gap.length);
+    }
+
+    /** Takes over the block at {@code address}, which holds the records of {@code gap}. */
+    synchronized void fillGap(DetailsGap gap, long address, long gapHash) {
+        if (referenceCount == 0) {
+            memory.free(key, address, gap.length);
+            return;
+        }
+        extents[findExtent(gap.offset) * EXTENT_WORDS + ADDRESS] = address;
+        filledGapsHash += gapHash;
+        gaps = gaps.length == 1
+                ? NO_GAPS
+                : Arrays.stream(gaps).filter(other -> other != gap).toArray(DetailsGap[]::new);
+        memory.addNonResidentBytes(-gap.length);
+    }
+
+    /**
+     * Returns a new generation with the given records, and overwrites each offset with the new one. Records may be in
+     * gaps only if {@code contentLengths} is given.
+     */
+    Details compact(
+            long newGeneration, int[] detailsOffsets, int @Nullable [] contentLengths, int count, CacheLines lines) {
+        DeferredCopy.Source missing =
+                contentLengths == null ? null : findMissing(detailsOffsets, contentLengths, count);
+        if (missing != null) {
+            return deferCompaction(newGeneration, missing, detailsOffsets);
+        }
         prefetchContents(lines);
         int newLength = 0;
         for (int index = 0; index < count; index++) {
-            newLength = Math.addExact(newLength, getRecordBytes(detailsOffsets[index]));
+            int recordBytes = getRecordBytes(detailsOffsets[index]);
+            if (contentLengths != null) {
+                DetailsRecords.checkStatedLength(contentLengths[index], recordBytes - RECORD_HEADER_BYTES);
+            }
+            newLength = Math.addExact(newLength, recordBytes);
         }
         Details compacted = createEmpty(memory, key, part, newGeneration);
         compacted.addExtent(newLength);
@@ -184,6 +254,7 @@ public final class Details {
 
     /** Appends a byte range. The caller holds a reference, and the range was written before it took it. */
     public void copyRange(int detailsOffset, int byteCount, ByteWriter target) {
+        requireNoGap(detailsOffset, byteCount);
         int targetOffset = target.reserve(byteCount);
         int prefixBytes = Math.clamp(prefixLength - detailsOffset, 0, byteCount);
         if (prefixBytes > 0) {
@@ -228,20 +299,60 @@ public final class Details {
             return;
         }
         for (int extent = 0; extent < extentCount; extent++) {
-            memory.free(
-                    key,
-                    extents[extent * EXTENT_WORDS + ADDRESS],
-                    extents[extent * EXTENT_WORDS + RANGE] >>> Integer.SIZE);
+            freeBlock(
+                    extents[extent * EXTENT_WORDS + ADDRESS], extents[extent * EXTENT_WORDS + RANGE] >>> Integer.SIZE);
         }
-        if (prefixAddress == 0) {
-            memory.addNonResidentBytes(-prefixLength);
+        freeBlock(prefixAddress, prefixLength);
+    }
+
+    private void freeBlock(long address, long capacity) {
+        if (address == 0) {
+            memory.addNonResidentBytes(-capacity);
         } else {
-            memory.free(key, prefixAddress, prefixLength);
+            memory.free(key, address, capacity);
+        }
+    }
+
+    /** Returns the first {@code count} records as the source of a deferred copy, or null if none is in a gap. */
+    private DeferredCopy.@Nullable Source findMissing(int[] detailsOffsets, int[] contentLengths, int count) {
+        if (!hasGaps()) {
+            return null;
+        }
+        List<DetailsGap> causes = new ArrayList<>();
+        for (DetailsGap gap : gaps) {
+            for (int index = 0; index < count; index++) {
+                if (gap.overlaps(detailsOffsets[index], RECORD_HEADER_BYTES)) {
+                    causes.add(gap);
+                    break;
+                }
+            }
+        }
+        return causes.isEmpty()
+                ? null
+                : new DeferredCopy.Source(
+                        this, Arrays.copyOf(detailsOffsets, count), Arrays.copyOf(contentLengths, count), causes);
+    }
+
+    private Details deferCompaction(long newGeneration, DeferredCopy.Source records, int[] newOffsets) {
+        Details compacted = createEmpty(memory, key, part, newGeneration);
+        DeferredCopy.appendRecords(memory, compacted, records);
+        for (int index = 0, newOffset = 0; index < records.contentLengths().length; index++) {
+            newOffsets[index] = newOffset;
+            newOffset += RECORD_HEADER_BYTES + records.contentLengths()[index];
+        }
+        return compacted;
+    }
+
+    private void requireNoGap(int detailsOffset, int byteCount) {
+        for (DetailsGap gap : gaps) {
+            if (gap.overlaps(detailsOffset, byteCount)) {
+                throw new MissingDetailsException(gap);
+            }
         }
     }
 
     private void prefetchContents(CacheLines lines) {
-        if (length > MAX_PREFETCH_BYTES) {
+        if (length > MAX_PREFETCH_BYTES || hasGaps()) {
             return;
         }
         long address = prefixAddress;
@@ -264,6 +375,7 @@ public final class Details {
 
     /** Returns the length of the record at {@code detailsOffset}, with its header. */
     private int getRecordBytes(int detailsOffset) {
+        requireNoGap(detailsOffset, RECORD_HEADER_BYTES);
         boolean isInPrefix = detailsOffset < prefixLength;
         long address;
         if (isInPrefix) {
@@ -310,13 +422,17 @@ public final class Details {
 
     private synchronized void addExtent(int minCapacity) {
         int capacity = Math.toIntExact(NativeHeap.getBlockBytes(minCapacity));
+        appendAddress = memory.allocate(key, capacity);
+        spareBytes = capacity;
+        recordExtent(appendAddress, capacity);
+    }
+
+    private void recordExtent(long address, int capacity) {
         int base = extentCount * EXTENT_WORDS;
         if (base == extents.length) {
             extents = Arrays.copyOf(extents, 2 * base + 2 * EXTENT_WORDS);
         }
-        appendAddress = memory.allocate(key, capacity);
-        spareBytes = capacity;
-        extents[base + ADDRESS] = appendAddress;
+        extents[base + ADDRESS] = address;
         extents[base + RANGE] = (long) capacity << Integer.SIZE | length;
         extentCount++;
     }

@@ -70,6 +70,14 @@ public final class DetailsRecords {
         }
     }
 
+    /** A wrong length must fail on every replica, because one that lacks the record relies on it. */
+    static void checkStatedLength(int statedLength, int contentLength) {
+        if (statedLength != contentLength) {
+            throw new IllegalArgumentException(
+                    "statedLength=%d, but the record has contentLength=%d".formatted(statedLength, contentLength));
+        }
+    }
+
     private static void checkRecordLength(int detailsOffset, int recordLength, int remaining) {
         if (recordLength < 0 || recordLength > remaining) {
             throw new DamagedSegmentException("record at detailsOffset=%d has length=%d, but remaining=%d"

@@ -1,7 +1,10 @@
 package io.cinnabar.engine.segment;
 
+import io.cinnabar.engine.SegmentSource;
 import io.cinnabar.protocol.Bytes;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +20,7 @@ public final class SegmentInstallation {
     private final long key;
     private final long hash;
     private final List<DetailsDescriptor> descriptors;
+    private final List<MissingSuffix> missingSuffixes = new ArrayList<>();
     private @Nullable Segment staged;
 
     SegmentInstallation(
@@ -51,15 +55,32 @@ public final class SegmentInstallation {
      */
     public synchronized void expectSuffix(int part, int prefixLength, long prefixHash) {
         DetailsDescriptor whole = getDescriptor(part);
-        if (prefixLength < 0 || prefixLength > whole.length()) {
-            throw new IllegalArgumentException("prefixLength=%d is outside %s".formatted(prefixLength, whole));
-        }
-        if (staged != null) {
-            DetailsDescriptor prefix = new DetailsDescriptor(part, whole.generation(), prefixLength, prefixHash);
-            Details details = new Details(memory, key, prefix, loader);
+        Details details = stagePrefix(whole, prefixLength, prefixHash);
+        if (details != null) {
             details.reserveSuffix(whole.length());
-            staged.setDetails(part, details);
         }
+    }
+
+    /**
+     * Is {@link #expectSuffix} for a non-empty suffix that is written only after the commit, through {@link
+     * #getMissingSuffixes}. No snapshot may be opened until all of an engine's are complete.
+     *
+     * @param source learns, on any thread, that requests wait for the suffix
+     */
+    public synchronized void deferSuffix(int part, int prefixLength, long prefixHash, SegmentSource source) {
+        DetailsDescriptor whole = getDescriptor(part);
+        Details details = stagePrefix(whole, Objects.checkIndex(prefixLength, whole.length()), prefixHash);
+        if (details != null) {
+            MissingSuffix suffix = new MissingSuffix(
+                    memory, details, whole.length() - prefixLength, whole.hash() - prefixHash, source);
+            details.appendGap(suffix);
+            missingSuffixes.add(suffix);
+        }
+    }
+
+    /** Returns the deferred suffixes, which must be written if {@link #commit} returns true. */
+    public synchronized List<MissingSuffix> getMissingSuffixes() {
+        return List.copyOf(missingSuffixes);
     }
 
     /** Copies a chunk of an expected suffix. Chunks may have any size and order, and may repeat. */
@@ -119,6 +140,19 @@ public final class SegmentInstallation {
         staged = segment;
     }
 
+    private @Nullable Details stagePrefix(DetailsDescriptor whole, int prefixLength, long prefixHash) {
+        if (prefixLength < 0 || prefixLength > whole.length()) {
+            throw new IllegalArgumentException("prefixLength=%d is outside %s".formatted(prefixLength, whole));
+        }
+        if (staged == null) {
+            return null;
+        }
+        DetailsDescriptor prefix = new DetailsDescriptor(whole.part(), whole.generation(), prefixLength, prefixHash);
+        Details details = new Details(memory, key, prefix, loader);
+        staged.setDetails(whole.part(), details);
+        return details;
+    }
+
     private boolean publish(Segment segment) {
         boolean isPublished = false;
         try {
@@ -127,7 +161,7 @@ public final class SegmentInstallation {
                 Details details = segment.getDetails(descriptor.part());
                 if (details == null) {
                     segment.setDetails(descriptor.part(), new Details(memory, key, descriptor, loader));
-                } else {
+                } else if (!details.hasGaps()) {
                     details.verifySuffix(descriptor.hash());
                 }
                 detailsBytes += descriptor.length();

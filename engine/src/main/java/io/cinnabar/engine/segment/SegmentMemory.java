@@ -3,6 +3,8 @@ package io.cinnabar.engine.segment;
 import io.cinnabar.engine.memory.NativeHeap;
 import io.cinnabar.engine.memory.NativeHeap.Lifetime;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.agrona.BufferUtil;
@@ -24,6 +26,7 @@ public final class SegmentMemory {
     private final LongAdder mutableBytes = new LongAdder();
     private final LongAdder detailsBytes = new LongAdder();
     private final LongAdder nonResidentBytes = new LongAdder();
+    private final Set<DetailsGap> gapsWithMemory = ConcurrentHashMap.newKeySet();
 
     /** Takes the state machine's layout, and the action that frees everything once the last user has left. */
     public SegmentMemory(int partCount, long detailsPartMask, Runnable deallocator) {
@@ -43,13 +46,13 @@ public final class SegmentMemory {
 
     public void exit() {
         if (userCount.decrementAndGet() == CLOSED_FLAG) {
-            deallocator.run();
+            freeAll();
         }
     }
 
     public void close() {
         if (userCount.getAndUpdate(count -> count | CLOSED_FLAG) == 0) {
-            deallocator.run();
+            freeAll();
         }
     }
 
@@ -87,6 +90,15 @@ public final class SegmentMemory {
         nonResidentBytes.add(delta);
     }
 
+    /** Records that {@code gap} holds memory that no segment owns. */
+    void registerGap(DetailsGap gap) {
+        gapsWithMemory.add(gap);
+    }
+
+    void unregisterGap(DetailsGap gap) {
+        gapsWithMemory.remove(gap);
+    }
+
     /** Allocates the copy of a head that snapshots retain. */
     long allocateCopy(long key, long length) {
         copiedBytes.add(length);
@@ -114,6 +126,12 @@ public final class SegmentMemory {
     static void copyOut(long address, byte[] target, int targetOffset, int length) {
         Objects.checkFromIndexSize(targetOffset, length, target.length);
         UnsafeApi.copyMemory(null, address, target, BufferUtil.ARRAY_BASE_OFFSET + targetOffset, length);
+    }
+
+    private void freeAll() {
+        gapsWithMemory.forEach(DetailsGap::discard);
+        gapsWithMemory.clear();
+        deallocator.run();
     }
 
     private long allocate(long key, Lifetime lifetime, long capacity) {

@@ -5,6 +5,7 @@ import io.cinnabar.engine.SegmentAccess;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A reusable {@link SegmentAccess} that enforces the declared mask. Confined to the thread of its context. */
 final class SegmentView implements SegmentAccess {
@@ -106,15 +107,14 @@ final class SegmentView implements SegmentAccess {
     @Override
     public int appendDetails(int part, byte[] source, int sourceOffset, int length) {
         Objects.checkFromIndexSize(sourceOffset, length, source.length);
-        checkPart(part, memory.getDetailsPartMask(), "details");
-        Segment segment = getForWrite(part);
-        Details details = segment.getDetails(part);
-        if (details == null) {
-            details = Details.createEmpty(memory, key, part, context.getGeneration());
-            segment.setDetails(part, details);
-        }
-        context.addStateBytes(0, DetailsRecords.RECORD_HEADER_BYTES + length);
-        return details.appendRecord(source, sourceOffset, length);
+        return prepareAppend(part, length).appendRecord(source, sourceOffset, length);
+    }
+
+    @Override
+    public int copyDetails(int part, SegmentAccess source, int sourceDetailsOffset, int length) {
+        SegmentView sourceView = (SegmentView) source;
+        Details sourceDetails = sourceView.requireDetails(sourceView.getForRead(part), part);
+        return prepareAppend(part, length).appendCopy(sourceDetails, sourceDetailsOffset, length);
     }
 
     @Override
@@ -123,7 +123,7 @@ final class SegmentView implements SegmentAccess {
     }
 
     @Override
-    public void compactDetails(int part, int[] detailsOffsets, int count) {
+    public void compactDetails(int part, int[] detailsOffsets, int @Nullable [] lengths, int count) {
         checkPart(part, memory.getDetailsPartMask(), "details");
         Segment segment = getForWrite(part);
         int oldLength = segment.getDetailsLength(part);
@@ -132,8 +132,26 @@ final class SegmentView implements SegmentAccess {
                 count == 0
                         ? null
                         : requireDetails(segment, part)
-                                .compact(context.getGeneration(), detailsOffsets, count, context.getCacheLines()));
+                                .compact(
+                                        context.getGeneration(),
+                                        detailsOffsets,
+                                        lengths,
+                                        count,
+                                        context.getCacheLines()));
         context.addStateBytes(0, segment.getDetailsLength(part) - oldLength);
+    }
+
+    /** Returns the part's details, and counts a new record of {@code length} bytes. */
+    private Details prepareAppend(int part, int length) {
+        checkPart(part, memory.getDetailsPartMask(), "details");
+        Segment segment = getForWrite(part);
+        Details details = segment.getDetails(part);
+        if (details == null) {
+            details = Details.createEmpty(memory, key, part, context.getGeneration());
+            segment.setDetails(part, details);
+        }
+        context.addStateBytes(0, DetailsRecords.RECORD_HEADER_BYTES + length);
+        return details;
     }
 
     private Segment getForRead(int part) {

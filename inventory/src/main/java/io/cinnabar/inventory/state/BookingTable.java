@@ -40,6 +40,7 @@ public final class BookingTable {
 
     private final RecordTable records = new RecordTable((buffer, record) -> getDiscardTime(buffer.getLong(record)));
     private int[] detailsOffsets = new int[64];
+    private int[] detailsLengths = new int[detailsOffsets.length];
     private @Nullable SegmentAccess segment;
     private int part;
 
@@ -123,11 +124,13 @@ public final class BookingTable {
             if (getDetailsLength(getState(record)) > 0) {
                 if (count == detailsOffsets.length) {
                     detailsOffsets = Arrays.copyOf(detailsOffsets, 2 * count);
+                    detailsLengths = Arrays.copyOf(detailsLengths, 2 * count);
                 }
+                detailsLengths[count] = getDetailsLength(getState(record));
                 detailsOffsets[count++] = getDetailsOffset(getState(record));
             }
         }
-        getSegment().compactDetails(part, detailsOffsets, count);
+        getSegment().compactDetails(part, detailsOffsets, detailsLengths, count);
         int index = 0;
         for (int record = records.findFirst(); record != RecordTable.NOT_FOUND; record = records.findNext(record)) {
             long state = getState(record);

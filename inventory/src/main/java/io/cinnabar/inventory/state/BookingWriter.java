@@ -2,8 +2,8 @@ package io.cinnabar.inventory.state;
 
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.PartBuffer;
+import io.cinnabar.engine.SegmentAccess;
 import io.cinnabar.engine.table.RecordTable;
-import io.cinnabar.protocol.ByteWriter;
 
 /**
  * Writes a {@link BookingDraft} back. Every departure of the booking stores a share with its own lines and a copy of
@@ -13,7 +13,7 @@ public final class BookingWriter {
     private final DepartureCursor departures;
     private final BookingDraft booking;
     private final BookingReader reader;
-    private final ByteWriter keptDetails = new ByteWriter();
+    private final int[] copiedOffsetsByKeyIndex = new int[Integer.SIZE];
 
     private byte[] detailsArray = new byte[0];
     private int detailsOffset;
@@ -54,10 +54,7 @@ public final class BookingWriter {
         int keyMask = booking.getKeyMask();
         detailsLength = booking.detailsLength;
         if ((keyMask & ~booking.shareMask) != 0 && detailsLength > 0) {
-            keptDetails.truncate(0);
-            reader.readDetails(keptDetails);
-            detailsArray = keptDetails.getArray();
-            detailsOffset = Integer.BYTES;
+            copyDetails(keyMask & ~booking.shareMask);
         }
         writeShares(keyMask, false);
     }
@@ -76,6 +73,20 @@ public final class BookingWriter {
         BookingTable table = departures.getBookings(booking.part);
         table.getRecords().prepareForWrite();
         writeLines(table, booking.getLineMask(keyIndex), record);
+    }
+
+    /** Gives each departure in {@code keyMask} the stored details, before the share that has them may be removed. */
+    private void copyDetails(int keyMask) {
+        int record = reader.findShare(Integer.numberOfTrailingZeros(booking.shareMask));
+        int sourceOffset = BookingTable.getDetailsOffset(
+                departures.getBookings(booking.part).getState(record));
+        SegmentAccess source = departures.getSegment();
+        for (int remaining = keyMask; remaining != 0; remaining &= remaining - 1) {
+            int keyIndex = Integer.numberOfTrailingZeros(remaining);
+            departures.select(keyIndex);
+            copiedOffsetsByKeyIndex[keyIndex] =
+                    departures.getSegment().copyDetails(booking.part, source, sourceOffset, detailsLength);
+        }
     }
 
     private void writeShares(int keyMask, boolean replacesDetails) {
@@ -119,8 +130,10 @@ public final class BookingWriter {
             }
         }
         if (lineMask != 0) {
-            if (replacesDetails || !hasShare(keyIndex)) {
+            if (replacesDetails) {
                 storedDetailsOffset = table.appendDetails(detailsArray, detailsOffset, detailsLength);
+            } else if (!hasShare(keyIndex) && detailsLength > 0) {
+                storedDetailsOffset = copiedOffsetsByKeyIndex[keyIndex];
             }
             long state = booking.isHeld()
                     ? BookingTable.packHeld(otherKeyCount, booking.expiryTime, booking.retentionSeconds)

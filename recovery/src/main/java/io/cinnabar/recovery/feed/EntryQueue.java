@@ -44,6 +44,16 @@ public final class EntryQueue {
         return batch;
     }
 
+    /** Removes and returns the first entries, of about {@code maxBytes}. */
+    public List<LogEntry> removeFirstEntries(long maxBytes) {
+        if (entries.isEmpty()) {
+            return List.of();
+        }
+        List<LogEntry> batch = listFrom(entries.getFirst().index(), maxBytes);
+        skipTo(batch.getLast().index() + 1);
+        return batch;
+    }
+
     public long getByteCount() {
         return byteCount;
     }

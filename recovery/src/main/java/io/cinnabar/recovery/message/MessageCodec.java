@@ -11,6 +11,8 @@ import io.cinnabar.recovery.message.Message.LeaseRelease;
 import io.cinnabar.recovery.message.Message.LeaseRenewal;
 import io.cinnabar.recovery.message.Message.StatusRequest;
 import io.cinnabar.recovery.message.Message.StatusResponse;
+import io.cinnabar.recovery.message.Query.DetailsChunk;
+import io.cinnabar.recovery.message.Query.DetailsQuery;
 import io.cinnabar.recovery.message.Query.KeysQuery;
 import io.cinnabar.recovery.message.Query.LogQuery;
 import io.cinnabar.recovery.message.Query.RangeQuery;
@@ -29,7 +31,9 @@ public final class MessageCodec {
         LOG,
         KEYS,
         SEGMENTS,
-        RANGE
+        RANGE,
+        HEADS,
+        DETAILS
     }
 
     private MessageCodec() {}
@@ -127,10 +131,14 @@ public final class MessageCodec {
                         .writeLong(keys.firstKey())
                         .writeInt(keys.maxCount());
             case SegmentsQuery segments ->
-                writer.writeEnum(QueryType.SEGMENTS)
+                writer.writeEnum(segments.includesDetails() ? QueryType.SEGMENTS : QueryType.HEADS)
                         .writeLong(segments.snapshotIndex())
                         .writeInt(segments.maxBytes())
                         .writeList(segments.segments(), MessageCodec::encodeStoredSegment);
+            case DetailsQuery details ->
+                writer.writeEnum(QueryType.DETAILS)
+                        .writeLong(details.snapshotIndex())
+                        .writeList(details.chunks(), MessageCodec::encodeChunk);
             case RangeQuery range ->
                 writer.writeEnum(QueryType.RANGE)
                         .writeLong(range.snapshotIndex())
@@ -142,16 +150,21 @@ public final class MessageCodec {
     }
 
     private static Query decodeQuery(ByteReader reader) {
-        return switch (reader.readEnum(QUERY_TYPES)) {
+        QueryType type = reader.readEnum(QUERY_TYPES);
+        return switch (type) {
             case LOG -> new LogQuery(readIndex(reader), readIndex(reader), readLength(reader));
             case KEYS ->
                 new KeysQuery(
                         readIndex(reader),
                         reader.readLong(),
                         readInt(reader, 1, Query.MAX_RESPONSE_BYTES / Long.BYTES));
-            case SEGMENTS ->
+            case SEGMENTS, HEADS ->
                 new SegmentsQuery(
-                        readIndex(reader), readLength(reader), reader.readList(MessageCodec::decodeStoredSegment));
+                        readIndex(reader),
+                        readLength(reader),
+                        reader.readList(MessageCodec::decodeStoredSegment),
+                        type == QueryType.SEGMENTS);
+            case DETAILS -> decodeDetailsQuery(reader);
             case RANGE ->
                 new RangeQuery(
                         readIndex(reader),
@@ -160,6 +173,31 @@ public final class MessageCodec {
                         readInt(reader, 0, Integer.MAX_VALUE),
                         readLength(reader));
         };
+    }
+
+    private static DetailsQuery decodeDetailsQuery(ByteReader reader) {
+        DetailsQuery query = new DetailsQuery(readIndex(reader), reader.readList(MessageCodec::decodeChunk));
+        long byteCount = query.chunks().stream().mapToLong(DetailsChunk::length).sum();
+        if (byteCount > Query.MAX_RESPONSE_BYTES) {
+            throw new MalformedMessageException(
+                    "byteCount=%d of the chunks exceeds %d".formatted(byteCount, Query.MAX_RESPONSE_BYTES));
+        }
+        return query;
+    }
+
+    private static void encodeChunk(DetailsChunk chunk, ByteWriter writer) {
+        writer.writeLong(chunk.key())
+                .writeInt(chunk.part())
+                .writeInt(chunk.offset())
+                .writeInt(chunk.length());
+    }
+
+    private static DetailsChunk decodeChunk(ByteReader reader) {
+        return new DetailsChunk(
+                reader.readLong(),
+                readInt(reader, 0, Long.SIZE - 1),
+                readInt(reader, 0, Integer.MAX_VALUE),
+                readLength(reader));
     }
 
     private static void encodeStoredSegment(StoredSegment segment, ByteWriter writer) {

@@ -23,8 +23,23 @@ public sealed interface Query {
     /** The body is {@code bool isLast, i32 count, i64 keys}: the lowest keys from {@code firstKey} on, ascending. */
     record KeysQuery(long snapshotIndex, long firstKey, int maxCount) implements SnapshotQuery {}
 
-    /** The body is a {@link SegmentKind} and its fields for each of the first one or more segments. */
-    record SegmentsQuery(long snapshotIndex, int maxBytes, List<StoredSegment> segments) implements SnapshotQuery {}
+    /**
+     * The body is a {@link SegmentKind} and its fields for each of the first one or more segments.
+     *
+     * @param includesDetails if false, every suffix is left out
+     */
+    record SegmentsQuery(long snapshotIndex, int maxBytes, List<StoredSegment> segments, boolean includesDetails)
+            implements SnapshotQuery {
+        public SegmentsQuery(long snapshotIndex, int maxBytes, List<StoredSegment> segments) {
+            this(snapshotIndex, maxBytes, segments, true);
+        }
+    }
+
+    /** The body is the bytes of all chunks. */
+    record DetailsQuery(long snapshotIndex, List<DetailsChunk> chunks) implements SnapshotQuery {}
+
+    /** A byte range of a part's details. */
+    record DetailsChunk(long key, int part, int offset, int length) {}
 
     /** The body is a byte range of a part's details, or of the head if {@code part} is {@link #HEAD}. */
     record RangeQuery(long snapshotIndex, long key, int part, int offset, int length) implements SnapshotQuery {

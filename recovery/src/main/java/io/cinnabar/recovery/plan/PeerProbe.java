@@ -75,7 +75,7 @@ public final class PeerProbe {
         return count;
     }
 
-    private void sendRequests(long nextIndex) {
+    public void sendRequests(long nextIndex) {
         requestNanos = context.getNanos();
         sources.getAll().forEach(source -> sendRequest(source.getPeerId(), nextIndex));
     }

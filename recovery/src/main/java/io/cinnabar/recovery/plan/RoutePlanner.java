@@ -39,6 +39,9 @@ public final class RoutePlanner {
     /** An outage is short while the missed log is under this share of the stored heads. */
     private static final double SHORT_OUTAGE_SHARE = 0.25;
 
+    /** Fewer details arrive within seconds, and a second pass would delay the vote by more than it gains. */
+    private static final long MIN_HEADS_FIRST_DETAILS_BYTES = 3L << 30;
+
     private final RouteChoice choice;
     private double commandsPerSecond = INITIAL_COMMANDS_PER_SECOND;
     private double networkBytesPerSecond = INITIAL_NETWORK_BYTES_PER_SECOND;
@@ -54,7 +57,7 @@ public final class RoutePlanner {
         }
         boolean isTransferPreferred = switch (choice) {
             case REPLAY -> false;
-            case TRANSFER -> true;
+            case TRANSFER, HEADS_FIRST -> true;
             case AUTO -> estimateTransferSeconds(gap) < estimateReplaySeconds(gap) && isTransferProportionate(gap);
         };
         return isTransferPreferred && canTransfer ? Route.TRANSFER : Route.REPLAY;
@@ -86,6 +89,19 @@ public final class RoutePlanner {
     public static boolean shouldUseDeltas(Gap gap, boolean arePeersOnThisMachine) {
         return !arePeersOnThisMachine
                 || (double) gap.missedLogBytes() < SHORT_OUTAGE_SHARE * (double) gap.storedHeadBytes();
+    }
+
+    /**
+     * Returns whether a transfer should move the heads first, so that the replica serves while the details arrive. See
+     * journal/rejoin-large-state.md.
+     *
+     * @param isFirstAttempt false after a failure, which may be that of peers whose release cannot send heads alone
+     */
+    public boolean shouldMoveHeadsFirst(Gap gap, boolean isCheckpointTrusted, boolean isFirstAttempt) {
+        // A replica that has lost its state may not serve before it votes.
+        boolean canServeEarly = isCheckpointTrusted && gap.storedBytes() > 0;
+        boolean isLarge = gap.stateBytes() - gap.storedHeadBytes() >= MIN_HEADS_FIRST_DETAILS_BYTES;
+        return choice == RouteChoice.HEADS_FIRST || (canServeEarly && isLarge && isFirstAttempt);
     }
 
     /** Updates the rate that limited a finished replay of {@code gap}. */

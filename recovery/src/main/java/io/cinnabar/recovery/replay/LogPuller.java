@@ -14,6 +14,7 @@ import io.cinnabar.recovery.fetch.SourceSet;
 import io.cinnabar.recovery.message.Query;
 import io.cinnabar.recovery.message.Query.LogQuery;
 import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.file.StorageException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class LogPuller implements Fetch.Supplier {
     /** A stripe is sized from an estimate; a source cuts it short only above this many chunks. */
     private static final int MAX_STRIPE_CHUNKS = 2;
+
+    /** While clients wait for the entries, this many requests are sent without waiting for a full stripe. */
+    private static final int MAX_SHORT_STRIPE_COUNT = 4;
 
     private final RecoveryContext context;
     private final SourceSet sources;
@@ -45,6 +49,7 @@ public final class LogPuller implements Fetch.Supplier {
     private long progressNanos;
     private long requestNanos;
     private double entryBytes;
+    private @Nullable EntrySpool spool;
     private boolean isAppendEnabled;
     private boolean isClosed;
 
@@ -74,6 +79,20 @@ public final class LogPuller implements Fetch.Supplier {
         isAppendEnabled = true;
     }
 
+    /** Keeps execution current for however long the log has its gap, by passing the entries through {@code newSpool}. */
+    public void enableSpool(EntrySpool newSpool) {
+        spool = newSpool;
+    }
+
+    public boolean hasSpool() {
+        return spool != null;
+    }
+
+    /** Returns why the spool has lost entries, which then never reach the log. */
+    public @Nullable StorageException getSpoolFailure() {
+        return spool == null ? null : spool.getFailure();
+    }
+
     /** Returns the lowest index that has not arrived. */
     public long getNextIndex() {
         return nextOrderedIndex;
@@ -84,20 +103,28 @@ public final class LogPuller implements Fetch.Supplier {
         return (long) (entryBytes * (double) Math.max(0, sources.getHighestCommitIndex() + 1 - nextOrderedIndex));
     }
 
-    /** Appends the entries that have arrived, as far as the log has room. */
+    /** Appends the entries that have arrived, as far as the log has room, or else spools them. */
     public void appendEntries() {
         RecoveryHost host = context.host();
+        if (spool != null) {
+            spool.moveEntries(unappendedEntries);
+        }
         while (isAppendEnabled) {
             List<LogEntry> entries = unappendedEntries.listFrom(
                     host.getCommitIndex() + 1, context.settings().chunkBytes());
             if (entries.isEmpty() || !host.appendCommitted(sources.getHighestTerm(), entries)) {
                 return;
             }
+            if (spool != null) {
+                unappendedEntries.skipTo(host.getCommitIndex() + 1);
+                spool.moveEntries(unappendedEntries);
+            }
         }
     }
 
     public boolean hasUnappendedEntries() {
-        return unappendedEntries.skipTo(context.host().getCommitIndex() + 1) != null;
+        return unappendedEntries.skipTo(context.host().getCommitIndex() + 1) != null
+                || (spool != null && !spool.isEmpty());
     }
 
     /** Returns whether peers claim the next entry but have long failed to send it. Call it regularly. */
@@ -111,6 +138,9 @@ public final class LogPuller implements Fetch.Supplier {
 
     public void close() {
         isClosed = true;
+        if (spool != null) {
+            spool.close();
+        }
     }
 
     @Override
@@ -134,7 +164,8 @@ public final class LogPuller implements Fetch.Supplier {
         // Following the commit index closely takes many small requests, which a transfer has better uses for.
         boolean isRecent =
                 context.getNanos() - requestNanos < context.settings().probeIntervalNanos();
-        if (!isAppendEnabled && isRecent && lastIndex < estimateLastIndex(firstIndex)) {
+        boolean isBatching = hasSpool() ? requestedStripeCount >= MAX_SHORT_STRIPE_COUNT : !isAppendEnabled;
+        if (isBatching && isRecent && lastIndex < estimateLastIndex(firstIndex)) {
             return null;
         }
         requestNanos = context.getNanos();
@@ -149,7 +180,8 @@ public final class LogPuller implements Fetch.Supplier {
     private boolean hasRoom() {
         RecoverySettings settings = context.settings();
         // The two queues hold the same objects.
-        long orderedBytes = Math.max(feed.getPulledBytes(), unappendedEntries.getByteCount());
+        long unappendedBytes = unappendedEntries.getByteCount() + (spool == null ? 0 : spool.getInputBytes());
+        long orderedBytes = Math.max(feed.getPulledBytes(), unappendedBytes);
         long requestedBytes = (long) requestedStripeCount * settings.chunkBytes();
         return orderedBytes + completeStripeBytes + requestedBytes < settings.pullBufferBytes();
     }
@@ -169,7 +201,11 @@ public final class LogPuller implements Fetch.Supplier {
             completeStripeBytes -= next.byteCount();
             nextOrderedIndex += next.entries().size();
             feed.addPulledEntries(next.entries());
-            unappendedEntries.addAll(next.entries());
+            if (spool == null) {
+                unappendedEntries.addAll(next.entries());
+            } else {
+                spool.addEntries(next.entries());
+            }
         }
     }
 

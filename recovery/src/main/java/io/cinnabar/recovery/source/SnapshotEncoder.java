@@ -8,6 +8,8 @@ import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.recovery.delta.DeltaEncoder;
 import io.cinnabar.recovery.message.Query;
+import io.cinnabar.recovery.message.Query.DetailsChunk;
+import io.cinnabar.recovery.message.Query.DetailsQuery;
 import io.cinnabar.recovery.message.Query.KeysQuery;
 import io.cinnabar.recovery.message.Query.RangeQuery;
 import io.cinnabar.recovery.message.Query.SegmentKind;
@@ -34,6 +36,15 @@ public final class SnapshotEncoder {
             case KeysQuery keys -> encodeKeys(snapshot.getKeys(), keys, target);
             case SegmentsQuery segments -> encodeSegments(snapshot, segments, target);
             case RangeQuery range -> encodeRange(snapshot, range, target);
+            case DetailsQuery details -> {
+                for (DetailsChunk chunk : details.chunks()) {
+                    encodeRange(
+                            snapshot,
+                            new RangeQuery(
+                                    query.snapshotIndex(), chunk.key(), chunk.part(), chunk.offset(), chunk.length()),
+                            target);
+                }
+            }
         }
     }
 
@@ -56,7 +67,14 @@ public final class SnapshotEncoder {
             int usedBytes = target.getLength() - bodyOffset;
             long availableBytes = usedBytes == 0 ? maxInlineBytes : query.maxBytes() - usedBytes;
             if (availableBytes <= 0
-                    || !encodeSegment(snapshot, stored, availableBytes, maxInlineBytes, scratch, target)) {
+                    || !encodeSegment(
+                            snapshot,
+                            stored,
+                            query.includesDetails(),
+                            availableBytes,
+                            maxInlineBytes,
+                            scratch,
+                            target)) {
                 return;
             }
         }
@@ -66,6 +84,7 @@ public final class SnapshotEncoder {
     private static boolean encodeSegment(
             Snapshot snapshot,
             StoredSegment stored,
+            boolean includesDetails,
             long availableBytes,
             long maxInlineBytes,
             ByteWriter scratch,
@@ -86,8 +105,9 @@ public final class SnapshotEncoder {
         }
         int segmentOffset = target.getLength();
         boolean isDelta = stored.signature().hasRemaining();
-        List<DetailsDescriptor> descriptors =
+        List<DetailsDescriptor> allDescriptors =
                 isDelta ? encodeDelta(snapshot, stored, scratch, target) : encodeHead(snapshot, key, target);
+        List<DetailsDescriptor> descriptors = includesDetails ? allDescriptors : List.of();
         long suffixBytes = 0;
         for (DetailsDescriptor descriptor : descriptors) {
             suffixBytes += descriptor.length() - stored.getPrefixLength(descriptor);

@@ -50,6 +50,7 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
     private final int chunkBytes;
     private final long maxLargeHeadBytes;
     private final boolean areDeltasAllowed;
+    private final boolean includesDetails;
     private final long[] keys;
     private final BitSet unrequested = new BitSet();
     private final BitSet installed = new BitSet();
@@ -82,6 +83,7 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
             long[] keys,
             Transfer.Plan plan) {
         this.areDeltasAllowed = plan.usesDeltas();
+        this.includesDetails = !plan.isHeadsFirst();
         this.session = session;
         this.sink = sink;
         this.baseHeads = baseHeads;
@@ -229,7 +231,7 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
 
         @Override
         public Query getQuery() {
-            return new SegmentsQuery(session.getSnapshotIndex(), chunkBytes, segments);
+            return new SegmentsQuery(session.getSnapshotIndex(), chunkBytes, segments, includesDetails);
         }
 
         @Override

@@ -1,8 +1,10 @@
 package io.cinnabar.recovery.transfer;
 
+import io.cinnabar.engine.SegmentSource;
 import io.cinnabar.engine.checkpoint.Descriptors;
 import io.cinnabar.engine.segment.DamagedSegmentException;
 import io.cinnabar.engine.segment.DetailsDescriptor;
+import io.cinnabar.engine.segment.MissingSuffix;
 import io.cinnabar.engine.segment.SegmentHead;
 import io.cinnabar.engine.segment.SegmentInstallation;
 import io.cinnabar.engine.segment.SegmentInstaller;
@@ -16,6 +18,9 @@ import io.cinnabar.storage.checkpoint.DetailsVersion;
 import io.cinnabar.storage.checkpoint.ExtentBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +32,17 @@ final class SegmentSink {
     private final CheckpointWriter writer;
     private final Checkpoint base;
     private final boolean isBaseTrusted;
+    private final @Nullable SegmentSource suffixSource;
+    private final Map<Long, List<MissingSuffix>> missingSuffixesByKey = new ConcurrentHashMap<>();
 
-    SegmentSink(SegmentInstaller installer, CheckpointWriter writer, Checkpoint base, boolean isBaseTrusted) {
+    /** @param suffixSource learns of demands for details if heads arrive without them, and is otherwise null */
+    SegmentSink(
+            SegmentInstaller installer,
+            CheckpointWriter writer,
+            Checkpoint base,
+            boolean isBaseTrusted,
+            @Nullable SegmentSource suffixSource) {
+        this.suffixSource = suffixSource;
         this.installer = installer;
         this.writer = writer;
         this.base = base;
@@ -110,7 +124,7 @@ final class SegmentSink {
                 installation.writeDetails(
                         suffix.part(), suffix.offset(), array, body.skip(suffix.length()), suffix.length());
             }
-            installation.commit();
+            commit(stored.key(), installation);
         } finally {
             installation.abort();
         }
@@ -132,14 +146,20 @@ final class SegmentSink {
         return installation;
     }
 
-    /** Returns the ranges of details that the local checkpoint lacks, by ascending part. */
+    /** Returns the ranges of details that must arrive with the head, by ascending part. */
     List<Range> expectSuffixes(SegmentInstallation installation, StoredSegment stored) {
         List<Range> suffixes = new ArrayList<>();
         for (DetailsDescriptor descriptor : installation.getDescriptors()) {
             DetailsVersion prefix = stored.findPrefix(descriptor);
             int prefixLength = prefix == null ? 0 : prefix.length();
-            if (prefixLength < descriptor.length()) {
-                installation.expectSuffix(descriptor.part(), prefixLength, prefix == null ? 0 : prefix.hash());
+            long prefixHash = prefix == null ? 0 : prefix.hash();
+            if (prefixLength == descriptor.length()) {
+                continue;
+            }
+            if (suffixSource != null) {
+                installation.deferSuffix(descriptor.part(), prefixLength, prefixHash, suffixSource);
+            } else {
+                installation.expectSuffix(descriptor.part(), prefixLength, prefixHash);
                 suffixes.add(new Range(descriptor.part(), prefixLength, descriptor.length() - prefixLength));
             }
         }
@@ -153,8 +173,20 @@ final class SegmentSink {
 
     /** The head is stored last, because it makes the segment part of the saved progress and must be verified first. */
     void finishLarge(long key, SegmentInstallation installation, byte[] head) {
-        installation.commit();
+        commit(key, installation);
         writer.putHead(key, installation.getHash(), listVersions(installation), head, 0, head.length);
+    }
+
+    /** Returns, once, the details that an installed segment still lacks. */
+    List<MissingSuffix> takeMissingSuffixes(long key) {
+        return Objects.requireNonNullElse(missingSuffixesByKey.remove(key), List.of());
+    }
+
+    /** Only the first installation of a key takes effect, so only its suffixes are kept. */
+    private void commit(long key, SegmentInstallation installation) {
+        if (installation.commit() && suffixSource != null) {
+            missingSuffixesByKey.put(key, installation.getMissingSuffixes());
+        }
     }
 
     private static List<DetailsVersion> listVersions(SegmentInstallation installation) {

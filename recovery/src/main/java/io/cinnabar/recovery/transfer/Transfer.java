@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * segments, compare the digest and commit the checkpoint. Confined to the core thread.
  */
 public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
+    /** Details yield to a backlog for at most this long, because execution may never catch up. */
+    private static final long MAX_YIELD_NANOS = 10_000_000_000L;
+
     private final RecoveryContext context;
     private final LocalState.Factory stateFactory;
     private final Timeline timeline;
@@ -33,15 +36,23 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
     private Phase phase = Phase.FETCHING;
     private long progressNanos;
     private long saveNanos;
+    private long lastHeadPendingNanos;
     private boolean isSaving;
+    private boolean isStateVerified;
 
     /**
      * What the planner decided.
      *
      * @param isCheckpointTrusted false if the local checkpoint may be damaged or wrong, so that all bytes are fetched
-     * @param expectedBytes an estimate of the bytes to fetch
+     * @param isHeadsFirst whether details are fetched only after all heads
+     * @param expectedBytes an estimate of the bytes that arrive with the heads
      */
-    public record Plan(long sessionId, boolean isCheckpointTrusted, boolean usesDeltas, long expectedBytes) {}
+    public record Plan(
+            long sessionId,
+            boolean isCheckpointTrusted,
+            boolean usesDeltas,
+            boolean isHeadsFirst,
+            long expectedBytes) {}
 
     /** Called on the core thread. Exactly one of the last two methods ends a transfer that is not cancelled. */
     public interface Listener {
@@ -54,8 +65,6 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         /** The transfer is over; {@code cause} is null unless the bytes or the disk are at fault. */
         void onTransferFailed(String reason, @Nullable RuntimeException cause);
     }
-
-    private record Download(SegmentFetcher fetcher, CheckpointWriter writer, long startNanos) {}
 
     private enum Phase {
         FETCHING,
@@ -78,6 +87,7 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
                 stateFactory.store().getPoint().index());
         keyLister = new KeyLister(this, context.settings().chunkBytes(), this::startDownload);
         progressNanos = context.getNanos();
+        lastHeadPendingNanos = progressNanos;
     }
 
     /** Returns false if the offered snapshot is not needed. */
@@ -97,6 +107,15 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         leases.handleDisconnection(peerId);
     }
 
+    public boolean isHeadsFirst() {
+        return plan.isHeadsFirst();
+    }
+
+    /** Returns whether all heads have arrived, and have the peers' digest. */
+    public boolean isStateVerified() {
+        return isStateVerified;
+    }
+
     public boolean isDigestAgreed() {
         return leases.findAgreedDigest().isPresent();
     }
@@ -107,7 +126,7 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
     }
 
     public long getChangedBytes() {
-        return download == null ? 0 : download.fetcher().getChangedBytes();
+        return download == null ? 0 : download.getChangedBytes();
     }
 
     /** Returns the fraction of the segments that have arrived. */
@@ -115,8 +134,8 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         return download == null
                 ? 0
                 : 1
-                        - (double) download.fetcher().getPendingCount()
-                                / Math.max(1, download.fetcher().getTotalCount());
+                        - (double) download.segments().getPendingCount()
+                                / Math.max(1, download.segments().getTotalCount());
     }
 
     /** Returns for how long segments have been requested. */
@@ -124,12 +143,22 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         return download == null ? 0 : context.getNanos() - download.startNanos();
     }
 
+    /** Reports whether a backlog of entries still keeps the replica from serving. Call it regularly. */
+    public void setExecutingBacklog(boolean isExecutingBacklog) {
+        if (download == null || !download.hasAllHeads()) {
+            lastHeadPendingNanos = context.getNanos();
+        } else {
+            download.details()
+                    .setYielding(isExecutingBacklog && context.getNanos() - lastHeadPendingNanos < MAX_YIELD_NANOS);
+        }
+    }
+
     public void tick() {
         if (phase != Phase.FETCHING) {
             return;
         }
-        leases.tick(download == null ? Long.MIN_VALUE : download.fetcher().getFirstNeededKey());
-        boolean isComplete = download != null && download.fetcher().getPendingCount() == 0 && isDigestAgreed();
+        leases.tick(download == null ? Long.MIN_VALUE : download.getFirstNeededKey());
+        boolean isComplete = download != null && download.getPendingCount() == 0 && isDigestAgreed();
         if (isComplete) {
             return;
         }
@@ -144,20 +173,31 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         }
     }
 
-    /** Commits the checkpoint once every segment has arrived and the peers agree on the digest. */
+    /** Compares the digest once every head has arrived, and commits the checkpoint once all details have too. */
     public void commitIfComplete() {
-        if (phase != Phase.FETCHING || download == null || download.fetcher().getPendingCount() > 0) {
+        if (phase != Phase.FETCHING || download == null || !download.hasAllHeads()) {
             return;
         }
-        timeline.recordEvent("segments_received");
+        boolean isComplete = download.getPendingCount() == 0;
+        if (isComplete) {
+            timeline.recordEvent("segments_received");
+        }
+        isStateVerified = false; // A further report can undo an agreement.
         OptionalLong agreedDigest = leases.findAgreedDigest();
-        if (agreedDigest.isEmpty() || isSaving) {
+        if (agreedDigest.isEmpty()) {
             return;
         }
-        long digest = download.fetcher().getDigest();
+        long digest = download.segments().getDigest();
         if (digest != agreedDigest.getAsLong()) {
             fail(new DamagedSegmentException("digest=%x of the received state differs from the peers' at index=%d"
                     .formatted(digest, getSnapshotIndex())));
+            return;
+        }
+        isStateVerified = true;
+        if (plan.isHeadsFirst()) {
+            timeline.recordEvent("heads_verified");
+        }
+        if (!isComplete || isSaving) {
             return;
         }
         phase = Phase.COMMITTING;
@@ -180,9 +220,12 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         if (phase != Phase.FETCHING) {
             return null;
         }
-        return download == null
-                ? keyLister.pollFetch(source)
-                : download.fetcher().pollFetch(source);
+        return download == null ? keyLister.pollFetch(source) : download.pollFetch(source);
+    }
+
+    /** Returns the work that goes before the log, which on a slow link would otherwise take every request. */
+    public @Nullable Fetch pollStarvedFetch(Source source) {
+        return download != null && download.hasAllHeads() && download.details().isStarved() ? pollFetch(source) : null;
     }
 
     @Override
@@ -222,10 +265,17 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
                     getPoint(), keys, base, key -> context.core().execute(() -> demand(key)));
             state.getLoader().attach(state.getInstaller(), plan.isCheckpointTrusted() ? keys : new long[0]);
             CheckpointWriter writer = store.createWriter(base);
-            SegmentSink sink = new SegmentSink(state.getInstaller(), writer, base, plan.isCheckpointTrusted());
+            SegmentSink sink = new SegmentSink(
+                    state.getInstaller(),
+                    writer,
+                    base,
+                    plan.isCheckpointTrusted(),
+                    plan.isHeadsFirst() ? this::demandDetails : null);
             SegmentFetcher fetcher = new SegmentFetcher(
                     this, sink, new BaseHeadReader(context, base), state.getLoader(), context.settings(), keys, plan);
-            download = new Download(fetcher, writer, context.getNanos());
+            DetailsFetcher details = new DetailsFetcher(
+                    this, sink, context.settings().chunkBytes(), plan.isHeadsFirst() ? keys : new long[0]);
+            download = new Download(fetcher, details, writer, context.getNanos());
             saveNanos = context.getNanos();
             timeline.recordEvent("engine_started");
             listener.onStateStarted(state);
@@ -234,17 +284,26 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
 
     private void demand(long key) {
         if (download != null) {
-            download.fetcher().demand(key);
+            download.segments().demand(key);
         }
+    }
+
+    /** Thread-safe. */
+    private void demandDetails(long key, boolean isRead) {
+        context.core().execute(() -> {
+            if (phase == Phase.FETCHING && download != null) {
+                timeline.recordEvent(isRead ? "read_demanded_details" : "command_demanded_details");
+                download.details().demand(key, isRead);
+            }
+        });
     }
 
     /** Near the end a save would only delay the commit, which has to wait for it. */
     private void saveProgressIfDue(Download current) {
-        SegmentFetcher fetcher = current.fetcher();
         long intervalNanos = context.settings().progressIntervalNanos();
         if (isSaving
                 || context.getNanos() - saveNanos < intervalNanos
-                || fetcher.getPendingCount() < fetcher.getTotalCount() / 4) {
+                || current.getPendingCount() < current.segments().getTotalCount() / 4) {
             return;
         }
         isSaving = true;

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -25,6 +26,8 @@ class MessageCodecTests {
                 new Message.FetchRequest(1, 2, new Query.KeysQuery(3, Long.MIN_VALUE, 5)),
                 new Message.FetchRequest(1, 2, new Query.SegmentsQuery(3, 4, List.of(stored))),
                 new Message.FetchRequest(1, 2, new Query.RangeQuery(3, 4, Query.RangeQuery.HEAD, 6, 7)),
+                new Message.FetchRequest(1, 2, new Query.SegmentsQuery(3, 4, List.of(stored), false)),
+                new Message.FetchRequest(1, 2, new Query.DetailsQuery(3, List.of(new Query.DetailsChunk(4, 5, 6, 7)))),
                 new Message.FetchRefusal(1),
                 new Message.LeaseRenewal(1, 2, true),
                 new Message.LeaseRelease(1),
@@ -68,5 +71,14 @@ class MessageCodecTests {
             }
         }
         assertThat(rejectedCount).isPositive();
+    }
+
+    @Test
+    void chunksThatExceedAResponseAreRejected() {
+        var chunk = new Query.DetailsChunk(1, 2, 0, Query.MAX_RESPONSE_BYTES);
+        byte[] frame =
+                MessageCodec.encode(new Message.FetchRequest(1, 2, new Query.DetailsQuery(3, List.of(chunk, chunk))));
+
+        assertThatThrownBy(() -> MessageCodec.decode(frame)).isInstanceOf(MalformedMessageException.class);
     }
 }

@@ -85,6 +85,19 @@ class RoutePlannerTests {
         assertThat(planner.chooseRoute(gap, false, false)).isEqualTo(Route.NONE);
     }
 
+    @Test
+    void onlyTheFirstTransferOfALargeIntactStateIsHeadsFirst() {
+        Gap large = new Gap(1, 1, MB, MB, 20_000 * MB, 20_000 * MB, 1000 * MB, 0, true);
+        Gap erased = new Gap(1, 1, MB, MB, 20_000 * MB, 0, 0, 0, true);
+
+        assertThat(planner.shouldMoveHeadsFirst(large, true, true)).isTrue();
+        assertThat(planner.shouldMoveHeadsFirst(large, false, true)).isFalse();
+        assertThat(planner.shouldMoveHeadsFirst(large, true, false)).isFalse();
+        assertThat(planner.shouldMoveHeadsFirst(erased, true, true)).isFalse();
+        assertThat(planner.shouldMoveHeadsFirst(createGap(500, 2400), true, true))
+                .isFalse();
+    }
+
     private static Gap createGap(long localMegabytes, long missedMegabytes) {
         long localBytes = localMegabytes * MB;
         long missedBytes = missedMegabytes * MB;

@@ -300,9 +300,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     }
 
     private @Nullable Refusal findRefusal(long nowNanos) {
-        if (recovery.isRecovering()
-                || recovery.isExecutingBacklog()
-                || !raft.getVotingState().isVoting()) {
+        if (!recovery.canServeClients() || !raft.getVotingState().isVoting()) {
             return Refusal.RECOVERING;
         }
         if (!leadership.hasRecentLeader(nowNanos)) {

@@ -36,7 +36,7 @@ final class FileAppender {
             copiedBytes += byteCount;
             bufferedBytes += byteCount;
             if (bufferedBytes == buffer.length) {
-                file.append(buffer, bufferedBytes, getReservedBytes());
+                file.append(buffer, bufferedBytes, getReservedBytes(fileBytes));
                 bufferedBytes = 0;
             }
         }
@@ -48,7 +48,7 @@ final class FileAppender {
         if (file != null && bufferedBytes > 0) {
             int paddedBytes = Math.ceilDiv(bufferedBytes, FileSystem.BLOCK_BYTES) * FileSystem.BLOCK_BYTES;
             Arrays.fill(buffer, bufferedBytes, paddedBytes, (byte) 0);
-            file.append(buffer, paddedBytes, getReservedBytes());
+            file.append(buffer, paddedBytes, getReservedBytes(fileBytes));
             bufferedBytes = 0;
         }
     }
@@ -63,7 +63,7 @@ final class FileAppender {
     }
 
     /** A failed write of the log or the metadata stops the replica, so a checkpoint leaves them room for two files. */
-    private long getReservedBytes() {
+    static long getReservedBytes(int fileBytes) {
         return 2L * fileBytes;
     }
 }

@@ -63,6 +63,10 @@ public final class Simulation {
         if (context.drawChance(0.5)) {
             cluster.getNetwork().setBulkBytesPerSecond(context.drawLogUniform(50_000, 2_000_000));
         }
+        if (context.drawChance(0.8)) {
+            // Most of these are just below the request timeout.
+            cluster.getNetwork().setDetailsDelayNanos(context.random().nextLong(200, 320) * EventQueue.MILLISECOND);
+        }
         cluster.getMachines().forEach(SimulatedMachine::start);
         Workload workload =
                 new Workload(context, (int) context.drawLogUniform(2, 24), (int) context.drawLogUniform(16, 2048));

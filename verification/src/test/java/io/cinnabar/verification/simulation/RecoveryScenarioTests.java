@@ -52,7 +52,7 @@ class RecoveryScenarioTests {
 
     static Stream<Arguments> listCrashCases() {
         return Stream.of(3, 5)
-                .flatMap(replicaCount -> Stream.of(RouteChoice.REPLAY, RouteChoice.TRANSFER)
+                .flatMap(replicaCount -> Stream.of(RouteChoice.REPLAY, RouteChoice.TRANSFER, RouteChoice.HEADS_FIRST)
                         .flatMap(route ->
                                 Stream.of(Victim.values()).map(victim -> Arguments.of(replicaCount, route, victim))));
     }
@@ -109,7 +109,8 @@ class RecoveryScenarioTests {
 
                 scenario.checkPurchased(purchase);
                 if (victim != Victim.RECOVERING_REPLICA) {
-                    assertThat(recovering.getStatus().recovery().route()).isEqualToIgnoringCase(route.name());
+                    assertThat(recovering.getStatus().recovery().route())
+                            .isEqualTo(route == RouteChoice.REPLAY ? "replay" : "transfer");
                 }
                 crashed.start();
                 scenario.checkPurchased(purchase);
@@ -177,7 +178,7 @@ class RecoveryScenarioTests {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, REPLAY", "3, TRANSFER", "5, REPLAY", "5, TRANSFER"})
+    @CsvSource({"3, REPLAY", "3, TRANSFER", "3, HEADS_FIRST", "5, REPLAY", "5, TRANSFER", "5, HEADS_FIRST"})
     void salesResumeWhenTheMajorityNeedsAReplicaThatIsFarBehind(int replicaCount, RouteChoice route) {
         for (String phase : List.of("recovery_started", "first_byte")) {
             try (Scenario scenario = new Scenario(replicaCount, new TestProfile().setRoute(route))) {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -34,10 +35,13 @@ public final class FaultSchedule {
         ROLLBACK_BY_REPLACING,
         ROLLBACK_IN_PLACE,
         KILL_DURING_RECOVERY,
+        KILL_BEFORE_DETAILS,
         KILL_DURING_CHECKPOINT
     }
 
     private static final int MAX_CHECKPOINT_POLL_COUNT = 200;
+    private static final int MAX_SERVING_POLL_COUNT = 250;
+    private static final int SLOW_RECOVERY_BYTES_PER_SECOND = 8_000_000;
 
     private final FaultCluster cluster;
     private final ClusterMonitor monitor;
@@ -87,6 +91,7 @@ public final class FaultSchedule {
             case ROLLBACK_BY_REPLACING -> rollBackData(minority, RestoreMethod.REPLACING_DIRECTORY);
             case ROLLBACK_IN_PLACE -> rollBackData(minority, RestoreMethod.OVERWRITING_FILES);
             case KILL_DURING_RECOVERY -> interruptRecovery(minority);
+            case KILL_BEFORE_DETAILS -> interruptHeadsFirstTransfer(minority);
             case KILL_DURING_CHECKPOINT -> killDuringCheckpoint(minority);
         }
         cluster.recoverAll();
@@ -177,7 +182,7 @@ public final class FaultSchedule {
             cluster.eraseData(replicaId);
         }
         // The state is small, so only a slow link makes the recovery long enough to interrupt.
-        cluster.getNetwork().limitBandwidth(replicaId, 8_000_000);
+        cluster.getNetwork().limitBandwidth(replicaId, SLOW_RECOVERY_BYTES_PER_SECOND);
         for (int round = 0; round < 3; round++) {
             cluster.startReplicas(
                     monitor.listReplicaIds(),
@@ -193,6 +198,31 @@ public final class FaultSchedule {
             int leaderId = monitor.waitForLeader().replicaId();
             cluster.killReplicas(random.nextBoolean() ? List.of(replicaId) : chooseReplicas(1, leaderId));
         }
+    }
+
+    /** Lets a replica serve while its details arrive, and then kills it or another one. */
+    private void interruptHeadsFirstTransfer(List<Integer> victims) {
+        requireProgressAfter(() -> cluster.killReplicas(victims));
+        Polling.sleepMillis(2000);
+        int replicaId = victims.getFirst();
+        cluster.getNetwork().limitBandwidth(replicaId, SLOW_RECOVERY_BYTES_PER_SECOND / 4);
+        cluster.startReplicas(victims, "--route", "heads_first");
+        waitForStart(replicaId);
+        for (int pollCount = 0; pollCount < MAX_SERVING_POLL_COUNT; pollCount++) {
+            Optional<ReplicaStatus> serving = monitor.fetchStatus(replicaId).filter(ReplicaStatus::isServing);
+            if (serving.isPresent()) {
+                if (!serving.get().isVoting()) {
+                    findings.incrementCounter("served_before_voting");
+                }
+                break;
+            }
+            Polling.sleepMillis(20);
+        }
+        sleepUpTo(1500);
+        cluster.killReplicas(
+                random.nextBoolean()
+                        ? List.of(replicaId)
+                        : chooseReplicas(1, monitor.waitForLeader().replicaId()));
     }
 
     private void killDuringCheckpoint(List<Integer> victims) {

@@ -12,6 +12,7 @@ import io.cinnabar.verification.simulation.check.Invariant;
 import io.cinnabar.verification.simulation.check.TrackedCommand;
 import io.cinnabar.verification.simulation.check.TrackedRead;
 import io.cinnabar.verification.simulation.cluster.EventQueue;
+import io.cinnabar.verification.simulation.cluster.ReplicaChecker;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import io.cinnabar.verification.simulation.cluster.SimulationContext;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ public final class Attempt implements RequestBatch.Callback {
 
     private final SimulationContext context;
     private final int replicaId;
+    private final ReplicaChecker checker;
     private final List<TrackedCommand> commands;
     private final List<TrackedRead> reads;
     private final long startIndex;
@@ -41,6 +43,7 @@ public final class Attempt implements RequestBatch.Callback {
         this.commands = commands;
         this.reads = reads;
         replicaId = machine.getId();
+        checker = machine.getChecker();
         startIndex = context.oracle().getLastIndex();
     }
 
@@ -99,6 +102,7 @@ public final class Attempt implements RequestBatch.Callback {
         reader.requireEnd();
         context.counters().add(Counter.REPLIES, commands.size());
         context.counters().add(Counter.READS, reads.size());
+        context.counters().add(Counter.REPLIES_BEFORE_DETAILS, checker.isFetchingDetails() ? results.size() : 0);
         finish();
     }
 

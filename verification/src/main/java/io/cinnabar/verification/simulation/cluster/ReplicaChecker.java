@@ -10,9 +10,20 @@ import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.verification.simulation.check.Counter;
 import io.cinnabar.verification.simulation.check.Counters;
 import io.cinnabar.verification.simulation.check.Invariant;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 
 /** Passes one replica's decisions to the oracle, and counts its checkpoints, recoveries and repairs. */
 public final class ReplicaChecker implements ReplicaObserver {
+    private static final Map<String, Counter> COUNTERS_BY_EVENT = Map.of(
+            "log_spooled",
+            Counter.SPOOLED_LOGS,
+            "read_demanded_details",
+            Counter.READS_WAITING_FOR_DETAILS,
+            "command_demanded_details",
+            Counter.COPIES_WAITING_FOR_DETAILS);
+
     private final SimulationContext context;
     private final int replicaId;
     private final MemoryFileSystem disk;
@@ -24,6 +35,7 @@ public final class ReplicaChecker implements ReplicaObserver {
     private long checkpointIndex;
     private long countedRecoveryMillis = -1;
     private int repairCount;
+    private Set<String> eventNames = Set.of();
 
     ReplicaChecker(SimulationContext context, int replicaId, MemoryFileSystem disk, Runnable distrustListener) {
         this.disk = disk;
@@ -40,6 +52,11 @@ public final class ReplicaChecker implements ReplicaObserver {
     /** Returns whether the replica executed a command wrongly, and may still restart with the result. */
     public boolean mayBeDiverged() {
         return mayBeDiverged;
+    }
+
+    /** Returns whether the latest status showed a heads-first transfer that lacks only details. */
+    public boolean isFetchingDetails() {
+        return eventNames.contains("heads_verified") && !eventNames.contains("segments_received");
     }
 
     @Override
@@ -106,7 +123,14 @@ public final class ReplicaChecker implements ReplicaObserver {
         if (repairCount > 0) {
             checkDamageIsExplained();
         }
+        Set<String> previousNames = eventNames;
+        eventNames = new HashSet<>();
         for (RecoveryStatus.Event event : status.recovery().timeline()) {
+            eventNames.add(event.name());
+            Counter counter = COUNTERS_BY_EVENT.get(event.name());
+            if (counter != null && !previousNames.contains(event.name())) {
+                counters.increment(counter);
+            }
             if (event.name().equals("log_pulled") && event.millis() != countedRecoveryMillis) {
                 countedRecoveryMillis = event.millis();
                 boolean isTransfer = status.recovery().route().equals("transfer");
@@ -119,6 +143,7 @@ public final class ReplicaChecker implements ReplicaObserver {
         matchingDigestIndex = 0;
         countedRecoveryMillis = -1;
         repairCount = 0;
+        eventNames = Set.of();
     }
 
     boolean hasHadDataFault() {

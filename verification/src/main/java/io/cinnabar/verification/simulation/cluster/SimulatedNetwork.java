@@ -1,5 +1,9 @@
 package io.cinnabar.verification.simulation.cluster;
 
+import io.cinnabar.recovery.message.FetchResponse;
+import io.cinnabar.recovery.message.Message.FetchRequest;
+import io.cinnabar.recovery.message.MessageCodec;
+import io.cinnabar.recovery.message.Query.DetailsQuery;
 import io.cinnabar.server.replica.PeerListener;
 import io.cinnabar.server.replica.PeerTransport;
 import io.cinnabar.verification.simulation.check.Counter;
@@ -42,6 +46,7 @@ public final class SimulatedNetwork {
     private final long[] bulkFreeNanos;
     private final long latencyNanos;
     private long bulkBytesPerSecond = Long.MAX_VALUE;
+    private long detailsDelayNanos;
     private Noise noise = Noise.NONE;
 
     /** @param machines by replica id minus 1; the caller may fill the list afterwards */
@@ -64,6 +69,11 @@ public final class SimulatedNetwork {
     /** Limits the recovery data that each replica receives. */
     public void setBulkBytesPerSecond(long bytesPerSecond) {
         bulkBytesPerSecond = bytesPerSecond;
+    }
+
+    /** Delays each request for details, so that a small state's heads-first transfer lasts long enough for clients. */
+    public void setDetailsDelayNanos(long delayNanos) {
+        detailsDelayNanos = delayNanos;
     }
 
     public void setLinkState(int fromId, int toId, LinkState state) {
@@ -132,7 +142,10 @@ public final class SimulatedNetwork {
                 long nowNanos = context.events().getNanos();
                 bulkFreeNanos[peerId] = Math.max(nowNanos, bulkFreeNanos[peerId])
                         + message.length * EventQueue.SECOND / bulkBytesPerSecond;
-                long delayNanos = bulkFreeNanos[peerId] - nowNanos + context.drawDelay(latencyNanos);
+                long delayNanos = bulkFreeNanos[peerId]
+                        - nowNanos
+                        + context.drawDelay(latencyNanos)
+                        + (isDetailsRequest(message) ? detailsDelayNanos : 0);
                 send(replicaId, peerId, delayNanos, listener -> listener.onBulkMessage(replicaId, message));
             }
         };
@@ -171,6 +184,12 @@ public final class SimulatedNetwork {
         } else {
             scheduleInOrder(link, delivery);
         }
+    }
+
+    private static boolean isDetailsRequest(byte[] bulkMessage) {
+        return !FetchResponse.isFetchResponse(bulkMessage)
+                && MessageCodec.decode(bulkMessage) instanceof FetchRequest request
+                && request.query() instanceof DetailsQuery;
     }
 
     private void scheduleLate(Runnable delivery) {

@@ -154,8 +154,8 @@ public final class FaultInjector {
     /** Prefers the leader and recovering replicas, where a fault interrupts the most. */
     private SimulatedMachine drawTarget() {
         SimulatedMachine leader = cluster.findLeader();
-        List<SimulatedMachine> recovering =
-                cluster.listMachines(machine -> machine.isRunning() && !machine.isServing());
+        List<SimulatedMachine> recovering = cluster.listMachines(machine -> machine.isRunning()
+                && (!machine.isServing() || machine.getChecker().isFetchingDetails()));
         int choice = random.nextInt(4);
         if (choice == 0 && leader != null) {
             return leader;
