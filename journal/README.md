@@ -17,6 +17,7 @@ of their time; [performance](../docs/performance.md) has the current ones.
 - [Checkpoint layout, pacing and loading](checkpoint-store.md)
 - [The stall at the end of a checkpoint](checkpoint-stalls.md)
 - [Stalls and the tail on one machine](tail-latency.md)
+- [What limits throughput on one machine](shared-disk.md)
 - [Backup, restore and replacing a machine](backup.md)
 
 ## Execution

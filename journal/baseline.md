@@ -1,7 +1,7 @@
 # The baseline
 
 The baseline is the first complete version that verifies and meets the floor: survivors keep 80% of the load in every
-second, and a replica serves within 30 s. It is commit `ed7b324`, tagged `baseline`.
+second, and a replica serves within 30 s. It is commit `ed7b324`.
 
 All runs are on an otherwise idle virtual machine: 32 AMD EPYC cores, 125 GB, and one disk that writes 1.9 GB/s and reads
 3.4 GB/s. Each is a single run of `bin/cinnabar bench` with seed 1 and the standard workload, and each verified.

@@ -92,6 +92,7 @@ nothing (one or two runs each).
 The 900,000/s at p99 40 ms of section 3 was one step of 14 s on a machine that had run for hours. On a new machine, three seeds
 with steps of 20 s passed no rate from 700,000/s up, with p99 of 168 to 831 ms, and Aeron failed at a rate that it had passed
 elsewhere. My guess is memory that the host had never backed. It was not tested, nor was the larger reserve for copies by itself.
+The guess [proved wrong](shared-disk.md).
 
 ## A crash found on the way
 
