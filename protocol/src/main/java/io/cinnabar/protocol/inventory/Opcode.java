@@ -4,32 +4,44 @@ import io.cinnabar.protocol.ByteReader;
 
 /** The first byte of a request's body. A changed encoding gets a new constant at the end. */
 public enum Opcode {
-    HOLD,
-    BUY,
-    PURCHASE,
-    EXTEND,
-    RELEASE,
-    CANCEL,
-    EXCHANGE,
-    ERASE_DETAILS,
-    LOAD_DEPARTURE,
-    SET_SALES_OPEN,
-    SET_SEATS_BLOCKED,
-    RETIRE_DEPARTURE,
-    GET_BOOKING,
-    GET_AVAILABILITY,
-    GET_SEAT_MAP,
-    GET_MANIFEST,
-    GET_DEPARTURE;
+    HOLD(Kind.SELL_COMMAND),
+    BUY(Kind.SELL_COMMAND),
+    PURCHASE(Kind.SELL_COMMAND),
+    EXTEND(Kind.SELL_COMMAND),
+    RELEASE(Kind.SELL_COMMAND),
+    CANCEL(Kind.SELL_COMMAND),
+    EXCHANGE(Kind.SELL_COMMAND),
+    ERASE_DETAILS(Kind.ADMIN_COMMAND),
+    LOAD_DEPARTURE(Kind.ADMIN_COMMAND),
+    SET_SALES_OPEN(Kind.ADMIN_COMMAND),
+    SET_SEATS_BLOCKED(Kind.ADMIN_COMMAND),
+    RETIRE_DEPARTURE(Kind.ADMIN_COMMAND),
+    GET_BOOKING(Kind.QUERY),
+    GET_AVAILABILITY(Kind.QUERY),
+    GET_SEAT_MAP(Kind.QUERY),
+    GET_MANIFEST(Kind.QUERY),
+    GET_DEPARTURE(Kind.QUERY);
+
+    private enum Kind {
+        SELL_COMMAND,
+        ADMIN_COMMAND,
+        QUERY
+    }
 
     private static final Opcode[] VALUES = values();
+
+    private final Kind kind;
+
+    Opcode(Kind kind) {
+        this.kind = kind;
+    }
 
     public static Opcode read(ByteReader reader) {
         return reader.readEnum(VALUES);
     }
 
     public boolean isCommand() {
-        return compareTo(GET_BOOKING) < 0;
+        return kind != Kind.QUERY;
     }
 
     /** Returns whether the command can add a booking, a line, details or a departure. */
@@ -41,6 +53,6 @@ public enum Opcode {
     }
 
     public boolean isAdministrative() {
-        return isCommand() && compareTo(ERASE_DETAILS) >= 0;
+        return kind == Kind.ADMIN_COMMAND;
     }
 }
