@@ -40,7 +40,7 @@ class FormatMigrationTests {
         try (InventoryHarness harness = new InventoryHarness()) {
             for (int index = 0; index < ENTRY_COUNT; index++) {
                 harness.now = getLogTime(index);
-                Command<?> command = traffic.createCommand(harness.now);
+                Command<?> command = traffic.createFirstReleaseCommand(harness.now);
                 COMMANDS.add(harness.encode(command));
                 traffic.recordResult(
                         InventoryHarness.decode(command, harness.executeEncoded(COMMANDS.getLast(), true)));

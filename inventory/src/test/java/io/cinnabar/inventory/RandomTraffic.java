@@ -45,7 +45,13 @@ final class RandomTraffic {
         }
     }
 
+    /** Creates a command of any kind. Draw a new kind here, not in {@link #createFirstReleaseCommand}. */
     Command<?> createCommand(long now) {
+        return createFirstReleaseCommand(now);
+    }
+
+    /** The sequence for a seed must not change: {@link FormatMigrationTests} has its checksums from release 0.1.0. */
+    Command<?> createFirstReleaseCommand(long now) {
         BookingReference reference = chooseReference();
         int version = random.nextInt(10) == 0 ? random.nextInt(4) : Command.ANY_VERSION;
         Set<Integer> lineNumbers = random.nextBoolean() ? Set.of() : Set.of(random.nextInt(2));
