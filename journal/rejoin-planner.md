@@ -39,7 +39,7 @@ A new process has measured nothing, so it starts from typical rates, and reviews
 - **Two of four answers looked like a lost majority.** When the other handshakes were slow, the planner assumed that the peers
   could not commit, and chose a replay. A status now says whether its sender has just seen a commit.
 
-## Other traffic
+## Other traffic, at a fifth of the size
 
 Five replicas and the generator shared one 8-core machine, with 400 MB of state, 40,000 commands/s and 1.5 million missed.
 That is too few cores for good times, but shows cliffs. The first cycle had no checkpoint yet, so every transfer moved the
@@ -65,3 +65,55 @@ details served after 5.5 s. Two replicas at once, on separate machines, ended af
 
 The table's last run lasted 211 s, because an old disk first waits for two checkpoints. That explains the earlier run that was
 stopped after 200 s without output.
+
+## Other traffic, at full size
+
+Three clusters, A to C, of five 8-core machines ran side by side, with TLS, at `b1e5493`. The state is 2 GB, the outage 122 s
+and the disk intact. Each row is one run of `bench rejoin --cluster`, and all verified. A cliff would be twice the standard
+run's cost for each missed command or each byte moved.
+
+| Cluster | Flags | Missed commands | Rejoin, s | Received, GB | s/GB | Survivors' worst second |
+|---|---|---|---|---|---|---|
+| A | None | 24.4 million | 9.0 | 1.34 | 6.7 | 97.8% |
+| A | `--skew 0` | 24.4 million | 14.3; serving after 11.5 | 2.68 | 5.3 | 97.9% |
+| A | `--hot-train-share 0.5` | 24.4 million | 9.8 | 0.98 | 10.0 | 98.7% |
+| B | None | 24.4 million | 13.1 | 1.37 | 9.6 | 98.4% |
+| B | `--multi-train-share 0.8` | 24.4 million | 9.1 | 2.65 | 3.4 | 89.8% |
+| B | `--hot-set-period 20s` | 24.4 million | 19.1 | 1.93 | 9.9 | 97.8% |
+| B | The same, repeated | 24.4 million | 9.5 | 1.78 | 5.3 | 97.4% |
+| C | None | 24.4 million | 11.3 | 1.42 | 8.0 | 96.9% |
+| C | `--details 0`; the seats hold only 1.1 GB | 24.4 million | 6.6 | 0.75 | 8.8 | 97.3% |
+| C | `--details 4096 --rate 10k` | 1.2 million, 3.5 GB | 7.0 | 1.30 | 5.4 | 94.4% |
+| C | `--details 131072 --rate 800`, at `7edbb55` | 98,000, 3.5 GB | 5.9 | 1.02 | 5.8 | 98.4% |
+
+There is no cliff. The highest ratios are 1.6 for each command, with uniform traffic, which changes the whole state, and 1.5 for
+each byte, with the hot train, which moves few bytes. The last two rows compare by bytes only, since their commands are 28 and 350
+times as large.
+
+- **The moving hot set's first run** lost 2 to 3 of the receiver's cores to its host during the transfer. The second did not.
+- **The first run with 128 KiB never met the criteria**, although the replica had caught up after 6.7 s. The benchmark was at
+  fault: its probes asked one connection for 262 MB/s of details, and their p99 was 1.3 s even before the kill. They now read at most
+  32 KiB/ms. In that run a healthy follower also fell 77 MB behind three times, while the leader's host withheld two cores.
+  Neither happened in the second.
+
+## Outage lengths, at full size
+
+The same machines and commit. Short outages are consecutive cycles of one run.
+
+| Cluster | Outage | Route | Commands since the checkpoint, millions | Rejoin, s | Received, MB |
+|---|---|---|---|---|---|
+| A | 1 s | Transfer, chosen | 5.6; 6.3 | 5.7; 6.8 | 684; 950 |
+| A | 1 s | Replay, forced | 3.4; 4.1 | 4.7; 7.4 | 43; 68 |
+| A | 3 s | Transfer, chosen | 10.1; 10.4 | 19.2, serving after 7.2; 7.5 | 975; 1,188 |
+| A | 3 s | Replay, forced | 7.9; 8.5 | 9.9; 10.2 | 103; 99 |
+| B | 1 s | Transfer, chosen | 3.9; 4.9 | 9.9; 7.3 | 724; 943 |
+| B | 3 s | Transfer, chosen | 8.5; 9.5 | 9.3; 13.4 | 973; 1,252 |
+| A | 600 s | Transfer; the log is gone | Over 120 | 14.3 | 2,743 |
+| B | 122 s, two replicas at once | Transfer, chosen | 28 | 10.8; the other caught up after 8.9 | 1,396; 1,375 |
+
+A transfer after an outage of 1 s moves about 15 times the bytes of a replay, which looked like a wrong choice. The forced replays were
+no faster, although their checkpoints were 2 million commands younger, so the planner is unchanged. It underestimates both routes:
+a transfer's bytes by a factor of 1.3 to 2.6, and a replay takes 1.2 to 1.8 s for each million commands.
+
+In the cycle of 19.2 s the replica lagged by under 100 ms from 7.2 s on. Seven spikes of 50 to 120 ms in the latency of all commands
+fell in the next 12 s, while the hosts withheld up to a core from the leader and 1.3 from the generator. The probes' limit was 55 ms.
