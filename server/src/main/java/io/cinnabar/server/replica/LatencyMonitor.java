@@ -12,7 +12,11 @@ final class LatencyMonitor {
     /** A window counts as at most this multiple of the normal latency, which therefore needs 9 s to double. */
     private static final double MAX_COUNTED_RATIO = 2;
 
+    /** After 500 ms without a commit, the majority may be waiting for the very recovery that would be slowed down. */
+    private static final int MAX_EMPTY_WINDOW_COUNT = 10;
+
     private long windowStartNanos;
+    private long emptyWindowCount;
     private long totalNanos;
     private int sampleCount;
     private long recentNanos;
@@ -39,9 +43,12 @@ final class LatencyMonitor {
             double meanNanos = (double) totalNanos / sampleCount;
             updateNormalLatency(meanNanos);
             ratio = meanNanos / normalNanos;
+            emptyWindowCount = 0;
+        } else if (normalNanos == 0 || ++emptyWindowCount > MAX_EMPTY_WINDOW_COUNT) {
+            ratio = 1;
         } else {
             // In a severe stall, whole windows pass without a commit.
-            ratio = normalNanos == 0 ? 1 : Math.max(1, (double) uncommittedNanos / normalNanos);
+            ratio = Math.max(1, (double) uncommittedNanos / normalNanos);
         }
         windowStartNanos = nowNanos;
         totalNanos = 0;

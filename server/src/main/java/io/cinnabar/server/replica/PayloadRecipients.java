@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 
 /**
  * Tracks which peers are sent shared payloads, and infers which payloads a peer holds: those that were shared recently,
@@ -31,6 +32,13 @@ final class PayloadRecipients {
 
     boolean isRecipient(int peerId) {
         return getStartNanos(peerId) != SUSPENDED;
+    }
+
+    /** A peer that is catching up pulls the log, and would receive each payload twice. */
+    void updateRecipients(int replicaCount, IntPredicate isCatchingUp) {
+        for (int peerId = 1; peerId <= replicaCount; peerId++) {
+            setRecipient(peerId, !isCatchingUp.test(peerId));
+        }
     }
 
     void setRecipient(int peerId, boolean isRecipient) {

@@ -248,15 +248,13 @@ public final class Replica implements RequestHandler, AutoCloseable {
         isLeader = raft.getRole() == Role.LEADER;
         raftEffects.getPayloadResolver().tick(nowNanos, latencyMonitor.getRecentNanos());
         recovery.tick();
-        for (int peerId = 1; peerId <= environment.getReplicaCount(); peerId++) {
-            // A peer that pulls the log would receive each payload twice.
-            raftEffects.getPayloadResolver().getRecipients().setRecipient(peerId, !recovery.isPeerCatchingUp(peerId));
-        }
+        raftEffects
+                .getPayloadResolver()
+                .getRecipients()
+                .updateRecipients(environment.getReplicaCount(), recovery::isPeerCatchingUp);
         commands.tick(nowNanos);
         reads.tick(nowNanos);
-        // Without a leader, commands may be waiting for the very recovery that a high latency would slow down.
-        latencyMonitor.tick(
-                nowNanos, raft.getLeaderId() == Raft.NO_REPLICA ? 0 : commands.getUncommittedNanos(nowNanos));
+        latencyMonitor.tick(nowNanos, commands.getUncommittedNanos(nowNanos));
         state.tick(nowNanos, recovery.isServingTransfer());
         maintenance.tick(nowNanos, logTime, recovery, raft.getRole() == Role.LEADER);
         if (!recovery.isRecovering()) {

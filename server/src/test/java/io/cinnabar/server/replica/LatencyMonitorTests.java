@@ -40,6 +40,20 @@ class LatencyMonitorTests {
         assertThat(monitor.getRatio()).isEqualTo(1);
     }
 
+    @Test
+    void clusterThatCannotCommitDoesNotSlowTheRecoveryThatItNeeds() {
+        for (int windowCount = 1; windowCount <= 200; windowCount++) {
+            nowNanos += WINDOW_NANOS;
+            // Payloads time out after 5 s, and retries replace them.
+            monitor.tick(nowNanos, windowCount % 100 * WINDOW_NANOS);
+            assertThat(monitor.getRatio()).isEqualTo(windowCount <= 10 ? 25.0 * windowCount : 1);
+        }
+
+        recordLatency(2, 1);
+        monitor.tick(nowNanos + WINDOW_NANOS, WINDOW_NANOS);
+        assertThat(monitor.getRatio()).isEqualTo(25);
+    }
+
     private void recordLatency(long latencyMillis, long durationSeconds) {
         long endNanos = nowNanos + TimeUnit.SECONDS.toNanos(durationSeconds);
         while (nowNanos < endNanos) {

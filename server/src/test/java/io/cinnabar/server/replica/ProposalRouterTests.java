@@ -26,8 +26,7 @@ class ProposalRouterTests implements PeerTransport {
     @Test
     void largePayloadGoesToTheLeaderAndToTheRecipientsOnly() {
         PayloadResolver payloads = new PayloadResolver(Long.MAX_VALUE, this, (_, _) -> {});
-        payloads.getRecipients().setRecipient(LEADER_ID, false);
-        payloads.getRecipients().setRecipient(4, false);
+        payloads.getRecipients().updateRecipients(REPLICA_COUNT, peerId -> peerId == LEADER_ID || peerId == 4);
         byte[] payload =
                 Arrays.copyOf(new CommandBatch.Builder().build(7, 1), RequestSettings.DEFAULT.sharedPayloadBytes());
 
