@@ -116,4 +116,4 @@ no faster, although their checkpoints were 2 million commands younger, so the pl
 a transfer's bytes by a factor of 1.3 to 2.6, and a replay takes 1.2 to 1.8 s for each million commands.
 
 In the cycle of 19.2 s the replica lagged by under 100 ms from 7.2 s on. Seven spikes of 50 to 120 ms in the latency of all commands
-fell in the next 12 s, while the hosts withheld up to a core from the leader and 1.3 from the generator. The probes' limit was 55 ms.
+fell in the next 12 s, while its host withheld up to 2.6 cores from the replica. The probes' limit was 55 ms.
