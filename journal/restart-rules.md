@@ -70,7 +70,8 @@ damage and answers the same election as a stale replica, which refuses nothing. 
 
 In the code the pre-vote's term check, which the model leaves out, appears to exclude that trace; we have no proof. So
 becoming stale now changes the epoch, and `DAMAGE_KEEPS_EPOCH` is the variant that must fail. The bounded set is safe
-with the new fault kind (1.9 M, 8.5 M and 3.7 M states for rows 1, 2 and 4 above); `--long` was not repeated. The scripted
+with the new fault kind (1.9 M, 8.5 M and 3.7 M states for rows 1, 2 and 4 above), and so is `--long` (7.8 M, 39.4 M,
+10.0 M and 17.5 M states; 146 s on 8 cores). The scripted
 test reaches the rule with a copy that has not yet caught up, and loses an entry without the fix.
 
 ## Planted bugs
