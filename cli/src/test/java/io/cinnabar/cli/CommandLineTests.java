@@ -66,6 +66,14 @@ class CommandLineTests {
     }
 
     @Test
+    void startRefusesADataDirectoryWithTrailingWhitespace() throws Exception {
+        Path replica = formatReplica("replica-id=71\ndata-directory=data \n");
+        assertThat(runProcess(Map.of(), "start", replica.toString()))
+                .contains("data-directory='data '", "ends with whitespace")
+                .doesNotContain("Exception");
+    }
+
+    @Test
     void clientFlagOverridesVariableWhichOverridesDevelopmentCluster() throws Exception {
         Map<String, String> environment = new HashMap<>(Map.of("XDG_STATE_HOME", directory.toString()));
         assertThat(runProcess(environment, "status")).contains("no cluster is known");

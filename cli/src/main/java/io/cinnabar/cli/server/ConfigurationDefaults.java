@@ -2,7 +2,6 @@ package io.cinnabar.cli.server;
 
 import io.cinnabar.server.config.ClusterFormatter;
 import java.io.IOException;
-import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
@@ -11,6 +10,7 @@ import picocli.CommandLine.IDefaultValueProvider;
 import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ParameterException;
 
 /**
  * Supplies the options that no flag sets: from {@code CINNABAR_OPTION_NAME}, or else from the configuration file in
@@ -31,7 +31,11 @@ final class ConfigurationDefaults implements IDefaultValueProvider {
             return variable;
         }
         if (properties == null) {
-            properties = readProperties(directory.resolve(ClusterFormatter.CONFIGURATION_FILE), option.command());
+            try {
+                properties = readProperties(directory.resolve(ClusterFormatter.CONFIGURATION_FILE), option.command());
+            } catch (IllegalArgumentException invalid) {
+                throw new ParameterException(option.command().commandLine(), invalid.getMessage());
+            }
         }
         return properties.getProperty(key);
     }
@@ -40,10 +44,7 @@ final class ConfigurationDefaults implements IDefaultValueProvider {
         if (!Files.exists(file)) {
             throw new IllegalArgumentException("file=%s does not exist; `cinnabar format` creates it".formatted(file));
         }
-        Properties fileProperties = new Properties();
-        try (Reader reader = Files.newBufferedReader(file)) {
-            fileProperties.load(reader);
-        }
+        Properties fileProperties = StartArguments.readConfigurationFile(file);
         for (String key : fileProperties.stringPropertyNames()) {
             // The other commands read only the keys that identify the replica.
             if (command.userObject() instanceof StartCommand && command.findOption("--" + key) == null) {

@@ -64,10 +64,7 @@ public final class StartArguments {
 
     private static Map<String, String> readDefaults(Path directory, Map<String, String> environment)
             throws IOException {
-        Properties properties = new Properties();
-        try (Reader reader = Files.newBufferedReader(directory.resolve(ClusterFormatter.CONFIGURATION_FILE))) {
-            properties.load(reader);
-        }
+        Properties properties = readConfigurationFile(directory.resolve(ClusterFormatter.CONFIGURATION_FILE));
         Map<String, String> values = new HashMap<>();
         for (String key : properties.stringPropertyNames()) {
             values.put(key, properties.getProperty(key));
@@ -79,6 +76,21 @@ public final class StartArguments {
             }
         }
         return values;
+    }
+
+    static Properties readConfigurationFile(Path file) throws IOException {
+        Properties properties = new Properties();
+        try (Reader reader = Files.newBufferedReader(file)) {
+            properties.load(reader);
+        }
+        // Properties keeps trailing whitespace, which would select another, empty directory. Stripping it would abandon
+        // the data of a replica that has already run with that value.
+        String dataDirectory = properties.getProperty("data-directory", "");
+        if (!dataDirectory.equals(dataDirectory.stripTrailing())) {
+            throw new IllegalArgumentException(
+                    "data-directory='%s' in file=%s ends with whitespace".formatted(dataDirectory, file));
+        }
+        return properties;
     }
 
     static String getVariableName(String key) {
