@@ -1,7 +1,6 @@
 package io.cinnabar.engine;
 
 import io.cinnabar.protocol.ByteWriter;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One segment, restricted to the parts that a request declared; any other access throws {@link IllegalStateException}.
@@ -60,13 +59,7 @@ public interface SegmentAccess {
      * Replaces the part's details by the records at the first {@code count} of {@code detailsOffsets}, in that order,
      * and overwrites each offset with the new one. A count of zero frees the details.
      *
-     * @param lengths the length that each record was appended with; if null, the records must have arrived, as for
-     *     {@link #readDetails}
+     * @param lengths the length that each record was appended with; the records need not have arrived
      */
-    void compactDetails(int part, int[] detailsOffsets, int @Nullable [] lengths, int count);
-
-    /** Is {@link #compactDetails(int, int[], int[], int)} without lengths. */
-    default void compactDetails(int part, int[] detailsOffsets, int count) {
-        compactDetails(part, detailsOffsets, null, count);
-    }
+    void compactDetails(int part, int[] detailsOffsets, int[] lengths, int count);
 }

@@ -4,8 +4,9 @@ package io.cinnabar.engine;
 @FunctionalInterface
 public interface SegmentSource {
     /**
-     * For a pending segment, it is called on core during a dispatch, so it must not call back into dispatch. A key is reported once, and once more
-     * if a read follows a command or sweep. Its installation may already be under way or just finished.
+     * For a pending segment, it is called on core during a dispatch, so it must not call back into dispatch. A key is
+     * reported once, and once more if a read follows a command or sweep. Its installation may already be under way or
+     * just finished.
      */
     void demand(long key, boolean isRead);
 }

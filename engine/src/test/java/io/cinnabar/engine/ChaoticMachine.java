@@ -76,7 +76,7 @@ class ChaoticMachine extends StubStateMachine {
         for (int part = 0; part < PART_COUNT && action == 2; part++) {
             segment.resizePart(part, 0, view);
             if (hasDetails(part)) {
-                segment.compactDetails(part, new int[0], 0);
+                segment.compactDetails(part, new int[0], new int[0], 0);
             }
         }
     }
@@ -144,7 +144,10 @@ class ChaoticMachine extends StubStateMachine {
             int[] keptOffsets = Arrays.stream(readRecords(segment, part))
                     .filter(offset -> random.nextBoolean())
                     .toArray();
-            segment.compactDetails(part, keptOffsets, keptOffsets.length);
+            int[] lengths = Arrays.stream(keptOffsets)
+                    .map(offset -> Bytes.getInt(records.getArray(), offset))
+                    .toArray();
+            segment.compactDetails(part, keptOffsets, lengths, keptOffsets.length);
         } else {
             byte[] content = new byte[random.nextInt(40)];
             random.nextBytes(content);

@@ -107,6 +107,15 @@ final class SegmentAccessTests {
     }
 
     @Test
+    void compactionRefusesAWrongLength() {
+        execute(1L << PART, segment -> {
+            segment.appendDetails(PART, new byte[] {1}, 0, 1);
+            assertThatThrownBy(() -> segment.compactDetails(PART, new int[] {0}, new int[] {2}, 1))
+                    .isInstanceOf(IllegalArgumentException.class);
+        });
+    }
+
+    @Test
     void compactionReordersRecordsAndLeavesSnapshotIntact() {
         execute(1L << PART, segment -> {
             segment.appendDetails(PART, new byte[] {1}, 0, 1);
@@ -115,7 +124,7 @@ final class SegmentAccessTests {
         });
         Snapshot before = engine.openSnapshot();
         int[] offsets = {11, 0};
-        execute(1L << PART, segment -> segment.compactDetails(PART, offsets, 2));
+        execute(1L << PART, segment -> segment.compactDetails(PART, offsets, new int[] {1, 1}, 2));
 
         assertThat(offsets).containsExactly(0, 5);
         assertThat(new StateImage(engine.openSnapshot()).getDetails(KEY, PART))

@@ -33,6 +33,7 @@ final class CatchUp implements Transfer.Listener {
 
     /** After this many consecutive failed transfers, a possible replay is preferred whatever it costs. */
     private static final int MAX_TRANSFER_FAILURES = 2;
+
     /** The backlog, in chunks, that a replay leaves to the leader. */
     private static final int MAX_HANDOVER_CHUNKS = 8;
 

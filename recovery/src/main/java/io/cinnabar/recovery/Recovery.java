@@ -346,7 +346,7 @@ public final class Recovery implements AutoCloseable {
         if (loader.getProgress().totalDetailsBytes() <= UNPACED_DETAILS_SECONDS * pacedRate) {
             return CheckpointLoader.UNLIMITED;
         }
-        if (catchUp.getTransfer() != null) {
+        if (catchUp.getTransfer() != null || catchUp.isExecutingAheadOfLog()) {
             return 0;
         }
         boolean isReplaying = (report.isOpen() || isRecovering()) && !report.isTransferOpen();

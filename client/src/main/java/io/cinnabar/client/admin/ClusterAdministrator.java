@@ -117,7 +117,9 @@ public final class ClusterAdministrator {
             Predicate<List<MemberStatus>> needsResend = members -> mayResend
                     && System.nanoTime() - resendNanos >= 0
                     && streamAnswers(members).noneMatch(ReplicaStatus::isCheckpointing)
-                    && streamAnswers(members).filter(ReplicaStatus::isServing).anyMatch(isStored.negate());
+                    && streamAnswers(members)
+                            .filter(status -> status.isServing() && status.isVoting())
+                            .anyMatch(isStored.negate());
             List<MemberStatus> members = pollUntil(
                     polled -> streamAnswers(polled).allMatch(isStored) || needsResend.test(polled), deadlineNanos);
             if (!needsResend.test(members) || System.nanoTime() - deadlineNanos >= 0) {

@@ -171,14 +171,9 @@ public final class Details {
         memory.addNonResidentBytes(-gap.length);
     }
 
-    /**
-     * Returns a new generation with the given records, and overwrites each offset with the new one. Records may be in
-     * gaps only if {@code contentLengths} is given.
-     */
-    Details compact(
-            long newGeneration, int[] detailsOffsets, int @Nullable [] contentLengths, int count, CacheLines lines) {
-        DeferredCopy.Source missing =
-                contentLengths == null ? null : findMissing(detailsOffsets, contentLengths, count);
+    /** Returns a new generation with the given records, and overwrites each offset with the new one. */
+    Details compact(long newGeneration, int[] detailsOffsets, int[] contentLengths, int count, CacheLines lines) {
+        DeferredCopy.Source missing = findMissing(detailsOffsets, contentLengths, count);
         if (missing != null) {
             return deferCompaction(newGeneration, missing, detailsOffsets);
         }
@@ -186,9 +181,7 @@ public final class Details {
         int newLength = 0;
         for (int index = 0; index < count; index++) {
             int recordBytes = getRecordBytes(detailsOffsets[index]);
-            if (contentLengths != null) {
-                DetailsRecords.checkStatedLength(contentLengths[index], recordBytes - RECORD_HEADER_BYTES);
-            }
+            DetailsRecords.checkStatedLength(contentLengths[index], recordBytes - RECORD_HEADER_BYTES);
             newLength = Math.addExact(newLength, recordBytes);
         }
         Details compacted = createEmpty(memory, key, part, newGeneration);

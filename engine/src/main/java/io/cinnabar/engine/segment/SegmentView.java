@@ -5,7 +5,6 @@ import io.cinnabar.engine.SegmentAccess;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** A reusable {@link SegmentAccess} that enforces the declared mask. Confined to the thread of its context. */
 final class SegmentView implements SegmentAccess {
@@ -123,7 +122,7 @@ final class SegmentView implements SegmentAccess {
     }
 
     @Override
-    public void compactDetails(int part, int[] detailsOffsets, int @Nullable [] lengths, int count) {
+    public void compactDetails(int part, int[] detailsOffsets, int[] lengths, int count) {
         checkPart(part, memory.getDetailsPartMask(), "details");
         Segment segment = getForWrite(part);
         int oldLength = segment.getDetailsLength(part);

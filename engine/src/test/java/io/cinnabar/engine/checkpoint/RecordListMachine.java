@@ -72,12 +72,16 @@ final class RecordListMachine extends StubStateMachine {
 
     private void keepLast(SegmentAccess segment, int part, int count) {
         int[] detailsOffsets = new int[count];
+        int[] lengths = new int[count];
         int skippedBytes = segment.getPartLength(part) - count * Integer.BYTES;
         segment.wrapForRead(part, view);
         for (int i = 0; i < count; i++) {
             detailsOffsets[i] = view.getInt(skippedBytes + i * Integer.BYTES);
+            ByteWriter record = new ByteWriter();
+            segment.readDetails(part, detailsOffsets[i], record);
+            lengths[i] = record.getLength() - Integer.BYTES;
         }
-        segment.compactDetails(part, detailsOffsets, count);
+        segment.compactDetails(part, detailsOffsets, lengths, count);
         segment.resizePart(part, count * Integer.BYTES, view);
         for (int i = 0; i < count; i++) {
             view.putInt(i * Integer.BYTES, detailsOffsets[i]);

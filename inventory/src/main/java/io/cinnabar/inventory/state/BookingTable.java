@@ -115,7 +115,7 @@ public final class BookingTable {
         }
         records.prepareForWrite();
         if (records.getCounter() == 0) {
-            getSegment().compactDetails(part, detailsOffsets, 0);
+            getSegment().compactDetails(part, detailsOffsets, detailsLengths, 0);
             return;
         }
         records.getBuffer().prefetch();

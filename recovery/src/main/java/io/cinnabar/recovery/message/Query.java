@@ -29,11 +29,7 @@ public sealed interface Query {
      * @param includesDetails if false, every suffix is left out
      */
     record SegmentsQuery(long snapshotIndex, int maxBytes, List<StoredSegment> segments, boolean includesDetails)
-            implements SnapshotQuery {
-        public SegmentsQuery(long snapshotIndex, int maxBytes, List<StoredSegment> segments) {
-            this(snapshotIndex, maxBytes, segments, true);
-        }
-    }
+            implements SnapshotQuery {}
 
     /** The body is the bytes of all chunks. */
     record DetailsQuery(long snapshotIndex, List<DetailsChunk> chunks) implements SnapshotQuery {}

@@ -98,10 +98,10 @@ public final class RoutePlanner {
      * @param isFirstAttempt false after a failure, which may be that of peers whose release cannot send heads alone
      */
     public boolean shouldMoveHeadsFirst(Gap gap, boolean isCheckpointTrusted, boolean isFirstAttempt) {
-        // A replica that has lost its state may not serve before it votes.
-        boolean canServeEarly = isCheckpointTrusted && gap.storedBytes() > 0;
+        // A replica that has lost its state may not serve before it votes, and nothing is served without a majority.
+        boolean canServeEarly = isCheckpointTrusted && gap.storedBytes() > 0 && gap.canPeersCommit();
         boolean isLarge = gap.stateBytes() - gap.storedHeadBytes() >= MIN_HEADS_FIRST_DETAILS_BYTES;
-        return choice == RouteChoice.HEADS_FIRST || (canServeEarly && isLarge && isFirstAttempt);
+        return isFirstAttempt && (choice == RouteChoice.HEADS_FIRST || (canServeEarly && isLarge));
     }
 
     /** Updates the rate that limited a finished replay of {@code gap}. */

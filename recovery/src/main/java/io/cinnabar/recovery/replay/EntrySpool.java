@@ -126,8 +126,11 @@ public final class EntrySpool {
     }
 
     private void finishTask(boolean isWrite, Runnable outcome) {
-        isWriting &= !isWrite;
-        isReading &= isWrite;
+        if (isWrite) {
+            isWriting = false;
+        } else {
+            isReading = false;
+        }
         outcome.run();
         if (isClosed) {
             close();

@@ -21,9 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class DetailsFetcher implements Fetch.Supplier {
     /** Log entries and the details of reads queue behind these requests, at the sources and here. */
-    private static final int MAX_BACKGROUND_FETCH_COUNT = 24;
+    private static final int MAX_BACKGROUND_FETCH_COUNT = 48;
 
-    private static final int YIELDING_FETCH_COUNT = 2;
+    private static final int YIELDING_FETCH_COUNT = 8;
+    private static final int MIN_FETCH_COUNT = 2;
 
     private static final int MAX_CHUNK_COUNT = 1024;
 
@@ -68,9 +69,9 @@ final class DetailsFetcher implements Fetch.Supplier {
         maxBackgroundFetchCount = isYielding ? YIELDING_FETCH_COUNT : MAX_BACKGROUND_FETCH_COUNT;
     }
 
-    /** Returns whether fewer requests are in flight than even while yielding. */
+    /** Returns whether so few requests are in flight that the next goes before the log. */
     boolean isStarved() {
-        return backgroundFetchCount < YIELDING_FETCH_COUNT;
+        return backgroundFetchCount < MIN_FETCH_COUNT;
     }
 
     /** Returns the number of segments that may still lack details. */

@@ -24,7 +24,7 @@ class MessageCodecTests {
                 new Message.StatusResponse(1, 2, 3, 4, 5, 6, 7, true, false),
                 new Message.FetchRequest(1, 2, new Query.LogQuery(3, 4, 5)),
                 new Message.FetchRequest(1, 2, new Query.KeysQuery(3, Long.MIN_VALUE, 5)),
-                new Message.FetchRequest(1, 2, new Query.SegmentsQuery(3, 4, List.of(stored))),
+                new Message.FetchRequest(1, 2, new Query.SegmentsQuery(3, 4, List.of(stored), true)),
                 new Message.FetchRequest(1, 2, new Query.RangeQuery(3, 4, Query.RangeQuery.HEAD, 6, 7)),
                 new Message.FetchRequest(1, 2, new Query.SegmentsQuery(3, 4, List.of(stored), false)),
                 new Message.FetchRequest(1, 2, new Query.DetailsQuery(3, List.of(new Query.DetailsChunk(4, 5, 6, 7)))),

@@ -89,10 +89,12 @@ class RoutePlannerTests {
     void onlyTheFirstTransferOfALargeIntactStateIsHeadsFirst() {
         Gap large = new Gap(1, 1, MB, MB, 20_000 * MB, 20_000 * MB, 1000 * MB, 0, true);
         Gap erased = new Gap(1, 1, MB, MB, 20_000 * MB, 0, 0, 0, true);
+        Gap withoutMajority = new Gap(1, 1, MB, MB, 20_000 * MB, 20_000 * MB, 1000 * MB, 0, false);
 
         assertThat(planner.shouldMoveHeadsFirst(large, true, true)).isTrue();
         assertThat(planner.shouldMoveHeadsFirst(large, false, true)).isFalse();
         assertThat(planner.shouldMoveHeadsFirst(large, true, false)).isFalse();
+        assertThat(planner.shouldMoveHeadsFirst(withoutMajority, true, true)).isFalse();
         assertThat(planner.shouldMoveHeadsFirst(erased, true, true)).isFalse();
         assertThat(planner.shouldMoveHeadsFirst(createGap(500, 2400), true, true))
                 .isFalse();

@@ -50,7 +50,7 @@ class SnapshotEncoderTests {
         long startBytes = threads.getCurrentThreadAllocatedBytes();
 
         var stored = new Query.StoredSegment(KEY, SegmentHead.ABSENT_HASH, List.of());
-        SnapshotEncoder.encode(snapshot, new Query.SegmentsQuery(0, CHUNK_BYTES, List.of(stored)), summary);
+        SnapshotEncoder.encode(snapshot, new Query.SegmentsQuery(0, CHUNK_BYTES, List.of(stored), true), summary);
         for (int offset = 0; offset < headLength; offset += CHUNK_BYTES) {
             SnapshotEncoder.encode(
                     snapshot, createRangeQuery(offset, Math.min(CHUNK_BYTES, headLength - offset)), actual);

@@ -26,7 +26,7 @@ class HeadsFirstScenarioTests {
     private static final int DETAILS_BYTES = 12_000;
 
     /** In the order in which their details arrive. */
-    private static final List<DepartureId> DEPARTURES = IntStream.range(0, 24)
+    private static final List<DepartureId> DEPARTURES = IntStream.range(0, 48)
             .mapToObj(index -> Workload.createDepartureId("H" + index))
             .sorted(Comparator.comparingLong(DepartureId::getSegmentKey))
             .toList();
