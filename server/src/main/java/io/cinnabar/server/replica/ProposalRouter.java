@@ -9,7 +9,9 @@ import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Carries an entry from any replica to the leader's log, at most once for each call of {@link #propose}. Confined to
@@ -35,6 +37,7 @@ final class ProposalRouter {
     // The leader's state, valid for one term.
     private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
     private final Map<Long, Long> lastNumberByIncarnation = new HashMap<>();
+    private final Set<PayloadId> queuedPayloadIds = new HashSet<>();
     private long queuedBytes;
     private long term;
 
@@ -130,12 +133,19 @@ final class ProposalRouter {
             if (next.senderId() != replicaId) {
                 raft.expediteCommit(next.senderId(), index);
             }
+            if (next.type() == EntryType.COMMANDS) {
+                queuedPayloadIds.remove(new PayloadId(next.payload()));
+            }
             queuedBytes -= LogEntry.HEADER_BYTES + queue.remove().payload().length;
         }
     }
 
+    /** Origins resend a payload that waits here for long. Queuing those copies would keep the wait long for ever. */
     private void enqueue(Proposal proposal) {
-        if (raft.getLeaderId() == replicaId && queuedBytes < MAX_QUEUED_BYTES) {
+        if (raft.getLeaderId() != replicaId || queuedBytes >= MAX_QUEUED_BYTES) {
+            return;
+        }
+        if (proposal.type() != EntryType.COMMANDS || queuedPayloadIds.add(new PayloadId(proposal.payload()))) {
             queue.add(proposal);
             queuedBytes += LogEntry.HEADER_BYTES + proposal.payload().length;
         }
@@ -145,6 +155,7 @@ final class ProposalRouter {
         if (term != raft.getTerm()) {
             term = raft.getTerm();
             queue.clear();
+            queuedPayloadIds.clear();
             queuedBytes = 0;
             lastNumberByIncarnation.clear();
         }

@@ -3,12 +3,15 @@ package io.cinnabar.server.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.consensus.Raft;
+import io.cinnabar.consensus.RaftMessage;
 import io.cinnabar.consensus.RaftMessage.AppendRequest;
 import io.cinnabar.consensus.RaftMetadata;
+import io.cinnabar.consensus.RaftOutput;
 import io.cinnabar.consensus.RaftSettings;
 import io.cinnabar.consensus.RestartState;
 import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.storage.EntryType;
+import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,9 +33,26 @@ class ProposalRouterTests implements PeerTransport {
         byte[] payload =
                 Arrays.copyOf(new CommandBatch.Builder().build(7, 1), RequestSettings.DEFAULT.sharedPayloadBytes());
 
-        createFollowerRouter(payloads).propose(EntryType.COMMANDS, payload);
+        createRouter(createFollower(), ORIGIN_ID, REPLICA_COUNT, payloads).propose(EntryType.COMMANDS, payload);
 
         assertThat(receiverIds).containsExactly(3, 5, LEADER_ID);
+    }
+
+    @Test
+    void leaderDropsAResentPayloadOnlyWhileItsFirstCopyIsQueued() {
+        Raft raft = createSingleLeader();
+        ProposalRouter router = createRouter(raft, LEADER_ID, 1, new PayloadResolver(0, this, (_, _) -> {}));
+        long startIndex = raft.getLastIndex();
+
+        for (int sequence : List.of(1, 2, 1, 1)) {
+            router.propose(EntryType.COMMANDS, new CommandBatch.Builder().build(7, sequence));
+        }
+        router.flush(0);
+        assertThat(raft.getLastIndex()).isEqualTo(startIndex + 2);
+
+        router.propose(EntryType.COMMANDS, new CommandBatch.Builder().build(7, 1));
+        router.flush(0);
+        assertThat(raft.getLastIndex()).isEqualTo(startIndex + 3);
     }
 
     @Override
@@ -45,15 +65,58 @@ class ProposalRouterTests implements PeerTransport {
         throw new AssertionError("unexpected bulk message");
     }
 
-    /** Raft is never flushed, so it needs no output. */
-    private ProposalRouter createFollowerRouter(PayloadResolver payloads) {
-        RestartState state =
-                new RestartState(RaftMetadata.createFormatted(REPLICA_COUNT), false, false, 0, 0, 0, List.of());
-        Raft raft = new Raft(RaftSettings.DEFAULT, ORIGIN_ID, REPLICA_COUNT, 1, state, null, 1);
-        raft.receive(LEADER_ID, new AppendRequest(1, 1, 0, 0, 0, 0, 0, 0, List.of()));
-        DirectoryIdentity identity = new DirectoryIdentity(new UUID(1, 2), ORIGIN_ID, REPLICA_COUNT);
+    private ProposalRouter createRouter(Raft raft, int replicaId, int replicaCount, PayloadResolver payloads) {
+        DirectoryIdentity identity = new DirectoryIdentity(new UUID(1, 2), replicaId, replicaCount);
         ReplicaEnvironment environment =
                 new ReplicaEnvironment(identity, null, null, this, null, () -> 0, () -> 0, 0, 1);
         return new ProposalRouter(environment, RequestSettings.DEFAULT, raft, payloads, new LatencyMonitor());
+    }
+
+    private static Raft createFollower() {
+        Raft raft = createRaft(ORIGIN_ID, REPLICA_COUNT, new MetadataRecorder());
+        raft.receive(LEADER_ID, new AppendRequest(1, 1, 0, 0, 0, 0, 0, 0, List.of()));
+        return raft;
+    }
+
+    private static Raft createSingleLeader() {
+        MetadataRecorder output = new MetadataRecorder();
+        Raft raft = createRaft(LEADER_ID, 1, output);
+        for (long nowMillis = 0; nowMillis < 20; nowMillis++) {
+            raft.tick(nowMillis * 1_000_000, nowMillis);
+            raft.flush();
+            raft.onMetadataSynced(output.metadataSequence);
+        }
+        assertThat(raft.getLeaderId()).isEqualTo(LEADER_ID);
+        return raft;
+    }
+
+    private static Raft createRaft(int replicaId, int replicaCount, RaftOutput output) {
+        RestartState state =
+                new RestartState(RaftMetadata.createFormatted(replicaCount), false, false, 0, 0, 0, List.of());
+        return new Raft(RaftSettings.DEFAULT, replicaId, replicaCount, 1, state, output, 1);
+    }
+
+    private static final class MetadataRecorder implements RaftOutput {
+        long metadataSequence;
+
+        @Override
+        public void saveMetadata(long sequence, byte[] metadata) {
+            metadataSequence = sequence;
+        }
+
+        @Override
+        public void send(int to, RaftMessage message) {}
+
+        @Override
+        public void appendToLog(long sequence, List<LogEntry> entries, long commitIndex) {}
+
+        @Override
+        public void resetLog(long sequence, long index, long term) {}
+
+        @Override
+        public void onReadIndex(long id, long index) {}
+
+        @Override
+        public void onReadIndexFailed(long id) {}
     }
 }
