@@ -25,8 +25,6 @@ final class Pacer {
     private static final long ADJUSTMENT_INTERVAL_NANOS = 25_000_000;
     private static final double DECREASE_FACTOR = 0.8;
     private static final double INCREASE_FACTOR = 1.2;
-    /** An overload that recurs after the rate has left the floor is due to the rate, which then rises slowly. */
-    private static final double CONGESTED_INCREASE_FACTOR = 1.02;
 
     private final TokenBucket bucket = new TokenBucket();
     private final double minBytesPerSecond;
@@ -35,8 +33,6 @@ final class Pacer {
     private long sentBytes;
     private long adjustmentNanos;
     private boolean isUsedSinceAdjustment;
-    private boolean hasReachedFloor;
-    private boolean isCongested;
 
     Pacer(RecoverySettings settings, long nowNanos) {
         minBytesPerSecond = (double) settings.minSourceBytesPerSecond();
@@ -51,7 +47,7 @@ final class Pacer {
         if (nowNanos - adjustmentNanos >= ADJUSTMENT_INTERVAL_NANOS) {
             // Latency that rises while nothing is sent has another cause.
             double targetRate = isUsedSinceAdjustment ? getTargetRate(latencyRatio) : maxBytesPerSecond;
-            adjustRate(targetRate);
+            bytesPerSecond = Math.clamp(targetRate, bytesPerSecond * DECREASE_FACTOR, bytesPerSecond * INCREASE_FACTOR);
             adjustmentNanos = nowNanos;
             isUsedSinceAdjustment = !bucket.hasCredit();
         }
@@ -79,15 +75,6 @@ final class Pacer {
 
     void endRecovery() {
         sentBytes = 0;
-        hasReachedFloor = false;
-        isCongested = false;
-    }
-
-    private void adjustRate(double targetRate) {
-        isCongested |= hasReachedFloor && bytesPerSecond > minBytesPerSecond && targetRate <= minBytesPerSecond;
-        double increaseFactor = isCongested ? CONGESTED_INCREASE_FACTOR : INCREASE_FACTOR;
-        bytesPerSecond = Math.clamp(targetRate, bytesPerSecond * DECREASE_FACTOR, bytesPerSecond * increaseFactor);
-        hasReachedFloor |= bytesPerSecond <= minBytesPerSecond;
     }
 
     private double getTargetRate(double latencyRatio) {

@@ -33,18 +33,6 @@ class PacerTests {
         assertThat(sendForOneSecond(10)).isCloseTo(settings.minSourceBytesPerSecond(), withinPercentage(5));
     }
 
-    @Test
-    void rateRisesSlowlyAfterARecurringOverloadUntilTheRecoveryEnds() {
-        sendForOneSecond(10);
-        sendForOneSecond(1);
-        sendForOneSecond(10);
-        assertThat(sendForOneSecond(1))
-                .isBetween(settings.minSourceBytesPerSecond(), 2 * settings.minSourceBytesPerSecond());
-
-        pacer.endRecovery();
-        assertThat(sendForOneSecond(1)).isGreaterThan(settings.maxSourceBytesPerSecond() / 2);
-    }
-
     private long sendForOneSecond(double latencyRatio) {
         long sentBytes = 0;
         for (int tickCount = 0; tickCount < 500; tickCount++) {
