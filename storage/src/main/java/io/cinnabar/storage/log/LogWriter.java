@@ -62,7 +62,13 @@ final class LogWriter {
         int completedCount = switch (queue.peek()) {
             case null -> 0;
             case Barrier _ -> 1;
-            case BeginFile begin -> tryBeginFile(begin.firstIndex(), begin.resetTerm()) ? 1 : waitForSpareFile();
+            case BeginFile begin -> {
+                if (tryBeginFile(begin.firstIndex(), begin.resetTerm())) {
+                    yield 1;
+                }
+                spareFileProvider.scheduleUnpaced();
+                yield 0;
+            }
             case AppendEntry append -> appendEntries(append);
         };
         if (completedCount == 0) {
@@ -102,12 +108,6 @@ final class LogWriter {
         return true;
     }
 
-    /** Returns 0 completed operations. The provider schedules this writer again. */
-    private int waitForSpareFile() {
-        spareFileProvider.scheduleUnpaced();
-        return 0;
-    }
-
     /** Returns the number of entries written, or 0 if they have to wait for a spare file. */
     private int appendEntries(AppendEntry first) {
         LogFile file = getLastFile();
@@ -122,7 +122,8 @@ final class LogWriter {
             // Extending the file is slower than overwriting a spare, but faster than waiting for one.
             limitSector = Math.max(limitSector, settings.getMaxExtendedFileBytes() / SECTOR_BYTES);
             if (file.getEndSector() + requiredSectors > limitSector) {
-                return waitForSpareFile();
+                spareFileProvider.scheduleUnpaced();
+                return 0;
             }
             if (isReplacementDue) {
                 spareFileProvider.scheduleUnpaced();
