@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.cinnabar</groupId>
     <artifactId>cinnabar</artifactId>
-    <version>0.1.1</version>
+    <version>0.1.2</version>
   </parent>
   <artifactId>cinnabar-stress</artifactId>
   <description>jcstress tests of the code that threads share. Not shipped.</description>

@@ -42,7 +42,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "cinnabar",
         description = "A replicated seat-inventory service.",
-        version = "cinnabar 0.1.1",
+        version = "cinnabar 0.1.2",
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         usageHelpAutoWidth = true,
