@@ -1,5 +1,6 @@
 package io.cinnabar.server.http.api;
 
+import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.wire.Role;
@@ -46,7 +47,12 @@ final class OperatorEndpoints {
                         "GET",
                         "/readyz",
                         null,
-                        request -> awaitCore(request, monitor.readDiagnostics(), OperatorEndpoints::checkReadiness)),
+                        request -> awaitCore(
+                                request,
+                                monitor.readDiagnostics(),
+                                diagnostics -> checkReadiness(
+                                        diagnostics.refusal(),
+                                        diagnostics.status().isVoting()))),
                 new Route(
                         "GET",
                         "/metrics",
@@ -71,9 +77,10 @@ final class OperatorEndpoints {
                 request, submitAction(AdminRequest.GET_STATUS), status -> Response.createJson(new HealthBody("ok")));
     }
 
-    private static Response checkReadiness(ReplicaDiagnostics diagnostics) {
-        if (diagnostics.refusal() != null) {
-            throw new ProblemException(ProblemType.from(diagnostics.refusal()));
+    /** A rolling restart stops the next replica once this one is ready, so serving without a vote is not enough. */
+    static Response checkReadiness(@Nullable Refusal refusal, boolean isVoting) {
+        if (refusal != null || !isVoting) {
+            throw new ProblemException(ProblemType.from(Objects.requireNonNullElse(refusal, Refusal.RECOVERING)));
         }
         return Response.createJson(new HealthBody("ok"));
     }

@@ -383,7 +383,7 @@ paths:
   /readyz:
     get:
       operationId: checkReadiness
-      summary: Check that the replica accepts requests
+      summary: Check that the replica accepts requests and votes
       description: A 503 has the type `recovering`, `no-leader`, `draining` or `unresponsive`.
       security: []
       responses:
