@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +20,15 @@ final class PayloadCache {
     private record CachedPayload(byte[] bytes, long addedNanos) {}
 
     private final long maxBytes;
+    private final Consumer<PayloadId> evictionListener;
     private final SequencedMap<PayloadId, CachedPayload> payloads = new LinkedHashMap<>();
     private long byteCount;
     private long nowNanos;
 
-    PayloadCache(long maxBytes) {
+    /** @param evictionListener receives the payloads that are dropped before their dispatch */
+    PayloadCache(long maxBytes, Consumer<PayloadId> evictionListener) {
         this.maxBytes = maxBytes;
+        this.evictionListener = evictionListener;
     }
 
     static boolean isReference(byte[] payloadOrReference) {
@@ -64,6 +68,8 @@ final class PayloadCache {
     }
 
     private void removeOldest() {
-        byteCount -= payloads.pollFirstEntry().getValue().bytes().length;
+        byte[] payload = payloads.pollFirstEntry().getValue().bytes();
+        byteCount -= payload.length;
+        evictionListener.accept(new PayloadId(payload));
     }
 }

@@ -30,6 +30,11 @@ final class PayloadRecipients {
         arrivalNanosById.putIfAbsent(id, nowNanos);
     }
 
+    /** The peers' caches have the same limits as the local one, so they have probably evicted the payload too. */
+    void recordEviction(PayloadId id) {
+        arrivalNanosById.remove(id);
+    }
+
     boolean isRecipient(int peerId) {
         return getStartNanos(peerId) != SUSPENDED;
     }

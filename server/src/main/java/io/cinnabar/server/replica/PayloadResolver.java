@@ -53,7 +53,7 @@ final class PayloadResolver {
 
     /** {@code receiver} gets each request once it has no references, with its sender. */
     PayloadResolver(long maxCacheBytes, PeerTransport transport, ObjIntConsumer<AppendRequest> receiver) {
-        this.cache = new PayloadCache(maxCacheBytes);
+        this.cache = new PayloadCache(maxCacheBytes, recipients::recordEviction);
         this.transport = transport;
         this.receiver = receiver;
     }

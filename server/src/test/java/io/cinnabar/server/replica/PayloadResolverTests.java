@@ -64,6 +64,14 @@ class PayloadResolverTests implements PeerTransport {
     }
 
     @Test
+    void leaderSendsAPayloadThatItsOwnCacheHasEvicted() {
+        List.of(1, 2, 3, 4).forEach(index -> leader.addSharedPayload(createPayload(index)));
+
+        assertThat(getSentLength(1)).isEqualTo(CommandBatch.HEADER_BYTES);
+        assertThat(getSentLength(2)).isLessThan(CommandBatch.HEADER_BYTES);
+    }
+
+    @Test
     void cacheEvictsItsOldestPayloadAtTheByteLimit() {
         List.of(1, 2, 3, 4).forEach(index -> follower.addSharedPayload(createPayload(index)));
         receiveReference(2);
