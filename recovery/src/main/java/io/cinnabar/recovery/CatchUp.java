@@ -306,6 +306,7 @@ final class CatchUp implements Transfer.Listener {
                 gap.replayCommandCount(),
                 gap.missedLogBytes(),
                 gap.getTransferBytes());
+        boolean isFirstTransfer = transferFailureCount == 0 && !report.isTransferOpen();
         report.recordPlan(route);
         host.setCatchingUp(true);
         isReplayStalled = false;
@@ -320,7 +321,7 @@ final class CatchUp implements Transfer.Listener {
         } else {
             mode = Mode.TRANSFERRING;
             long expectedBytes = isCheckpointTrusted ? gap.getTransferBytes() : gap.stateBytes();
-            boolean isHeadsFirst = planner.shouldMoveHeadsFirst(gap, isCheckpointTrusted, transferFailureCount == 0);
+            boolean isHeadsFirst = planner.shouldMoveHeadsFirst(gap, isCheckpointTrusted, isFirstTransfer);
             Transfer.Plan plan = new Transfer.Plan(
                     nextSessionId++,
                     isCheckpointTrusted,

@@ -95,7 +95,8 @@ public final class RoutePlanner {
      * Returns whether a transfer should move the heads first, so that the replica serves while the details arrive. See
      * journal/rejoin-large-state.md.
      *
-     * @param isFirstAttempt false after a failure, which may be that of peers whose release cannot send heads alone
+     * @param isFirstAttempt false for a rejoin's later transfers: the peers' release may be unable to send heads alone,
+     *     or details may have kept the log from arriving before the peers discarded it
      */
     public boolean shouldMoveHeadsFirst(Gap gap, boolean isCheckpointTrusted, boolean isFirstAttempt) {
         // A replica that has lost its state may not serve before it votes, and nothing is served without a majority.
