@@ -30,6 +30,8 @@ final class Leader implements RoleState {
 
     private long round;
     private boolean isBroadcastDue = true;
+    private long timedRound;
+    private long timedRoundMillis;
 
     private long broadcastMillis;
     private long appendMillis;
@@ -127,7 +129,8 @@ final class Leader implements RoleState {
         RaftSettings settings = context.settings;
         long nowMillis = context.getNowMillis();
         long quorumResponseMillis = getQuorumValue(nowMillis, FollowerProgress::getVotingResponseMillis);
-        if (nowMillis - quorumResponseMillis >= 2L * settings.electionTimeoutMillis()) {
+        if (nowMillis - quorumResponseMillis >= 2L * settings.electionTimeoutMillis()
+                || measureRoundMillis() >= 2L * settings.electionTimeoutMillis()) {
             context.becomeFollower();
             return;
         }
@@ -146,6 +149,18 @@ final class Leader implements RoleState {
         if (isIdle && canPropose()) {
             append(EntryType.TIME, EMPTY_PAYLOAD);
         }
+    }
+
+    /**
+     * Times one round after another, and returns how long the current one has waited for a quorum. On a congested link
+     * responses keep arriving, but to ever older rounds.
+     */
+    private long measureRoundMillis() {
+        if (getQuorumValue(round, FollowerProgress::getVotingRound) >= timedRound) {
+            timedRound = round + 1;
+            timedRoundMillis = context.getNowMillis();
+        }
+        return context.getNowMillis() - timedRoundMillis;
     }
 
     /** Hands over when only the local disk has kept this leader from accepting proposals for a long time. */

@@ -2,7 +2,10 @@ package io.cinnabar.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.consensus.RaftMessage.AppendResponse;
+import io.cinnabar.consensus.TestCluster.Packet;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -88,6 +91,29 @@ class ElectionTests {
         cluster.runUntil(() -> cluster.getLeader() != null && cluster.getLeader() != leader);
 
         cluster.commit(cluster.getLeader());
+    }
+
+    @Test
+    void leaderWhoseResponsesArriveEverLaterIsReplaced() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica leader = cluster.waitUntilStable();
+        cluster.hold(packet -> packet.to() == leader.id);
+        cluster.run(100);
+
+        // Rounds start every 50 ms, and the link delivers one every 100 ms.
+        for (long round = 0; round < 100; round++) {
+            if (cluster.isHeld(createRoundFilter(round))) {
+                cluster.deliverHeld(createRoundFilter(round));
+                cluster.run(100);
+            }
+        }
+
+        assertThat(cluster.getLeader()).isNotSameAs(leader);
+        cluster.commit(cluster.getLeader());
+    }
+
+    private static Predicate<Packet> createRoundFilter(long round) {
+        return packet -> packet.message() instanceof AppendResponse response && response.round() == round;
     }
 
     @Test
