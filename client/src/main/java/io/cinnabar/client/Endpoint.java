@@ -154,6 +154,11 @@ final class Endpoint {
         return state == State.SERVING || (state == State.SUSPENDED && isOverloaded);
     }
 
+    /** Returns whether the replica receives requests, or its latest answer was a refusal for overload. */
+    boolean isResponsive() {
+        return state == State.SERVING || isOverloaded;
+    }
+
     boolean hasAttemptOf(Batch batch) {
         return (batch.attemptMask & (1L << index)) != 0;
     }

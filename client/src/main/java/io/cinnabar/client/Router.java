@@ -204,7 +204,8 @@ final class Router {
             if (endpoint.isOverloaded || refusal == Refusal.DISK_FULL) {
                 endpoint.shrinkWindow();
             }
-            if (endpoint.isOverloaded) {
+            // Pinned batches keep arriving at a replica that lags, so their refusals say nothing about the others.
+            if (endpoint.isOverloaded && !batch.isPinned()) {
                 congestionWindow.recordOverload(sumInFlightBytes(), nowNanos);
             }
             suspend(endpoint, nowNanos);
@@ -232,15 +233,21 @@ final class Router {
 
     private void recordResults(Endpoint endpoint, Attempt attempt, long nowNanos) {
         long latencyNanos = nowNanos - attempt.sendNanos();
+        boolean hasBacklog = isWaitingForCapacity();
         endpoint.recordResults(attempt, nowNanos);
         congestionWindow.recordResults(attempt.batch().payload.length);
         attemptTimeout.recordLatency(latencyNanos);
         pacer.recordResults(latencyNanos, endpoint.load.activeClientCount());
         selector.recordLoad(endpoint.load, membership.getMembers().size(), nowNanos);
         if (showsBacklogProgress(attempt.batch())) {
-            backlogLimit.recordResults(attempt.batch().getCount(), !awaitingReplica.isEmpty(), nowNanos);
+            backlogLimit.recordResults(attempt.batch().getCount(), hasBacklog, nowNanos);
             queue.setMaxInFlightCount(backlogLimit.getCount());
         }
+    }
+
+    /** While every replica is silent or not serving, batches wait for an outage to end, even if late results arrive. */
+    private boolean isWaitingForCapacity() {
+        return !awaitingReplica.isEmpty() && membership.getEndpoints().stream().anyMatch(Endpoint::isResponsive);
     }
 
     /** Pinned batches bypass the backlog, and reads can succeed during an outage in which no command commits. */
@@ -347,7 +354,7 @@ final class Router {
     private long sumInFlightBytes() {
         long byteCount = 0;
         for (Endpoint endpoint : membership.getEndpoints()) {
-            byteCount += endpoint.state == State.SERVING || endpoint.isOverloaded ? endpoint.getInFlightBytes() : 0;
+            byteCount += endpoint.isResponsive() ? endpoint.getInFlightBytes() : 0;
         }
         return byteCount;
     }

@@ -123,6 +123,12 @@ final class RouterFixture implements Network {
         return future;
     }
 
+    void submitPinnedRead(int replicaId) {
+        queue.add(new FixedOperation(false), null, 0, replicaId, new FutureCallback<>());
+        queue.drain(false, false).forEach(batch -> router.submit(batch, nowNanos));
+        advance();
+    }
+
     SentFrame takeRequest() {
         return requests.remove();
     }

@@ -223,6 +223,36 @@ final class RouterTests {
     }
 
     @Test
+    void refusalsOfPinnedReadsDoNotDelayOtherRequests() {
+        for (int index = 0; index < 3; index++) {
+            fixture.submitPinnedRead(1);
+            fixture.refuse(fixture.takeRequest(), Refusal.OVERLOADED);
+        }
+
+        fixture.submit(true);
+
+        assertThat(fixture.requests).hasSize(1);
+    }
+
+    @Test
+    void lateResultsOfSilentReplicasDoNotLowerTheLimit() {
+        for (int index = 0; index < 12; index++) {
+            fixture.submit(true);
+        }
+        fixture.passMillis(3000);
+        for (int index = 0; index < BacklogLimit.MIN_COUNT; index++) {
+            fixture.enqueue(true);
+        }
+        fixture.submit(true);
+        for (int index = 0; index < 12; index++) {
+            fixture.passMillis(100);
+            fixture.answer(fixture.takeRequest(), ResultCode.EXECUTED);
+        }
+
+        assertThat(fixture.submit(true)).isNotDone();
+    }
+
+    @Test
     void readsThatSucceedWhileNoCommandCommitsDoNotLowerTheLimit() {
         for (int index = 0; index < 12; index++) {
             fixture.submit(false);
