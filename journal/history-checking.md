@@ -120,3 +120,72 @@ and its backups of 0.3 and 1.8 GB restored with the new build.
 
 **Simulator.** Seeds 7,000,001-7,008,000, 8,000,001-8,020,000, 9,000,001-9,060,000 and 10,000,001-10,060,000 passed on
 successive builds. On one machine, `verify faults` passed with seeds 9301 and 9302, and after the last fix with 9303 and 9304.
+
+## On 0.1.2
+
+Models that had written none of the release's features ran these checks, and wrote the five fixes below. The setup was
+that of 0.1.1, with one replica on `late`. A third client moved 30,000 bookings between departures, and compared their
+details on every replica, by preference on one that served before it voted. "Before" is 0f8b6df, which lacks the three fixes
+for slow links. All runs offered 200,000 commands/s.
+
+| Seed | Build, state | Faults | Checked results; reads before a vote | Verdict |
+|---|---|---|---|---|
+| 12101 | b23c630, 2.7 GB on 8 GiB disks | Heads-first rejoins with power loss of the replica, the leader, two sources and all five | 1.7 million | **Failed** `PROGRESS`: full disks |
+| 12101 | Before, 2.8 GB on 24 GB disks | The same, but these disks keep unsynced writes; a partition of the serving replica | 2.8 million; 7,258 | Passed |
+| 12101 | Before, 1.1 GB on 8 GiB disks | As the previous, with real power loss, but by mistake without that of all five | 3.3 million; 4,878 | Passed |
+| 13101 | Before, 1.1 GB | While a replica serves before its vote: power loss of two sources and of all, a one-way partition, a pause. An old and an empty disk, heads-first | 2.6 million; 6,773 | Passed |
+| 12201 | Without all five fixes, 2.8 GB | Power loss of 1, 2 and 5; four partitions; pauses; an old and an empty disk; second crashes | 2.5 million | Passed |
+| 13201 | Before, 2.8 GB | The same | 2.6 million | Passed |
+| 14201 | Final, 2.7 GB | The same, and a heads-first rejoin | 2.2 million; 1,473 | Passed |
+| 12301 | Before, 2.7 GB, one 32-core machine | SIGKILL of 1, 2, 3 and 5; pauses; an old and an empty disk; heads-first | 1.5 million; 6,264 | Passed |
+| 12302 | Before, the same machine | Only `verify faults --rate 20000`, with its own faults | 0.7 million | **Failed**: `BACKPRESSURE` |
+
+No run lost a command, sold a seat twice, answered a stale read or had unequal digests. The first run was below the manual's
+disk size of 13 GB; on larger disks its replicas recovered with equal digests and 3.0 million verified bookings. Its plan was not
+saved, so the repeats follow its logs. It also had 19.9 s without a sale, because sources paced a transfer for which the majority
+waited. After 9747c56 that step took 7.5 s.
+
+**Simulator.** Two of the seeds 12,000,001-12,060,000 failed `PROGRESS`. In 12045916 the leader sent references to payloads that
+the followers had evicted (1841248). In 12023359 every heads-first transfer outlasted the peers' log (0f8b6df; only that seed
+tests it). All then passed, as did 13,000,001-13,060,000, and 14,000,001-14,060,000 on the final build.
+
+### Slow links
+
+Seed 964061709 with seven replicas had failed with `BACKPRESSURE` on 8 saturated cores, which was taken for a real overload.
+That was wrong: seed 12302 failed alike with 30 of 32 cores idle, while the leader's inbound link was throttled. A client that logged
+its windows, under a harness that injected only `SLOW_LINK` for 60 s, showed three causes:
+
+- **A.** Responses queued behind forwarded payloads, but kept arriving, so the leader stayed. Once no command was acknowledged within
+  its 1.5 s for a minute. A leader now steps down when one round waits a second for its quorum, and was replaced after 1.7 to 2.6 s.
+- **B.** A lagging replica's refusals of pinned reads shrank the client's window for all replicas. This was the first guess at the whole cause.
+- **C.** While all replicas were silent, a few late results counted as the drain rate of a backlog, and the limit fell to 2,048.
+
+| Build | Runs with only `SLOW_LINK` that passed |
+|---|---|
+| 0.1.1 | 0 of 2 |
+| Before | 0 of 1 |
+| A | 0 of 2 |
+| B | 0 of 1 |
+| A and B | 1 of 2 |
+| A, B and C | 6 of 6, with 75 faults |
+
+Each fix has a unit test that fails without it. With all three, the unchanged harness passed seeds 12302 and 964061709 twice each on
+8 cores. Before, the latter had failed three times; a fourth run was stopped after 90 s without a failure.
+`bench overload` on five machines gave 996,000 and 1,107,000 commands/s before, and 1,006,000 and 1,095,000 after, alternately and with no election.
+No request was refused with `BACKPRESSURE` there, so it does not measure what C costs. At a round trip of 50 ms and 1 Gbit/s only two
+14 s preloads ran, with no step-down. A network on which every leader's rounds take a second would now keep electing; that was not tested.
+
+### What remains slow
+
+| Event | Time |
+|---|---|
+| No acknowledgement after power loss, pause or partition of the leader | 0.6 to 0.8 s |
+| The same, when the majority needs a replica that is catching up | Up to 7.5 s |
+| The same, after power loss of all | 6.6 to 10.4 s |
+| Rejoin of an empty disk after a second crash, beside an old disk's, with a pause and a partition of the leader | **66 s** (13201), 36 s (12201), 19 s (14201) |
+| Rejoin of a replica that was 1.4 GB behind when all crashed | **35 s** |
+| Heads-first rejoin that was cut off for 6 s, and transferred again | It served after 15 s, and again after **35 s** |
+
+The bold times miss the promised 30 s, with 2.8 GB instead of 2 GB. In the 66 s case 2.6 GB of segments took 52 s although no source
+paced them; the cause was not found. Run 14201 had 16.5 s without a sale: the copy for the old disk kept one replica stopped during a
+partition, so there was no majority for 9 s, and that replica then replayed 677 MB. The 80% throughput was not judged, because the faults overlapped.
