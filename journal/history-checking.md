@@ -139,6 +139,7 @@ for slow links. All runs offered 200,000 commands/s.
 | 14201 | Final, 2.7 GB | The same, and a heads-first rejoin | 2.2 million; 1,473 | Passed |
 | 12301 | Before, 2.7 GB, one 32-core machine | SIGKILL of 1, 2, 3 and 5; pauses; an old and an empty disk; heads-first | 1.5 million; 6,264 | Passed |
 | 12302 | Before, the same machine | Only `verify faults --rate 20000`, with its own faults | 0.7 million | **Failed**: `BACKPRESSURE` |
+| 12301, 12302 | Final, the same machine | The two previous runs, unchanged | | Passed |
 
 No run lost a command, sold a seat twice, answered a stale read or had unequal digests. The first run was below the manual's
 disk size of 13 GB; on larger disks its replicas recovered with equal digests and 3.0 million verified bookings. Its plan was not
