@@ -38,6 +38,8 @@ of their time; [performance](../docs/performance.md) has the current ones.
 - [Rejoin on separate machines](rejoin-network.md)
 - [Sending only the records that changed](rejoin-delta.md)
 - [Choosing between replay and transfer](rejoin-planner.md)
+- [Rejoin with a large state](rejoin-large-state.md)
+- [Lagging followers](lagging-followers.md)
 - [What each mechanism of a rejoin gains](rejoin-mechanisms.md)
 
 ## Requests and interfaces

@@ -32,3 +32,17 @@ memory the host had yet to map.
 
 The second row has a short backlog, which changes little for an empty disk, and its host withheld about a quarter of the
 CPU time that the run asked for. `throughput` was not repeated on this commit.
+
+## Against 0.1.2
+
+The baseline and `c0b8cb5` alternated on one machine, each with its own benchmark code, for seeds 71 to 73.
+
+| | Baseline | 0.1.2 |
+|---|---|---|
+| `rejoin`, s | 6.13, 5.35, 6.64 | 2.85, 2.67, 2.65 |
+| Survivors' worst second | 0.834, 0.755, 0.942 | 0.974, 0.981, 0.983 |
+| Their p99 from the kill to the end, ms | 160, 192, 39 | 10.8, 10.6, 9.7 |
+| p99 at 400,000/s, ms | 16, 72, 34 | 23, 19, 13 |
+
+The rejoin is 2.3 times as fast. No gain in `throughput` is shown: I gave the baseline only 200,000 and 400,000/s, expecting it to fail the
+second, and it passed twice. Its 193,540/s above came mostly from the search.

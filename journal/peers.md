@@ -72,7 +72,7 @@ All runs have 2 GB of state and batches of 2 ms, and verified. The backlog does 
 | Aeron, window of 2 MiB, one sync at the end (chosen) | Empty, 1 | 2.8 million | 3.1 s | 1.6 s | 21.3 s |
 
 - **A wrong guess.** Aeron's copy took 13 s, and a small flow-control window looked like the cause. Larger socket buffers, blocks and datagrams made it 17.7 s. A wall-clock profile of a small run showed the recorder in `fdatasync`. The copy now goes through an archive without syncs, and the files are synced once before the replica starts, as SOFAJRaft does.
-- In both Aeron runs one follower finished its snapshot over 5 s after the others, and the restart waited for it. The restart now waits for the leader only, and copies from it. That should save about 5 s, and was not measured at full size.
+- In both Aeron runs one follower finished its snapshot over 5 s after the others, and the restart waited for it. The restart now waits for the leader only, and copies from it. I expected that to save 5 s, but three runs with the full backlog then took 22.5, 23.0 and 139 s.
 
 SOFAJRaft's longest gap after a killed leader was 458 ms, with an election timeout of 300 ms and 500 MB of state.
 

@@ -57,8 +57,8 @@ with 50 s outages ended unverified, because their script killed the replica too 
   transfer, less pre-fill and the later load of stored details together.
 - **Yielding to the backlog** is what gains the serving time: 10 s against 25 s.
 - **A small window for low latency** was wrong. The probes' p99 was 350 to 620 ms with 12, 24 or 48 requests, and the small
-  window delayed the vote. That latency is a cost of serving early. The client prefers faster replicas; an HTTP load balancer
-  does not.
+  window delayed the vote. That latency is a cost of serving early. The client prefers faster replicas, and `/readyz` keeps
+  an HTTP load balancer away until the vote.
 - **The log starved the details** when the link gave only 100 MB/s, and the transfer failed after 20 s without progress. Two
   requests for details now go before the log.
 - A source keeps its copies of heads until the details of their keys have moved. It held 408 MB of them here, and gives up
