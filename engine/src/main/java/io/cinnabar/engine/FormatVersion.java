@@ -10,7 +10,13 @@ public final class FormatVersion {
     /** Tables store their slots. */
     public static final int FIRST = 1;
 
-    public static final int CURRENT = 2;
+    /** Tables store no slots. Replies are those of {@link #FIRST}. */
+    public static final int SECOND = 2;
+
+    /** The rules of release 0.2.0, which remember the bookings that ended or moved. */
+    public static final int THIRD = 3;
+
+    public static final int CURRENT = THIRD;
 
     private static final int VALUE_BITS = 16;
 

@@ -20,7 +20,6 @@ import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
-import java.util.Set;
 
 /** Loads a train, then holds, purchases, reads and cancels a booking. The argument is a client.properties file. */
 public final class BookingFlow {
@@ -52,7 +51,7 @@ public final class BookingFlow {
                     client.submit(new Query.GetBooking(purchase.reference())).join());
             out.println("Sold to " + new String(booking.details(), UTF_8));
 
-            requireAccepted(client.submit(new Command.Cancel(booking.reference(), booking.version(), Set.of()))
+            requireAccepted(client.submit(new Command.Cancel(booking.reference(), booking.version(), Command.ALL_LINES))
                     .join());
             out.println("After the cancellation: "
                     + client.submit(new Query.GetBooking(booking.reference())).join());

@@ -24,10 +24,13 @@ final class ResultEncoder {
     }
 
     void writeRejection(ByteWriter result, Cause cause) {
-        result.writeBoolean(false).writeEnum(cause).writeByte(workspace.rejectedLineIndex);
+        result.writeBoolean(false).writeEnum(cause.getBaseCause()).writeByte(workspace.rejectedLineIndex);
         if (cause.hasCurrentBooking()) {
             booking.writeReference(result);
             Varints.write(result, booking.getVersion());
+        }
+        if (cause != cause.getBaseCause()) {
+            result.writeEnum(cause);
         }
     }
 

@@ -60,8 +60,8 @@ class AfterSaleTests extends InventoryTestBase {
     @Test
     void exchangeMayReuseItsOwnSeatsAndReplaceTheDetails() {
         BookingReference reference = buy(requestBest(TRAIN_A, 8)).reference();
-        Receipt receipt =
-                accept(new Command.Exchange(reference, 0, Set.of(), List.of(requestBest(TRAIN_A, 7)), new byte[] {1}));
+        Receipt receipt = accept(new Command.Exchange(
+                reference, 0, Command.ALL_LINES, List.of(requestBest(TRAIN_A, 7)), new byte[] {1}));
         assertThat(readBooking(receipt.reference()).details()).containsExactly(1);
         assertThat(countFreeSeats(TRAIN_A)).isEqualTo(1);
     }
@@ -72,12 +72,17 @@ class AfterSaleTests extends InventoryTestBase {
         Booking before = readBooking(reference);
         assertRejected(
                 new Command.Exchange(
-                        reference, 0, Set.of(), List.of(requestBest(TRAIN_A, 2), requestBest(TRAIN_B, 9)), new byte[1]),
+                        reference,
+                        0,
+                        Command.ALL_LINES,
+                        List.of(requestBest(TRAIN_A, 2), requestBest(TRAIN_B, 9)),
+                        new byte[1]),
                 Cause.SOLD_OUT);
         BookingReference unrelated = accept(new Command.Buy(reference.id(), List.of(requestBest(TRAIN_C, 1)), DETAILS))
                 .reference();
         assertThat(assertRejected(
-                                new Command.Exchange(reference, 0, Set.of(), List.of(requestBest(TRAIN_C, 1)), null),
+                                new Command.Exchange(
+                                        reference, 0, Command.ALL_LINES, List.of(requestBest(TRAIN_C, 1)), null),
                                 Cause.DUPLICATE_BOOKING)
                         .currentReference())
                 .isEqualTo(unrelated);
@@ -122,7 +127,8 @@ class AfterSaleTests extends InventoryTestBase {
         BookingReference reference =
                 buy(requestBest(TRAIN_A, 1), requestBest(TRAIN_B, 1)).reference();
         reference = accept(new Command.Cancel(reference, 0, Set.of(0))).reference();
-        reference = accept(new Command.Exchange(reference, 0, Set.of(), List.of(requestBest(TRAIN_C, 1)), null))
+        reference = accept(
+                        new Command.Exchange(reference, 0, Command.ALL_LINES, List.of(requestBest(TRAIN_C, 1)), null))
                 .reference();
 
         accept(new Command.EraseDetails(reference, 0));

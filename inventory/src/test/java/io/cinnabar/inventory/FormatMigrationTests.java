@@ -20,15 +20,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Replays one log, whose entries have format version 1 up to some index and the current version afterwards. */
+/** Replays one log, whose entries have format version 1, then 2, then the current version. */
 class FormatMigrationTests {
     private static final int ENTRY_COUNT = 20_000;
     private static final int UPGRADE_INDEX = 12_000;
+    private static final int SECOND_UPGRADE_INDEX = 16_000;
     private static final int SWEEP_INTERVAL = 700;
     private static final int NO_RESTART = -1;
 
     /** What release 0.1.0 gives for the whole log. */
     private static final Outcome RELEASED_OUTCOME = new Outcome(252621563L, 2577214554927382423L);
+
+    /** What releases 0.1.1 and 0.1.2 give if they take over at {@link #UPGRADE_INDEX}. */
+    private static final Outcome VERSION_2_OUTCOME = new Outcome(252621563L, 8362172878983835508L);
 
     private static final List<byte[]> COMMANDS = new ArrayList<>();
 
@@ -38,6 +42,7 @@ class FormatMigrationTests {
     static void recordLog() {
         RandomTraffic traffic = new RandomTraffic(1);
         try (InventoryHarness harness = new InventoryHarness()) {
+            harness.engine.setFormatVersion(FormatVersion.FIRST);
             for (int index = 0; index < ENTRY_COUNT; index++) {
                 harness.now = getLogTime(index);
                 Command<?> command = traffic.createFirstReleaseCommand(harness.now);
@@ -50,27 +55,28 @@ class FormatMigrationTests {
 
     @Test
     void oldLogGivesTheRepliesAndDigestsOfItsRelease() throws IOException {
-        assertThat(replay(ENTRY_COUNT, NO_RESTART)).isEqualTo(RELEASED_OUTCOME);
+        assertThat(replay(ENTRY_COUNT, ENTRY_COUNT, NO_RESTART)).isEqualTo(RELEASED_OUTCOME);
+        assertThat(replay(UPGRADE_INDEX, ENTRY_COUNT, NO_RESTART)).isEqualTo(VERSION_2_OUTCOME);
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3000, UPGRADE_INDEX, UPGRADE_INDEX + 5, 17_000})
+    @ValueSource(ints = {3000, UPGRADE_INDEX, UPGRADE_INDEX + 5, SECOND_UPGRADE_INDEX, 17_000})
     void replicasAgreeWhereverTheirCheckpointIs(int restartIndex) throws IOException {
-        Outcome expected = replay(UPGRADE_INDEX, NO_RESTART);
+        Outcome expected = replay(UPGRADE_INDEX, SECOND_UPGRADE_INDEX, NO_RESTART);
 
-        assertThat(replay(UPGRADE_INDEX, restartIndex)).isEqualTo(expected);
-        assertThat(expected.replyChecksum()).isEqualTo(RELEASED_OUTCOME.replyChecksum());
-        assertThat(expected.stateChecksum()).isNotEqualTo(RELEASED_OUTCOME.stateChecksum());
+        assertThat(replay(UPGRADE_INDEX, SECOND_UPGRADE_INDEX, restartIndex)).isEqualTo(expected);
+        assertThat(expected.stateChecksum()).isNotEqualTo(VERSION_2_OUTCOME.stateChecksum());
     }
 
-    private static Outcome replay(int upgradeIndex, int restartIndex) throws IOException {
+    private static Outcome replay(int upgradeIndex, int secondUpgradeIndex, int restartIndex) throws IOException {
         CRC32C replies = new CRC32C();
         long stateChecksum = 0;
         SynchronousEngine engine = new SynchronousEngine(InventoryStateMachine.create());
         try {
             for (int index = 0; index < ENTRY_COUNT; index++) {
                 engine = index == restartIndex ? restart(engine) : engine;
-                engine.setFormatVersion(index < upgradeIndex ? FormatVersion.FIRST : FormatVersion.CURRENT);
+                int laterVersion = index < secondUpgradeIndex ? FormatVersion.SECOND : FormatVersion.CURRENT;
+                engine.setFormatVersion(index < upgradeIndex ? FormatVersion.FIRST : laterVersion);
                 ByteWriter result = new ByteWriter();
                 engine.executeCommand(COMMANDS.get(index), 0, getLogTime(index), result);
                 replies.update(result.finish());

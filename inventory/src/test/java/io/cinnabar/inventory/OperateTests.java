@@ -23,7 +23,6 @@ import io.cinnabar.protocol.inventory.SeatMap;
 import io.cinnabar.protocol.inventory.Stop;
 import java.time.Instant;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class OperateTests extends InventoryTestBase {
@@ -62,7 +61,7 @@ class OperateTests extends InventoryTestBase {
         assertThat(assertRejected(new Command.Cancel(sold), Cause.STALE_REFERENCE)
                         .currentReference())
                 .isEqualTo(booking.reference());
-        accept(new Command.Cancel(booking.reference(), 1, Set.of()));
+        accept(new Command.Cancel(booking.reference(), 1, Command.ALL_LINES));
         inventory.now += HOLD_MILLIS;
         assertThat(accept(seatMap).coaches())
                 .flatMap(states -> states)
@@ -155,7 +154,11 @@ class OperateTests extends InventoryTestBase {
         load(new DepartureDefinition(TRAIN_A, STOPS, COACHES));
         accept(new Command.Buy(reference.id(), List.of(requestBest(TRAIN_A, 3)), DETAILS));
         Command.Exchange exchange = new Command.Exchange(
-                new BookingReference(reference.id(), TRAIN_B), 0, Set.of(), List.of(requestBest(TRAIN_A, 1)), null);
+                new BookingReference(reference.id(), TRAIN_B),
+                0,
+                Command.ALL_LINES,
+                List.of(requestBest(TRAIN_A, 1)),
+                null);
         assertRejected(exchange, Cause.DUPLICATE_BOOKING);
         assertThat(countFreeSeats(TRAIN_A)).isEqualTo(5);
     }
@@ -207,7 +210,7 @@ class OperateTests extends InventoryTestBase {
                 .allMatch(command -> stateMachine.isAdministrative(inventory.encode(command), 0));
         assertThat(List.<Command<?>>of(
                         createHold(requestBest(TRAIN_A, 1)),
-                        new Command.Exchange(reference, 0, Set.of(), List.of(requestBest(TRAIN_A, 1)), null)))
+                        new Command.Exchange(reference, 0, Command.ALL_LINES, List.of(requestBest(TRAIN_A, 1)), null)))
                 .noneMatch(command -> stateMachine.isAdministrative(inventory.encode(command), 0));
     }
 }

@@ -54,7 +54,7 @@ final class RandomTraffic {
     Command<?> createFirstReleaseCommand(long now) {
         BookingReference reference = chooseReference();
         int version = random.nextInt(10) == 0 ? random.nextInt(4) : Command.ANY_VERSION;
-        Set<Integer> lineNumbers = random.nextBoolean() ? Set.of() : Set.of(random.nextInt(2));
+        Set<Integer> lineNumbers = random.nextBoolean() ? Command.ALL_LINES : Set.of(random.nextInt(2));
         return switch (random.nextInt(20)) {
             case 0, 1, 2, 3 -> new Command.Hold(createId(), createLines(), random.nextInt(1, 3000));
             case 4, 5 -> new Command.Buy(createId(), createLines(), createDetails());

@@ -270,7 +270,7 @@ class SellTests extends InventoryTestBase {
         assertThat(result.getRejection().cause()).isEqualTo(Cause.STORAGE_FULL);
 
         inventory.now++;
-        assertRejected(new Command.Exchange(sold, 0, Set.of(), lines, null), Cause.STORAGE_FULL);
+        assertRejected(new Command.Exchange(sold, 0, Command.ALL_LINES, lines, null), Cause.STORAGE_FULL);
         assertThat(countFreeSeats(TRAIN_A)).isEqualTo(8 * 256 - 2);
         accept(new Command.Extend(held, 0, Limits.MAX_HOLD_MILLIS));
         accept(new Command.Purchase(held, DETAILS));

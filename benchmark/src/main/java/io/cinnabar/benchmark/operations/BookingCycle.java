@@ -14,7 +14,6 @@ import io.cinnabar.protocol.inventory.Seat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -46,7 +45,8 @@ record BookingCycle(List<DepartureDefinition> departures, int seatCount, int det
         reference = timer.timeOperation(
                         "exchange",
                         input,
-                        new Command.Exchange(reference, Command.ANY_VERSION, Set.of(), listNamedLines(1), details))
+                        new Command.Exchange(
+                                reference, Command.ANY_VERSION, Command.ALL_LINES, listNamedLines(1), details))
                 .reference();
         timer.timeOperation("erase details", input, new Command.EraseDetails(reference, Command.ANY_VERSION));
         timer.timeOperation("cancel", input, new Command.Cancel(reference));

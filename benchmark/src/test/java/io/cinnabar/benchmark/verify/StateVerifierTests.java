@@ -101,7 +101,8 @@ class StateVerifierTests {
         BookedLine line = booking.lines().getFirst();
         LineRequest shorter =
                 new LineRequest.NamedSeats(line.departure(), line.fromStop(), line.toStop() - 1, line.seats());
-        sales.execute(new Command.Exchange(booking.reference(), Command.ANY_VERSION, Set.of(), List.of(shorter), null))
+        sales.execute(new Command.Exchange(
+                        booking.reference(), Command.ANY_VERSION, Command.ALL_LINES, List.of(shorter), null))
                 .getValue();
         assertThat(verify()).anyMatch(message -> message.contains("which were not acknowledged"));
     }

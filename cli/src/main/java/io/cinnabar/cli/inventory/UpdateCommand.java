@@ -81,7 +81,7 @@ public abstract class UpdateCommand extends InventoryCommand.Write {
 
         @Override
         int run(NamedInventory inventory) {
-            return submitUpdate(inventory, new Command.Cancel(reference, expectedVersion, lineNumbers));
+            return submitUpdate(inventory, new Command.Cancel(reference, expectedVersion, selectLines(lineNumbers)));
         }
     }
 
@@ -138,7 +138,13 @@ public abstract class UpdateCommand extends InventoryCommand.Write {
             byte[] details = detailsOptions.isPresent() ? detailsOptions.readDetails() : null;
             return printResult(
                     inventory
-                            .exchange(reference, expectedVersion, lineNumbers, lines, details, getRequestId())
+                            .exchange(
+                                    reference,
+                                    expectedVersion,
+                                    selectLines(lineNumbers),
+                                    lines,
+                                    details,
+                                    getRequestId())
                             .join(),
                     TextFormat::printReceipt);
         }
@@ -147,5 +153,9 @@ public abstract class UpdateCommand extends InventoryCommand.Write {
         protected String getRetryFlags() {
             return super.getRetryFlags() + " --expected-version " + expectedVersion;
         }
+    }
+
+    private static Set<Integer> selectLines(Set<Integer> lineNumbers) {
+        return lineNumbers.isEmpty() ? Command.ALL_LINES : lineNumbers;
     }
 }

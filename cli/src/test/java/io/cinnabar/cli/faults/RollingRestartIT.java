@@ -10,7 +10,6 @@ import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.Query;
 import java.io.IOException;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -71,7 +70,7 @@ class RollingRestartIT extends ClusterUnderLoad {
                             .getValue()
                             .status())
                     .isEqualTo(BookingStatus.PURCHASED);
-            client.submit(new Command.Cancel(reference, Command.ANY_VERSION, Set.of()))
+            client.submit(new Command.Cancel(reference, Command.ANY_VERSION, Command.ALL_LINES))
                     .join()
                     .getValue();
         }

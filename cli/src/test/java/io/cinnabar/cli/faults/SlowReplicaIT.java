@@ -76,7 +76,11 @@ class SlowReplicaIT extends ClusterUnderLoad {
             fault.accept(listReplicasFromLeader().subList(1, 2));
 
             Command.Exchange exchange = new Command.Exchange(
-                    purchase, Command.ANY_VERSION, Set.of(), createLines(), new byte[Limits.MAX_DETAILS_BYTES]);
+                    purchase,
+                    Command.ANY_VERSION,
+                    Command.ALL_LINES,
+                    createLines(),
+                    new byte[Limits.MAX_DETAILS_BYTES]);
             int commandCount = 3 * (Installation.REPLICA_HEAP_BYTES / Limits.MAX_DETAILS_BYTES);
             for (int sentCount = 0; sentCount < commandCount; sentCount += LARGE_COMMANDS_IN_FLIGHT) {
                 Stream.generate(() -> client.submit(exchange))

@@ -37,6 +37,11 @@ public final class DepartureCursor {
         return logTime;
     }
 
+    /** Returns whether the request's entry has at least {@code formatVersion}. An older entry keeps its old rules. */
+    public boolean hasFormatVersion(int formatVersion) {
+        return Objects.requireNonNull(context).getSegment(0).getFormatVersion() >= formatVersion;
+    }
+
     public DepartureHeader select(int keyIndex) {
         if (keyIndex != selectedKeyIndex) {
             segment = Objects.requireNonNull(context).getSegment(keyIndex);

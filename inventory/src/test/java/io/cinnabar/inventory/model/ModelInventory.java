@@ -88,7 +88,7 @@ final class ModelInventory {
         ModelBooking booking = new ModelBooking(command.getBookingId());
         initializer.accept(booking);
         checkDuplicates(booking, command);
-        return completeCommand(booking, replaceLines(booking, Set.of(), command.lines()));
+        return completeCommand(booking, replaceLines(booking, Command.ALL_LINES, command.lines()));
     }
 
     private Receipt updateBooking(Command.BookingUpdate update) {
@@ -184,8 +184,11 @@ final class ModelInventory {
     }
 
     private static Set<Integer> selectLines(ModelBooking booking, Set<Integer> lineNumbers) {
+        if (lineNumbers.equals(Command.ALL_LINES)) {
+            return Set.copyOf(booking.lines.keySet());
+        }
         rejectIf(!booking.lines.keySet().containsAll(lineNumbers), Cause.LINE_NOT_FOUND);
-        return lineNumbers.isEmpty() ? Set.copyOf(booking.lines.keySet()) : lineNumbers;
+        return lineNumbers;
     }
 
     private static void checkSize(ModelBooking booking, Set<Integer> removedLines, List<LineRequest> requests) {

@@ -234,7 +234,8 @@ final class OperationGenerator {
     }
 
     private Set<Integer> createLineNumbers() {
-        return Set.copyOf(createList(random.nextInt(3), () -> random.nextInt(isChosen(80) ? 2 : 5)));
+        List<Integer> lineNumbers = createList(random.nextInt(3), () -> random.nextInt(isChosen(80) ? 2 : 5));
+        return lineNumbers.isEmpty() ? Command.ALL_LINES : Set.copyOf(lineNumbers);
     }
 
     private int createHoldMillis() {

@@ -18,6 +18,9 @@ public sealed interface Command<T> extends Operation<Result<T>> {
     /** In place of an expected version: the command applies to any version of the booking. */
     int ANY_VERSION = 0;
 
+    /** In place of a set of line numbers: every line of the booking. An empty set is an error. */
+    Set<Integer> ALL_LINES = Set.of(-1);
+
     @Override
     default boolean isCommand() {
         return true;
@@ -43,7 +46,7 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         default Result<Receipt> decodeResult(ByteReader reader) {
             return reader.readBoolean()
                     ? new Result.Accepted<>(ResultCodec.readReceipt(reader, this))
-                    : new Result.Rejected<>(Rejection.read(reader));
+                    : new Result.Rejected<>(Rejection.readToEnd(reader));
         }
     }
 
@@ -66,7 +69,9 @@ public sealed interface Command<T> extends Operation<Result<T>> {
 
         @Override
         default Result<Change> decodeResult(ByteReader reader) {
-            return ResultCodec.readResult(reader, Change::read);
+            return reader.readBoolean()
+                    ? new Result.Accepted<>(Change.read(reader))
+                    : new Result.Rejected<>(Rejection.readToEnd(reader));
         }
     }
 
@@ -156,7 +161,7 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         }
     }
 
-    /** Cancels the lines of a purchased booking that have {@code lineNumbers}, or all lines if that is empty. */
+    /** Cancels the lines of a purchased booking that have {@code lineNumbers}, which may be {@link #ALL_LINES}. */
     record Cancel(BookingReference reference, int expectedVersion, Set<Integer> lineNumbers) implements BookingUpdate {
         public Cancel {
             checkVersion(expectedVersion);
@@ -164,7 +169,7 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         }
 
         public Cancel(BookingReference reference) {
-            this(reference, ANY_VERSION, Set.of());
+            this(reference, ANY_VERSION, ALL_LINES);
         }
 
         @Override
@@ -176,7 +181,7 @@ public sealed interface Command<T> extends Operation<Result<T>> {
     /**
      * Atomically replaces lines of a purchased booking by {@code lines}, which may reuse their seats.
      *
-     * @param lineNumbers the lines to replace; all lines if empty
+     * @param lineNumbers the lines to replace, or {@link #ALL_LINES}
      * @param details the new details, or null to keep the current ones
      */
     record Exchange(
@@ -265,6 +270,12 @@ public sealed interface Command<T> extends Operation<Result<T>> {
     }
 
     private static Set<Integer> copyLineNumbers(Set<Integer> lineNumbers) {
+        if (lineNumbers.equals(ALL_LINES)) {
+            return ALL_LINES;
+        }
+        if (lineNumbers.isEmpty()) {
+            throw new IllegalArgumentException("lineNumbers is empty; pass Command.ALL_LINES to select all lines");
+        }
         for (int lineNumber : lineNumbers) {
             Limits.checkRange("lineNumber", lineNumber, 0, Limits.MAX_LINES_PER_BOOKING - 1);
         }

@@ -40,7 +40,9 @@ public record Rejection(
         KEY_COLLISION("another departure has the same segment key"),
         RETIRE_TIME_PASSED("the definition's retire time has passed"),
         BOOKED_SEAT_AFFECTED("the new definition would drop or move a sold or held seat"),
-        SALES_OPEN("sales must be closed before the departure is retired");
+        SALES_OPEN("sales must be closed before the departure is retired"),
+        BOOKING_ENDED("the booking with this id was cancelled, was released or has expired"),
+        BOOKING_MOVED("the booking with this id has moved to other departures");
 
         private final String description;
 
@@ -57,11 +59,32 @@ public record Rejection(
             return this == DUPLICATE_BOOKING
                     || this == STALE_REFERENCE
                     || this == VERSION_MISMATCH
-                    || this == BOOKED_SEAT_AFFECTED;
+                    || this == BOOKED_SEAT_AFFECTED
+                    || this == BOOKING_MOVED;
+        }
+
+        /**
+         * Returns the cause that a client of release 0.1.x decodes instead, which has the same fields. If that is another
+         * cause, this one follows as the last byte of a command's result, where such a client ignores it.
+         */
+        public Cause getBaseCause() {
+            return switch (this) {
+                case BOOKING_ENDED -> BOOKING_NOT_FOUND;
+                case BOOKING_MOVED -> DUPLICATE_BOOKING;
+                default -> this;
+            };
         }
     }
 
     private static final Cause[] CAUSES = Cause.values();
+
+    /** Reads the rejection of a command, which extends to the end of {@code reader}. */
+    static Rejection readToEnd(ByteReader reader) {
+        Rejection base = read(reader);
+        return reader.getRemaining() == 0
+                ? base
+                : new Rejection(reader.readEnum(CAUSES), base.lineIndex, base.currentReference, base.currentVersion);
+    }
 
     static Rejection read(ByteReader reader) {
         Cause cause = reader.readEnum(CAUSES);

@@ -99,8 +99,10 @@ final class RequestCodec {
 
     private static void writeLineMask(ByteWriter writer, Set<Integer> lineNumbers) {
         long lineMask = 0;
-        for (int lineNumber : lineNumbers) {
-            lineMask |= 1L << lineNumber;
+        if (!lineNumbers.equals(Command.ALL_LINES)) {
+            for (int lineNumber : lineNumbers) {
+                lineMask |= 1L << lineNumber;
+            }
         }
         Varints.write(writer, lineMask);
     }

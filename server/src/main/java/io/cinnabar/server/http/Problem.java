@@ -59,7 +59,7 @@ public record Problem(
     static int getStatus(Rejection.Cause cause) {
         return switch (cause) {
             case DEPARTURE_NOT_FOUND, BOOKING_NOT_FOUND -> 404;
-            case HOLD_EXPIRED -> 410;
+            case HOLD_EXPIRED, BOOKING_ENDED -> 410;
             case STOP_NOT_FOUND,
                     PICKUP_NOT_ALLOWED,
                     DROP_OFF_NOT_ALLOWED,

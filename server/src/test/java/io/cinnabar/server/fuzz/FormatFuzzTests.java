@@ -44,7 +44,6 @@ import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.log.EncodedEntries;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -104,7 +103,7 @@ class FormatFuzzTests {
         return Stream.<Operation<?>>of(
                         new Command.Hold(new BookingId(3, 4), Samples.BUY.lines(), 1000),
                         new Command.Hold(Samples.BUY.id(), Samples.BUY.lines(), 1000),
-                        new Command.Cancel(reference, Command.ANY_VERSION, Set.of()),
+                        new Command.Cancel(reference, Command.ANY_VERSION, Command.ALL_LINES),
                         new Command.SetSalesOpen(departure, false),
                         new Query.GetBooking(reference),
                         new Query.GetAvailability(List.of(range)),

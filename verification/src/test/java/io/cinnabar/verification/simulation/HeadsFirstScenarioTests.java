@@ -16,7 +16,6 @@ import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 
@@ -77,7 +76,7 @@ class HeadsFirstScenarioTests {
             DepartureId departure = DEPARTURES.get(DEPARTURES.size() - index);
             List<LineRequest> lines = createLines(departure, BOOKINGS_PER_DEPARTURE);
             Command.Exchange exchange =
-                    new Command.Exchange(sale.reference(), Command.ANY_VERSION, Set.of(), lines, null);
+                    new Command.Exchange(sale.reference(), Command.ANY_VERSION, Command.ALL_LINES, lines, null);
             sale = new Sale(scenario.execute(subject, exchange).getValue().reference(), sale.details());
         }
         sales.add(sale);

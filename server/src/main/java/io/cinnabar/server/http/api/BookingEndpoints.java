@@ -194,7 +194,7 @@ final class BookingEndpoints {
         if (lineNumbers != null && lineNumbers.isEmpty()) {
             throw new IllegalArgumentException("line_numbers is empty; omit the field to select all lines");
         }
-        return requireNonNullElse(lineNumbers, Set.of());
+        return requireNonNullElse(lineNumbers, Command.ALL_LINES);
     }
 
     private static int requireVersion(@Nullable Integer expectedVersion) {

@@ -948,6 +948,10 @@ components:
           description: "409: the new definition would drop or move a sold or held seat"
         - const: urn:cinnabar:problem:sales-open
           description: "409: sales must be closed before the departure is retired"
+        - const: urn:cinnabar:problem:booking-moved
+          description: "409: the booking with this id has moved to other departures"
+        - const: urn:cinnabar:problem:booking-ended
+          description: "410: the booking with this id was cancelled, was released or has expired"
         - const: urn:cinnabar:problem:hold-expired
           description: "410: the hold has expired"
         - const: urn:cinnabar:problem:body-too-large

@@ -17,7 +17,6 @@ import io.cinnabar.verification.faults.history.LinearizabilityChecker;
 import io.cinnabar.verification.faults.history.Observation;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -129,7 +128,7 @@ final class ContendedCoach {
         byte[] details = session.createDetails(random.nextInt(200) == 0 ? 32_768 : 512);
         return switch (random.nextInt(bookingIndex == PERMANENT_BOOKING_INDEX ? 4 : 9)) {
             case 0 -> new Command.Buy(reference.id(), lines, details);
-            case 1, 2, 3 -> new Command.Exchange(reference, Command.ANY_VERSION, Set.of(), lines, details);
+            case 1, 2, 3 -> new Command.Exchange(reference, Command.ANY_VERSION, Command.ALL_LINES, lines, details);
             case 4 -> new Command.Hold(reference.id(), lines, Limits.MAX_HOLD_MILLIS);
             case 5 -> new Command.Purchase(reference, details);
             case 6 -> new Command.Release(reference);

@@ -20,7 +20,6 @@ import java.time.LocalDate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -135,8 +134,9 @@ public final class Workload {
         return switch (choice) {
             case 0 -> new Command.EraseDetails(reference, version);
             case 1, 2 ->
-                new Command.Exchange(reference, version, Set.of(), drawLines(), choice == 1 ? null : drawDetails());
-            default -> new Command.Cancel(reference, version, Set.of());
+                new Command.Exchange(
+                        reference, version, Command.ALL_LINES, drawLines(), choice == 1 ? null : drawDetails());
+            default -> new Command.Cancel(reference, version, Command.ALL_LINES);
         };
     }
 

@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -102,7 +101,7 @@ class LinearizabilityCheckerTests {
     void rejectsCommandThatWasAppliedTwice() {
         recordCall(BUY, BOUGHT);
         assertLastCallViolates(
-                new Command.Exchange(REFERENCE, Command.ANY_VERSION, Set.of(), ROUND_TRIP, null),
+                new Command.Exchange(REFERENCE, Command.ANY_VERSION, Command.ALL_LINES, ROUND_TRIP, null),
                 new Observation.Changed(BookingStatus.PURCHASED, 3, BOOKED_LINES));
     }
 
@@ -122,7 +121,7 @@ class LinearizabilityCheckerTests {
                 READ,
                 new Command.Cancel(REFERENCE),
                 new Command.Cancel(new BookingReference(COMPETING_BUY.id(), OUTBOUND)),
-                new Command.Exchange(REFERENCE, Command.ANY_VERSION, Set.of(), ROUND_TRIP, null));
+                new Command.Exchange(REFERENCE, Command.ANY_VERSION, Command.ALL_LINES, ROUND_TRIP, null));
         AtomicReference<CoachModel> state = new AtomicReference<>(CoachModel.EMPTY);
         List<Runnable> pendingSteps = new ArrayList<>();
         for (int callCount = 0; callCount < 3000 || !pendingSteps.isEmpty(); ) {
