@@ -401,6 +401,7 @@ final class CatchUp implements Transfer.Listener {
     private void startFollowing() {
         stopFetching();
         mode = Mode.FOLLOWING;
+        transferFailureCount = 0;
         sources.clearStatuses();
         host.setCatchingUp(false);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.protocol.admin.RecoveryStatus;
 import io.cinnabar.recovery.message.Query;
+import io.cinnabar.recovery.message.SnapshotMarker;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.file.MemoryFileSystem.RestoreMode;
 import java.util.Collections;
@@ -38,7 +39,6 @@ class RecoveryTests {
         assertThat(status.timeline()).extracting(RecoveryStatus.Event::name).contains("plan", "first_byte");
         List<Long> peerBytes = status.bytesByReplica().subList(0, 4);
         assertThat(Collections.max(peerBytes)).isLessThan((long) (0.4 * status.getBytesReceived()));
-        assertThat(peerBytes.getFirst()).as("the leader's bytes").isEqualTo(Collections.min(peerBytes));
     }
 
     @ParameterizedTest
@@ -305,6 +305,58 @@ class RecoveryTests {
         cluster.verifyConvergence();
         assertThat(subject.getCheckpointIndex()).isGreaterThan(pausedIndex);
         assertThat(cluster.get(2).recovery.getRetainIndex()).isGreaterThan(pausedIndex);
+    }
+
+    @Test
+    void failedTransfersDoNotAffectTheNextRejoin() {
+        missEntries(19, RouteChoice.TRANSFER, 300);
+        cluster.peersWithoutLeases.addAll(List.of(1, 2, 3, 4));
+        subject.start();
+        cluster.verifyConvergence();
+        assertThat(subject.installCount).isZero();
+
+        cluster.peersWithoutLeases.clear();
+        subject.isPaused = true;
+        cluster.commitCommands(300);
+        subject.isPaused = false;
+        cluster.verifyConvergence();
+
+        assertThat(subject.installCount).isEqualTo(1);
+    }
+
+    @Test
+    void onlyHolderOfASnapshotSendsAtTheRateOfItsLink() {
+        int bytesPerMillisecond = 50;
+        missEntries(20, RouteChoice.TRANSFER, 2000);
+        cluster.peersWithoutLeases.addAll(List.of(1, 3, 4));
+        subject.disk.erase();
+        limitLinks(6);
+        cluster.get(2).linkBytesPerMillisecond = bytesPerMillisecond;
+        cluster.commandIntervalMillis = 10;
+        subject.start();
+        cluster.runUntil(() -> subject.engine != null);
+        long startMillis = cluster.nowMillis;
+        cluster.runUntil(() -> subject.installCount == 1);
+
+        long linkMillis = subject.recovery.getStatus().bytesByReplica().get(1) / bytesPerMillisecond;
+        assertThat(cluster.nowMillis - startMillis).isLessThan(linkMillis * 3 / 2);
+        cluster.verifyConvergence();
+    }
+
+    @Test
+    void markerOfAnEarlierSessionDoesNotEndALease() {
+        missEntries(21, RouteChoice.TRANSFER, 300);
+        limitLinks(10);
+        subject.start();
+        cluster.runUntil(() -> subject.engine != null);
+        cluster.runFor(100);
+        Engine firstEngine = subject.engine;
+
+        cluster.commitEntry(EntryType.SNAPSHOT, new SnapshotMarker(5, 12345).encode());
+        cluster.verifyConvergence();
+
+        assertThat(subject.engine).isSameAs(firstEngine);
+        assertThat(subject.installCount).isEqualTo(1);
     }
 
     @Test

@@ -9,9 +9,11 @@ import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 
@@ -32,6 +34,9 @@ final class TestCluster implements AutoCloseable {
     final Random random;
     final RecoverySettings settings;
     final List<LogEntry> entries = new ArrayList<>();
+    /** These replicas serve their log, but their lease offers are lost. */
+    final Set<Integer> peersWithoutLeases = new HashSet<>();
+
     boolean hasLeader = true;
     int commandIntervalMillis;
     double faultProbability;

@@ -6,6 +6,8 @@ import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.engine.checkpoint.CheckpointSettings;
 import io.cinnabar.engine.checkpoint.Checkpointer;
 import io.cinnabar.engine.snapshot.HashMode;
+import io.cinnabar.recovery.message.Message.LeaseOffer;
+import io.cinnabar.recovery.message.MessageCodec;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
@@ -168,7 +170,9 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
 
     @Override
     public void sendControl(int peerId, byte[] message) {
-        cluster.send(replicaId, peerId, message);
+        if (!(cluster.peersWithoutLeases.contains(replicaId) && MessageCodec.decode(message) instanceof LeaseOffer)) {
+            cluster.send(replicaId, peerId, message);
+        }
     }
 
     @Override

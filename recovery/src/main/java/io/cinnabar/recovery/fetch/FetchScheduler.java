@@ -54,7 +54,7 @@ public final class FetchScheduler {
         boolean isSent = true;
         while (isSent && processingCount < 2 * context.settings().maxWindow()) {
             isSent = false;
-            for (Source source : sources.listCandidates(nowNanos, context.host().getLeaderId())) {
+            for (Source source : sources.listCandidates(nowNanos)) {
                 Job job = pollJob(source);
                 if (job != null) {
                     sendRequest(job, source, nowNanos);

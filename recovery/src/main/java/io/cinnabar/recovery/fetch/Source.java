@@ -84,11 +84,6 @@ public final class Source {
         processingCount += delta;
     }
 
-    /** Returns the bytes received and expected. */
-    long getAssignedBytes() {
-        return receivedBytes + (long) inFlightCount * settings.chunkBytes();
-    }
-
     /** Returns the smoothed response time, or 0 before the first response. */
     long getLatencyNanos() {
         return latencyNanos;
@@ -98,13 +93,9 @@ public final class Source {
         return status != null && (failureCount == 0 || nowNanos - resumeNanos >= 0);
     }
 
-    boolean isBusy() {
-        return inFlightCount > 0;
-    }
-
-    /** Returns the used fraction of the window. The leader's is halved, because it has the most other work. */
-    double getUtilization(int leaderId) {
-        return (double) inFlightCount / (peerId == leaderId ? Math.max(1, window / 2) : window);
+    /** Returns the used fraction of the window. */
+    double getUtilization() {
+        return (double) inFlightCount / window;
     }
 
     /** Counts a request as in flight, and returns the stream for it. */

@@ -7,13 +7,6 @@ import java.util.List;
 
 /** The peers of a replica, and the choice among them. Confined to the core thread. */
 public final class SourceSet {
-    /** Below the target of 40%, because requests in flight are only estimated. */
-    private static final double MAX_SHARE = 0.385;
-
-    private static final int MIN_SOURCES_FOR_SHARE_LIMIT = 3;
-
-    /** The others do not wait for a source that is this many times slower than the fastest. */
-    private static final int SLOW_FACTOR = 8;
 
     private final int replicaId;
     private final List<Source> sources = new ArrayList<>();
@@ -114,46 +107,20 @@ public final class SourceSet {
         return bestNanos;
     }
 
-    /** Returns the sources that may take another request, the least utilized first. */
-    List<Source> listCandidates(long nowNanos, int leaderId) {
-        long maxBytes = getMaxAssignedBytes(nowNanos);
+    /** Returns the sources that may take another request: the least utilized first, then those that have sent least. */
+    List<Source> listCandidates(long nowNanos) {
         List<Source> candidates = new ArrayList<>();
         for (Source source : sources) {
-            if (source.isAvailable(nowNanos)
-                    && source.getUtilization(leaderId) < 1
-                    && source.getAssignedBytes() <= maxBytes) {
+            if (source.isAvailable(nowNanos) && source.getUtilization() < 1) {
                 candidates.add(source);
             }
         }
-        candidates.sort((first, second) -> compareLoad(first, second, leaderId));
+        candidates.sort(SourceSet::compareLoad);
         return candidates;
     }
 
-    private static int compareLoad(Source first, Source second, int leaderId) {
-        int order = Double.compare(first.getUtilization(leaderId), second.getUtilization(leaderId));
-        return order != 0 ? order : Long.compare(getWeightedBytes(first, leaderId), getWeightedBytes(second, leaderId));
-    }
-
-    private static long getWeightedBytes(Source source, int leaderId) {
-        return source.getAssignedBytes() * (source.getPeerId() == leaderId ? 2 : 1);
-    }
-
-    /** The share limit holds only while enough comparable sources exist and one below the limit is taking work. */
-    private long getMaxAssignedBytes(long nowNanos) {
-        long totalBytes = 0;
-        for (Source source : sources) {
-            totalBytes += source.getAssignedBytes();
-        }
-        long maxBytes = (long) (MAX_SHARE * (double) totalBytes);
-        long maxLatencyNanos = SLOW_FACTOR * getBestLatencyNanos();
-        int usableCount = 0;
-        boolean isOtherSourceBusy = false;
-        for (Source source : sources) {
-            if (source.isAvailable(nowNanos) && source.getLatencyNanos() <= maxLatencyNanos) {
-                usableCount++;
-                isOtherSourceBusy |= source.isBusy() && source.getAssignedBytes() <= maxBytes;
-            }
-        }
-        return usableCount >= MIN_SOURCES_FOR_SHARE_LIMIT && isOtherSourceBusy ? maxBytes : Long.MAX_VALUE;
+    private static int compareLoad(Source first, Source second) {
+        int order = Double.compare(first.getUtilization(), second.getUtilization());
+        return order != 0 ? order : Long.compare(first.getReceivedBytes(), second.getReceivedBytes());
     }
 }

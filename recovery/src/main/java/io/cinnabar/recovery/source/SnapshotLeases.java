@@ -7,20 +7,26 @@ import io.cinnabar.recovery.message.Message.LeaseDenial;
 import io.cinnabar.recovery.message.Message.LeaseOffer;
 import io.cinnabar.recovery.message.Message.LeaseRenewal;
 import io.cinnabar.recovery.message.MessageCodec;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The snapshots that this replica holds for recovering peers, at most one for each. Confined to the core thread. */
+/**
+ * The snapshots that this replica holds for recovering peers. A marker may be of a session that ended long ago, so its
+ * lease replaces the peer's previous one only once the peer renews it; a peer thus has at most two. Confined to the
+ * core thread.
+ */
 public final class SnapshotLeases {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotLeases.class);
 
     private final RecoveryContext context;
     private final Supplier<@Nullable Snapshot> snapshotOpener;
-    private final Map<Integer, Lease> leasesByPeerId = new TreeMap<>();
+    private final List<Lease> leases = new ArrayList<>();
 
     /** @param snapshotOpener opens a snapshot at the last dispatched entry, or returns null if it cannot be served */
     public SnapshotLeases(RecoveryContext context, Supplier<@Nullable Snapshot> snapshotOpener) {
@@ -38,10 +44,8 @@ public final class SnapshotLeases {
             return;
         }
         Lease lease = new Lease(peerId, sessionId, snapshot);
-        Lease previous = leasesByPeerId.put(peerId, lease);
-        if (previous != null) {
-            previous.snapshot.close();
-        }
+        closeLeases(other -> other.peerId == peerId && !other.isRenewed);
+        leases.add(lease);
         snapshot.whenReady(lease::sendOffer);
         snapshot.computeDigest(HashMode.CACHED, lease::setDigest);
     }
@@ -55,39 +59,36 @@ public final class SnapshotLeases {
             context.host().sendControl(peerId, MessageCodec.encode(new LeaseDenial(renewal.sessionId())));
             return;
         }
+        if (!lease.isRenewed) {
+            closeLeases(other -> other.peerId == peerId && other.isRenewed);
+            lease.isRenewed = true;
+        }
         lease.renewalNanos = context.getNanos();
         lease.sendOffer();
         lease.releaseKeysBelow(renewal.firstNeededKey());
     }
 
     public void release(int peerId, long sessionId) {
-        Lease lease = findLease(peerId, sessionId);
-        if (lease != null) {
-            leasesByPeerId.remove(peerId);
-            lease.snapshot.close();
-        }
+        closeLeases(lease -> lease.peerId == peerId && lease.sessionId == sessionId);
     }
 
     public boolean isEmpty() {
-        return leasesByPeerId.isEmpty();
+        return leases.isEmpty();
     }
 
     public void releaseAll() {
-        leasesByPeerId.values().forEach(lease -> lease.snapshot.close());
-        leasesByPeerId.clear();
+        closeLeases(_ -> true);
     }
 
     /** Ends the leases that exceed their time or memory limit. */
     public void tick() {
-        if (!leasesByPeerId.isEmpty()) {
-            leasesByPeerId.values().removeIf(Lease::closeIfOverLimit);
-        }
+        closeLeases(Lease::isOverLimit);
     }
 
     /** Returns the first entry that a recovering peer needs after its snapshot, or {@code Long.MAX_VALUE}. */
     long getRetainIndex() {
         long retainIndex = Long.MAX_VALUE;
-        for (Lease lease : leasesByPeerId.values()) {
+        for (Lease lease : leases) {
             retainIndex = Math.min(retainIndex, lease.snapshot.getPoint().index() + 1);
         }
         return retainIndex;
@@ -95,17 +96,33 @@ public final class SnapshotLeases {
 
     @Nullable
     Snapshot findSnapshot(int peerId, long snapshotIndex) {
-        Lease lease = leasesByPeerId.get(peerId);
-        return lease != null
-                        && lease.snapshot.isReady()
-                        && lease.snapshot.getPoint().index() == snapshotIndex
-                ? lease.snapshot
-                : null;
+        for (Lease lease : leases) {
+            if (lease.peerId == peerId
+                    && lease.snapshot.isReady()
+                    && lease.snapshot.getPoint().index() == snapshotIndex) {
+                return lease.snapshot;
+            }
+        }
+        return null;
     }
 
     private @Nullable Lease findLease(int peerId, long sessionId) {
-        Lease lease = leasesByPeerId.get(peerId);
-        return lease != null && lease.sessionId == sessionId ? lease : null;
+        for (Lease lease : leases) {
+            if (lease.peerId == peerId && lease.sessionId == sessionId) {
+                return lease;
+            }
+        }
+        return null;
+    }
+
+    private void closeLeases(Predicate<Lease> condition) {
+        for (Iterator<Lease> iterator = leases.iterator(); iterator.hasNext(); ) {
+            Lease lease = iterator.next();
+            if (condition.test(lease)) {
+                iterator.remove();
+                lease.snapshot.close();
+            }
+        }
     }
 
     private final class Lease {
@@ -113,6 +130,7 @@ public final class SnapshotLeases {
         private final long sessionId;
         private final Snapshot snapshot;
         private long renewalNanos = context.getNanos();
+        private boolean isRenewed;
         private boolean hasDigest;
         private long digest;
         private long firstHeldKey = Long.MIN_VALUE;
@@ -153,7 +171,7 @@ public final class SnapshotLeases {
             });
         }
 
-        boolean closeIfOverLimit() {
+        boolean isOverLimit() {
             long idleNanos = context.getNanos() - renewalNanos;
             long retainedBytes = snapshot.getRetainedBytes();
             if (idleNanos <= context.settings().leaseNanos()
@@ -165,7 +183,6 @@ public final class SnapshotLeases {
                     peerId,
                     idleNanos / 1_000_000,
                     retainedBytes);
-            snapshot.close();
             return true;
         }
     }
