@@ -2,6 +2,7 @@ package io.cinnabar.client;
 
 import io.cinnabar.client.CinnabarException.Reason;
 import io.cinnabar.client.Endpoint.Failure;
+import io.cinnabar.client.transport.Addresses;
 import io.cinnabar.client.transport.FramedConnection;
 import io.cinnabar.client.transport.Transport;
 import io.cinnabar.protocol.wire.ClientHello;
@@ -81,7 +82,7 @@ final class ClientDriver implements Network {
     @Override
     public void connect(Endpoint endpoint, ClientHello hello) {
         Transport.resolve(
-                Endpoint.parseAddress(endpoint.address), eventLoop, address -> open(endpoint, address, hello));
+                Addresses.parseAddress(endpoint.address), eventLoop, address -> open(endpoint, address, hello));
     }
 
     @Override
@@ -146,7 +147,7 @@ final class ClientDriver implements Network {
                     case MALFORMED, UNSUPPORTED_VERSION -> Reason.PROTOCOL_ERROR;
                     case WRONG_CLUSTER -> Reason.WRONG_CLUSTER;
                     case UNAUTHENTICATED -> Reason.UNAUTHENTICATED;
-                    case TOO_MANY_CONNECTIONS -> Reason.UNAVAILABLE;
+                    case TOO_MANY_CONNECTIONS, REPLACED -> Reason.UNAVAILABLE;
                 };
             }
         }

@@ -1,5 +1,6 @@
 package io.cinnabar.client;
 
+import io.cinnabar.client.transport.Addresses;
 import io.cinnabar.protocol.wire.Frame;
 import java.io.IOException;
 import java.io.Reader;
@@ -41,7 +42,7 @@ public record ClientSettings(
     public ClientSettings {
         addresses = List.copyOf(addresses);
         requireInRange("addresses.size", addresses.size(), Membership.MAX_ENDPOINT_COUNT);
-        addresses.forEach(Endpoint::parseAddress);
+        addresses.forEach(Addresses::parseAddress);
         if (token != null) {
             requireInRange("token.length", token.length(), MAX_TOKEN_LENGTH);
             if (certificateAuthority == null) {

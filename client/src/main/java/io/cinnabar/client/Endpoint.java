@@ -4,8 +4,6 @@ import io.cinnabar.client.CinnabarException.Reason;
 import io.cinnabar.client.transport.Backoff;
 import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.ReplicaLoad;
-import java.net.InetSocketAddress;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -87,14 +85,6 @@ final class Endpoint {
     }
 
     /** Returns the unresolved form of HOST:PORT. */
-    static InetSocketAddress parseAddress(String address) {
-        URI uri = URI.create("cinnabar://" + address);
-        if (uri.getHost() == null || uri.getPort() < 0) {
-            throw new IllegalArgumentException("expected HOST:PORT, but address='%s'".formatted(address));
-        }
-        return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
-    }
-
     boolean isConnected() {
         return state == State.SERVING || state == State.SUSPENDED || state == State.PINGED;
     }

@@ -3,6 +3,7 @@ package io.cinnabar.client;
 import io.cinnabar.client.CinnabarException.Reason;
 import io.cinnabar.client.Endpoint.Failure;
 import io.cinnabar.client.Endpoint.State;
+import io.cinnabar.client.transport.Addresses;
 import io.cinnabar.protocol.wire.ClientHello;
 import io.cinnabar.protocol.wire.ConnectionError;
 import io.cinnabar.protocol.wire.ConnectionException;
@@ -62,7 +63,7 @@ final class Membership {
 
     /** Keeps the earlier endpoints, because a replica that has just restarted may report an outdated address. */
     void recordMembers(List<String> addresses) {
-        addresses.forEach(Endpoint::parseAddress);
+        addresses.forEach(Addresses::parseAddress);
         members = List.copyOf(addresses);
         for (int replicaId = 1; replicaId <= members.size(); replicaId++) {
             learnMember(replicaId, members.get(replicaId - 1));

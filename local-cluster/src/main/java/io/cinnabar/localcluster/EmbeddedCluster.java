@@ -9,6 +9,7 @@ import io.cinnabar.server.Server;
 import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.ReplicaAddress;
+import io.cinnabar.server.config.ReplicaReplacer;
 import io.cinnabar.server.config.ServerConfiguration;
 import io.cinnabar.server.replica.MaintenanceSettings;
 import io.cinnabar.server.replica.ReplicaSettings;
@@ -61,6 +62,8 @@ public final class EmbeddedCluster implements AutoCloseable {
         ServerConfiguration configuration = new ServerConfiguration(
                 readConfiguration(),
                 replicaId,
+                ReplicaReplacer.readGeneration(replicaDirectory),
+                null,
                 replicaDirectory.resolve(ClusterFormatter.DATA_DIRECTORY),
                 replicaDirectory.resolve(ClusterFormatter.SECURITY_DIRECTORY),
                 Map.of(),

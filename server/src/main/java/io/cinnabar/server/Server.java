@@ -4,12 +4,15 @@ import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.segment.HashWarmUp;
 import io.cinnabar.recovery.delta.DeltaWarmUp;
 import io.cinnabar.server.backup.BackupLinkPurger;
+import io.cinnabar.server.config.ListenAddresses;
+import io.cinnabar.server.config.ReplicaAddress;
 import io.cinnabar.server.config.ServerConfiguration;
 import io.cinnabar.server.http.HttpSettings;
 import io.cinnabar.server.http.api.HttpApi;
 import io.cinnabar.server.metrics.ReplicaMonitor;
 import io.cinnabar.server.network.ClientListener;
 import io.cinnabar.server.network.ClientListenerSettings;
+import io.cinnabar.server.network.MemberTable;
 import io.cinnabar.server.network.NettyPeerTransport;
 import io.cinnabar.server.network.PeerSettings;
 import io.cinnabar.server.replica.MemoryLimit;
@@ -51,6 +54,8 @@ public final class Server implements AutoCloseable {
 
     private final ServerConfiguration configuration;
     private final ServerSecurity security;
+    private final ReplicaAddress listenAddress;
+    private final MemberTable members;
     private final Replica replica;
     private final ReplicaMonitor monitor;
 
@@ -81,6 +86,8 @@ public final class Server implements AutoCloseable {
             closeActions.add(closeStorage);
             security = ServerSecurity.load(configuration.securityDirectory(), configuration.cluster(), replicaId);
             closeActions.add(security::close);
+            listenAddress =
+                    ListenAddresses.chooseAddress(configuration, security.isTlsEnabled(), ServerSecurity::isLoopback);
             NettyPeerTransport transport = new NettyPeerTransport(
                     configuration.cluster(),
                     replicaId,
@@ -89,6 +96,13 @@ public final class Server implements AutoCloseable {
             closeActions.addFirst(transport::close);
             RuntimeMXBean runtime = ManagementFactory.getRuntimeMXBean();
             ReplicaStorage storage = waitForStorage(openingStorage);
+            members = new MemberTable(
+                    configuration.cluster(),
+                    replicaId,
+                    configuration.generation(),
+                    storage.directory().getMembers(),
+                    storage.directory()::writeMembers,
+                    background);
             ReplicaEnvironment environment = new ReplicaEnvironment(
                     configuration.getIdentity(),
                     stateMachines,
@@ -114,21 +128,19 @@ public final class Server implements AutoCloseable {
             background.execute(prefaulter::start);
             monitor = new ReplicaMonitor(
                     replica, transport, replicaId, configuration.cluster().getReplicaCount());
-            transport.start(replica.getPeerListener(monitor::receiveMessage));
+            transport.start(replica.getPeerListener(monitor::receiveMessage), members, listenAddress);
             replica.setMemoryLimit(memoryLimit.join());
             ClientListener listener = ClientListener.start(
-                    configuration.cluster(),
+                    configuration.cluster().clusterId(),
                     replicaId,
-                    transport::getAddresses,
+                    listenAddress,
+                    members::getAddresses,
                     security,
                     monitor.getHandler(),
                     stateMachines,
                     ClientListenerSettings.DEFAULT);
             closeActions.addFirst(listener::close);
-            LOGGER.info(
-                    "replicaId={} listens on {}",
-                    replicaId,
-                    configuration.cluster().getAddress(replicaId));
+            LOGGER.info("replicaId={} listens on {}", replicaId, listenAddress);
         } catch (IOException | RuntimeException e) {
             close();
             throw e;
@@ -197,7 +209,14 @@ public final class Server implements AutoCloseable {
             started.cancel(false);
             return;
         }
-        HttpApi api = new HttpApi(configuration.cluster(), configuration.replicaId(), security, monitor, settings);
+        HttpApi api = new HttpApi(
+                configuration.cluster(),
+                configuration.replicaId(),
+                listenAddress,
+                members::getAddresses,
+                security,
+                monitor,
+                settings);
         closeActions.addFirst(api::close);
         started.complete(api);
     }

@@ -36,7 +36,7 @@ public final class ReplaceCommand implements Callable<Integer> {
         spec.commandLine()
                 .getOut()
                 .printf(
-                        "Make sure that the old machine stays down. Move the directory to %s, and run there:%n"
+                        "The old machine is refused once its successor has started. Move the directory to %s, and run there:%n"
                                 + "  cinnabar start %s%n",
                         address, outputDirectory);
         return ExitCode.OK;

@@ -1,12 +1,11 @@
 package io.cinnabar.cli.server;
 
 import io.cinnabar.cli.logging.LogFormat;
+import io.cinnabar.client.SettingsFiles;
 import io.cinnabar.engine.SchedulerKind;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.server.config.ClusterFormatter;
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +28,8 @@ public final class StartArguments {
             "replica-id",
             "replicas",
             "data-directory",
+            "listen-address",
+            "generation",
             "workers",
             "scheduler",
             "route",
@@ -79,10 +80,7 @@ public final class StartArguments {
     }
 
     static Properties readConfigurationFile(Path file) throws IOException {
-        Properties properties = new Properties();
-        try (Reader reader = Files.newBufferedReader(file)) {
-            properties.load(reader);
-        }
+        Properties properties = SettingsFiles.readProperties(file);
         // Properties keeps trailing whitespace, which would select another, empty directory. Stripping it would abandon
         // the data of a replica that has already run with that value.
         String dataDirectory = properties.getProperty("data-directory", "");
@@ -117,6 +115,8 @@ public final class StartArguments {
             case "replica-id" -> command.replica.replicaId = Integer.parseInt(value);
             case "replicas" -> command.replica.addresses = List.of(value.split(",", -1));
             case "data-directory" -> command.replica.dataDirectory = Path.of(value);
+            case "listen-address" -> command.listenAddress = value;
+            case "generation" -> command.generation = Long.parseLong(value);
             case "workers" -> command.workerCount = Integer.parseInt(value);
             case "scheduler" -> command.scheduler = SchedulerKind.valueOf(constantName);
             case "route" -> command.route = RouteChoice.valueOf(constantName);

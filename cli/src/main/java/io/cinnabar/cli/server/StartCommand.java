@@ -7,6 +7,7 @@ import io.cinnabar.engine.SchedulerKind;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.server.Server;
+import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.ReplicaAddress;
 import io.cinnabar.server.config.ServerConfiguration;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -35,6 +37,16 @@ import picocli.CommandLine.Option;
 public final class StartCommand implements Callable<Integer> {
     @Mixin
     ReplicaOptions replica;
+
+    @Option(
+            names = "--listen-address",
+            paramLabel = "HOST[:PORT]",
+            description = "Where to listen, such as 0.0.0.0. Default: this replica's address in --replicas.")
+    @Nullable
+    String listenAddress;
+
+    @Option(names = "--generation", description = "Set by `cinnabar replace`. Machines of a lower one are refused.")
+    long generation;
 
     @Option(names = "--workers", description = "Threads that execute commands.")
     int workerCount = Math.min(8, Runtime.getRuntime().availableProcessors());
@@ -99,9 +111,16 @@ public final class StartCommand implements Callable<Integer> {
         Map<Integer, InetSocketAddress> dialAddresses = new HashMap<>();
         peerProxies.forEach((peerId, address) ->
                 dialAddresses.put(peerId, ReplicaAddress.parse(address).resolveClientAddress()));
+        ClusterConfiguration cluster = replica.getCluster();
         return new ServerConfiguration(
-                replica.getCluster(),
+                cluster,
                 replica.replicaId,
+                generation,
+                listenAddress == null
+                        ? null
+                        : ReplicaAddress.parse(
+                                listenAddress,
+                                cluster.getAddress(replica.replicaId).port()),
                 replica.resolveDataDirectory(),
                 replica.directory.resolve(ClusterFormatter.SECURITY_DIRECTORY),
                 dialAddresses,

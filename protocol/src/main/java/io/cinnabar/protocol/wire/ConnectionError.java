@@ -11,7 +11,9 @@ public record ConnectionError(Code code, String message) {
         UNSUPPORTED_VERSION,
         WRONG_CLUSTER,
         UNAUTHENTICATED,
-        TOO_MANY_CONNECTIONS
+        TOO_MANY_CONNECTIONS,
+        /** Only between replicas: one of the two has a successor. */
+        REPLACED
     }
 
     public static ConnectionError decode(byte[] payload) {

@@ -1,17 +1,23 @@
 package io.cinnabar.protocol.wire;
 
 import io.cinnabar.protocol.ByteReader;
+import java.util.List;
 import java.util.UUID;
 
 /**
- * Opens a connection between replicas. The dialling side sends one and the accepting side answers with its own.
+ * Opens a connection between replicas. The dialling side sends one and the accepting side answers with its own. Either
+ * side repeats it when its {@code members} change.
  *
  * @param laneIndex 0 for the control connection; above 0 for a bulk connection
  * @param processId random for each start of the sender, so that connections to its earlier process can be closed
- * @param senderAddress the HOST:PORT at which the sender accepts clients, which is new on a replaced machine
+ * @param members the latest machine of each replica id that the sender knows, itself included; element 0 is replica 1
  */
 public record PeerHello(
-        UUID clusterId, int senderId, int receiverId, int laneIndex, long processId, String senderAddress) {
+        UUID clusterId, int senderId, int receiverId, int laneIndex, long processId, List<Member> members) {
+    public PeerHello {
+        members = List.copyOf(members);
+    }
+
     public static PeerHello decode(byte[] payload) {
         ByteReader reader = Frame.openHandshake(payload, Frame.PEER_VERSION);
         PeerHello hello = new PeerHello(
@@ -20,7 +26,7 @@ public record PeerHello(
                 reader.readUnsignedByte(),
                 reader.readUnsignedByte(),
                 reader.readLong(),
-                reader.readString());
+                reader.readList(Member::decode));
         reader.requireEnd();
         return hello;
     }
@@ -33,7 +39,7 @@ public record PeerHello(
                 .writeByte(receiverId)
                 .writeByte(laneIndex)
                 .writeLong(processId)
-                .writeString(senderAddress)
+                .writeList(members, Member::encode)
                 .finish();
     }
 }

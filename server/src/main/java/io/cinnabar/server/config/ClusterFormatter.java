@@ -49,7 +49,7 @@ public final class ClusterFormatter {
         }
         // These come last, so that no replica of an interrupted restore can start without its state.
         for (int replicaId = 1; replicaId <= cluster.getReplicaCount(); replicaId++) {
-            writeConfiguration(resolveReplicaDirectory(directory, replicaId), cluster, replicaId);
+            writeConfiguration(resolveReplicaDirectory(directory, replicaId), cluster, replicaId, "");
         }
         return cluster;
     }
@@ -64,15 +64,16 @@ public final class ClusterFormatter {
         }
     }
 
-    static void writeConfiguration(Path replicaDirectory, ClusterConfiguration cluster, int replicaId)
-            throws IOException {
+    static void writeConfiguration(
+            Path replicaDirectory, ClusterConfiguration cluster, int replicaId, String extraLines) throws IOException {
 
-        PrivateFiles.writeFile(replicaDirectory.resolve(CONFIGURATION_FILE), """
+        PrivateFiles.writeFile(
+                replicaDirectory.resolve(CONFIGURATION_FILE),
+                """
                 # Every option of `cinnabar start` can be set here, without its leading dashes.
                 cluster-id=%s
                 replica-id=%d
                 replicas=%s
-                """.formatted(
-                        cluster.clusterId(), replicaId, cluster.formatAddresses()));
+                """.formatted(cluster.clusterId(), replicaId, cluster.formatAddresses()) + extraLines);
     }
 }

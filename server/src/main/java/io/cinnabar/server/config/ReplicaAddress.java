@@ -1,7 +1,7 @@
 package io.cinnabar.server.config;
 
+import io.cinnabar.client.transport.Addresses;
 import java.net.InetSocketAddress;
-import java.net.URI;
 
 /** Where a replica listens: clients on {@code port}, peers on the next port, and HTTP on the one after. */
 public record ReplicaAddress(String host, int port) {
@@ -15,11 +15,14 @@ public record ReplicaAddress(String host, int port) {
     }
 
     public static ReplicaAddress parse(String text) {
-        URI uri = URI.create("cinnabar://" + text.strip());
-        if (uri.getHost() == null || uri.getPort() < 0) {
-            throw new IllegalArgumentException("expected HOST:PORT, but address='%s'".formatted(text));
-        }
-        return new ReplicaAddress(uri.getHost(), uri.getPort());
+        InetSocketAddress address = Addresses.parseAddress(text.strip());
+        return new ReplicaAddress(address.getHostString(), address.getPort());
+    }
+
+    /** Parses HOST:PORT, or HOST alone. */
+    public static ReplicaAddress parse(String text, int defaultPort) {
+        boolean hasPort = text.lastIndexOf(':') > text.lastIndexOf(']');
+        return parse(hasPort ? text : text.strip() + ":" + defaultPort);
     }
 
     public InetSocketAddress resolveClientAddress() {

@@ -2,7 +2,6 @@ package io.cinnabar.server.network;
 
 import io.cinnabar.client.transport.Transport;
 import io.cinnabar.engine.StateMachine;
-import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.config.ReplicaAddress;
 import io.cinnabar.server.replica.RequestHandler;
 import io.cinnabar.server.security.ServerSecurity;
@@ -50,14 +49,15 @@ public final class ClientListener implements AutoCloseable {
     }
 
     /**
-     * Listens on the client port of {@code replicaId}.
+     * Listens on the client port of {@code listenAddress}.
      *
      * @param addresses the current address of every replica, which clients are told
      * @param stateMachines makes an instance for each I/O thread, which only validates
      */
     public static ClientListener start(
-            ClusterConfiguration configuration,
+            UUID clusterId,
             int replicaId,
+            ReplicaAddress listenAddress,
             Supplier<List<ReplicaAddress>> addresses,
             ServerSecurity security,
             RequestHandler handler,
@@ -66,7 +66,7 @@ public final class ClientListener implements AutoCloseable {
             throws IOException {
 
         ClientListener listener = new ClientListener(new Context(
-                configuration.clusterId(),
+                clusterId,
                 replicaId,
                 addresses,
                 security,
@@ -76,7 +76,7 @@ public final class ClientListener implements AutoCloseable {
                 new AtomicInteger(),
                 new AtomicLong()));
         try {
-            listener.listen(configuration.getAddress(replicaId), stateMachines);
+            listener.listen(listenAddress, stateMachines);
         } catch (IOException | RuntimeException failure) {
             listener.close();
             throw failure;

@@ -10,7 +10,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,11 +34,15 @@ final class Lane {
     final int index;
     final EventLoop eventLoop;
     private final NettyPeerTransport transport;
+    private final UnreachablePeerLogger unreachableLogger;
 
     /** At most one dialled and one accepted connection; the newer one is last. */
     private final List<PeerConnection> connections = new ArrayList<>();
 
-    /** Lanes connect moments apart. Messages for this one wait here while another is up, until a dial fails. */
+    /**
+     * Lanes connect moments apart. Messages for this one wait here while another is up, until a dial fails. They also
+     * wait until the {@link MemberTable} is durable.
+     */
     private final List<byte[][]> awaitingConnection = new ArrayList<>();
 
     /** The bytes of accepted messages that no connection has taken yet. */
@@ -48,13 +51,14 @@ final class Lane {
     private volatile @Nullable PeerConnection sender;
     private boolean isDialPending;
     private int dialFailureCount;
-    private String lastDialError = "";
 
     Lane(NettyPeerTransport transport, Peer peer, int index, EventLoop eventLoop) {
         this.transport = transport;
         this.peer = peer;
         this.index = index;
         this.eventLoop = eventLoop;
+        unreachableLogger = new UnreachablePeerLogger(
+                peer.id, message -> LoggerFactory.getLogger(Lane.class).warn("{}", message));
     }
 
     /** Thread-safe. */
@@ -91,6 +95,20 @@ final class Lane {
         Transport.tryExecute(eventLoop, this::closeConnectionsToOldProcess);
     }
 
+    /** Thread-safe. */
+    void handleMemberChange() {
+        Transport.tryExecute(eventLoop, () -> {
+            for (PeerConnection connection : List.copyOf(connections)) {
+                if (connection.isFenced()) {
+                    closeConnection(connection, PeerConnection.FENCED_REASON);
+                } else {
+                    connection.announceMembers();
+                }
+            }
+            writeAwaitingMessages();
+        });
+    }
+
     /** Adopts a connection whose handshake is complete. */
     void addConnection(PeerConnection connection) {
         peer.recordProcessId(connection.getPeerProcessId());
@@ -99,7 +117,7 @@ final class Lane {
             isDialPending = false;
         }
         dialFailureCount = 0;
-        lastDialError = "";
+        unreachableLogger.recordConnection();
         List<PeerConnection> older = List.copyOf(connections);
         connections.add(connection);
         updateSender();
@@ -130,30 +148,28 @@ final class Lane {
         dialFailureCount++;
         awaitingConnection.forEach(parts -> queuedBytes.addAndGet(-Bytes.sumLengths(parts)));
         awaitingConnection.clear();
-        // A peer that is down is normal. Anything else is likely a wrong address or certificate, and is logged once.
-        if (index == CONTROL_INDEX && cause != null && !(cause instanceof ConnectException)) {
-            String error = cause.toString();
-            if (!error.equals(lastDialError) && !transport.isClosed()) {
-                lastDialError = error;
-                LoggerFactory.getLogger(Lane.class)
-                        .warn(
-                                "cannot connect to replicaId={} at address={}: {}",
-                                peer.id,
-                                peer.getDialAddress(),
-                                error);
-            }
+        if (index == CONTROL_INDEX && sender == null && !transport.isClosed()) {
+            unreachableLogger.recordFailure(peer.getDialAddress(), cause, System.nanoTime());
         }
         scheduleDial();
     }
 
     private void write(byte[][] parts) {
+        awaitingConnection.add(parts);
+        writeAwaitingMessages();
+    }
+
+    private void writeAwaitingMessages() {
         PeerConnection connection = sender;
-        if (connection == null) {
-            awaitingConnection.add(parts);
+        if (connection == null || !transport.getMemberTable().isDurable()) {
             return;
         }
-        connection.writeFrame(FrameType.PEER_MESSAGE, 0, parts);
-        queuedBytes.addAndGet(-Bytes.sumLengths(parts));
+        connection.announceMembers();
+        for (byte[][] parts : awaitingConnection) {
+            connection.writeFrame(FrameType.PEER_MESSAGE, 0, parts);
+            queuedBytes.addAndGet(-Bytes.sumLengths(parts));
+        }
+        awaitingConnection.clear();
     }
 
     private void closeConnectionsToOldProcess() {
@@ -175,10 +191,7 @@ final class Lane {
             return;
         }
         sender = newest;
-        if (newest != null) {
-            awaitingConnection.forEach(this::write);
-            awaitingConnection.clear();
-        }
+        writeAwaitingMessages();
         if (index == CONTROL_INDEX && !transport.isClosed()) {
             if (newest != null) {
                 transport.getListener().onConnected(peer.id);
@@ -189,7 +202,10 @@ final class Lane {
     }
 
     private void scheduleDial() {
-        if (sender == null && !isDialPending && !transport.isClosed()) {
+        if (sender == null
+                && !isDialPending
+                && !transport.isClosed()
+                && !transport.getMemberTable().isReplaced()) {
             isDialPending = true;
             eventLoop.schedule(
                     () -> Transport.resolve(peer.getDialAddress(), eventLoop, this::dial),

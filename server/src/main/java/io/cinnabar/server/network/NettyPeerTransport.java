@@ -16,12 +16,10 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +39,7 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     private final Map<Integer, Peer> peers = new HashMap<>();
     private final long processId = ThreadLocalRandom.current().nextLong() ^ System.currentTimeMillis();
     private volatile @Nullable PeerListener listener;
+    private volatile @Nullable MemberTable memberTable;
     private volatile @Nullable Channel serverChannel;
     private volatile boolean isClosed;
     private volatile boolean hasRemotePeer;
@@ -62,21 +61,22 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
         this.bulkLoops = Transport.createEventLoops("peer-bulk", settings.bulkThreadCount());
         for (int peerId = 1; peerId <= configuration.getReplicaCount(); peerId++) {
             if (peerId != replicaId) {
-                peers.put(peerId, new Peer(this, peerId, configuration.getAddress(peerId), controlLoop, bulkLoops));
+                peers.put(peerId, new Peer(this, peerId, controlLoop, bulkLoops));
             }
         }
     }
 
-    /** Listens on this replica's peer port, and dials every peer. */
-    public void start(PeerListener peerListener) throws IOException {
+    /** Listens on the peer port of {@code listenAddress}, and dials every peer. */
+    public void start(PeerListener peerListener, MemberTable members, ReplicaAddress listenAddress) throws IOException {
+        memberTable = members;
+        members.setChangeListener(() -> peers.values().forEach(Peer::handleMemberChange));
         listener = peerListener;
-        serverChannel = Transport.listen(
-                configuration.getAddress(replicaId).resolvePeerAddress(), bulkLoops, new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        PeerConnection.attach(channel, NettyPeerTransport.this, null);
-                    }
-                });
+        serverChannel = Transport.listen(listenAddress.resolvePeerAddress(), bulkLoops, new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                PeerConnection.attach(channel, NettyPeerTransport.this, null);
+            }
+        });
         peers.values().forEach(Peer::start);
     }
 
@@ -116,21 +116,16 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
         Transport.shutDown(controlLoop);
     }
 
-    /** Returns the address that each replica last announced, or else its configured one. Element 0 is replica 1. */
-    public List<ReplicaAddress> getAddresses() {
-        return IntStream.rangeClosed(1, configuration.getReplicaCount())
-                .mapToObj(id -> id == replicaId
-                        ? configuration.getAddress(id)
-                        : getPeer(id).getAddress())
-                .toList();
-    }
-
     boolean isClosed() {
         return isClosed;
     }
 
     PeerListener getListener() {
         return Objects.requireNonNull(listener, "the transport is not started");
+    }
+
+    MemberTable getMemberTable() {
+        return Objects.requireNonNull(memberTable, "the transport is not started");
     }
 
     PeerSettings getSettings() {
@@ -148,7 +143,7 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
                 lane.peer.id,
                 lane.index,
                 processId,
-                configuration.getAddress(replicaId).toString());
+                getMemberTable().getMembers());
     }
 
     /** Returns the lane that {@code hello} opens, after checking that it comes from that peer and is meant for us. */
@@ -169,7 +164,6 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
         if (!security.isReplica(channel, peer.id)) {
             throw new ConnectionException(Code.UNAUTHENTICATED, "the certificate is not that of replicaId=" + peer.id);
         }
-        peer.recordAddress(ReplicaAddress.parse(hello.senderAddress()));
         if (channel.remoteAddress() instanceof InetSocketAddress address
                 && !address.getAddress().isLoopbackAddress()) {
             hasRemotePeer = true;

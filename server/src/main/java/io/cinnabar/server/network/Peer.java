@@ -1,6 +1,5 @@
 package io.cinnabar.server.network;
 
-import io.cinnabar.server.config.ReplicaAddress;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
@@ -15,16 +14,11 @@ final class Peer {
     private final @Nullable InetSocketAddress proxyAddress;
     private final List<Lane> lanes = new ArrayList<>();
     private final AtomicLong processId = new AtomicLong();
-    private volatile ReplicaAddress address;
+    private final NettyPeerTransport transport;
 
-    Peer(
-            NettyPeerTransport transport,
-            int id,
-            ReplicaAddress address,
-            EventLoop controlLoop,
-            EventLoopGroup bulkLoops) {
+    Peer(NettyPeerTransport transport, int id, EventLoop controlLoop, EventLoopGroup bulkLoops) {
         this.id = id;
-        this.address = address;
+        this.transport = transport;
         proxyAddress = transport.getSettings().dialAddresses().get(id);
         for (int index = 0; index <= NettyPeerTransport.BULK_LANE_COUNT; index++) {
             lanes.add(new Lane(transport, this, index, index == Lane.CONTROL_INDEX ? controlLoop : bulkLoops.next()));
@@ -35,17 +29,14 @@ final class Peer {
         lanes.forEach(Lane::start);
     }
 
-    ReplicaAddress getAddress() {
-        return address;
-    }
-
     InetSocketAddress getDialAddress() {
-        return proxyAddress != null ? proxyAddress : address.getPeerAddress();
+        return proxyAddress != null
+                ? proxyAddress
+                : transport.getMemberTable().getAddresses().get(id - 1).getPeerAddress();
     }
 
-    /** Follows an authenticated peer to a new address. It announces that again after either side restarts. */
-    void recordAddress(ReplicaAddress announcedAddress) {
-        address = announcedAddress;
+    void handleMemberChange() {
+        lanes.forEach(Lane::handleMemberChange);
     }
 
     Lane getLane(int index) {

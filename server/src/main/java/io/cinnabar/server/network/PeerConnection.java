@@ -2,18 +2,23 @@ package io.cinnabar.server.network;
 
 import io.cinnabar.client.transport.FramedConnection;
 import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.protocol.wire.ConnectionException;
 import io.cinnabar.protocol.wire.FrameType;
+import io.cinnabar.protocol.wire.Member;
 import io.cinnabar.protocol.wire.PeerHello;
 import io.cinnabar.server.replica.PeerTransport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One TCP connection of a {@link Lane}: its handshake and heartbeats. Confined to the channel's event loop. */
 final class PeerConnection extends FramedConnection {
+    static final String FENCED_REASON = "the machine at one end of the connection was replaced";
+
     private static final int TICKS_PER_SILENCE_TIMEOUT = 6;
 
     private final NettyPeerTransport transport;
@@ -27,6 +32,8 @@ final class PeerConnection extends FramedConnection {
     private @Nullable Future<?> ticker;
     private boolean hasReceivedHello;
     private long peerProcessId;
+    private long peerGeneration;
+    private List<Member> announcedMembers = List.of();
 
     /** Counts ticks and not time, so that a process that was paused does not take its own pause for silence. */
     private int silentTickCount;
@@ -50,11 +57,24 @@ final class PeerConnection extends FramedConnection {
         return peerProcessId;
     }
 
+    /** Returns whether the machine at either end has a successor. */
+    boolean isFenced() {
+        return lane != null && isFenced(lane);
+    }
+
+    /** Repeats the hello if a member has changed since the last one. */
+    @SuppressWarnings("ReferenceEquality") // Precedes every message, and the table replaces its list on each change.
+    void announceMembers() {
+        if (lane != null && announcedMembers != transport.getMemberTable().getMembers()) {
+            sendHello(lane);
+        }
+    }
+
     @Override
     public void channelActive(ChannelHandlerContext context) {
         startTicker();
         if (dialler != null) {
-            writeFrame(FrameType.PEER_HELLO, 0, transport.createHello(dialler).encode());
+            sendHello(dialler);
         }
     }
 
@@ -78,8 +98,14 @@ final class PeerConnection extends FramedConnection {
 
     @Override
     protected void handleFrame(FrameType type, int frameId, byte[] payload) {
-        if (lane != null && type == FrameType.PEER_MESSAGE) {
+        if (isFenced()) {
+            abort(new IOException(FENCED_REASON));
+        } else if (lane != null && type == FrameType.PEER_MESSAGE) {
             lane.deliver(payload);
+        } else if (lane != null && type == FrameType.PEER_HELLO) {
+            transport
+                    .getMemberTable()
+                    .mergeMembers(lane.peer.id, PeerHello.decode(payload).members());
         } else if (!hasReceivedHello && type == FrameType.PEER_HELLO) {
             hasReceivedHello = true;
             handleHello(PeerHello.decode(payload));
@@ -90,7 +116,15 @@ final class PeerConnection extends FramedConnection {
 
     private void handleHello(PeerHello hello) {
         Lane target = transport.checkHello(hello, channel);
+        try {
+            transport.getMemberTable().mergeMembers(target.peer.id, hello.members());
+        } catch (ConnectionException replaced) {
+            // A replaced machine learns of its successor from this table.
+            sendHello(target);
+            throw replaced;
+        }
         peerProcessId = hello.processId();
+        peerGeneration = hello.members().get(target.peer.id - 1).generation();
         if (dialler == null) {
             moveToEventLoopOf(target);
         } else if (dialler == target) {
@@ -99,6 +133,12 @@ final class PeerConnection extends FramedConnection {
             throw new MalformedMessageException("expected replicaId=%d, laneIndex=%d, but replicaId=%d, laneIndex=%d"
                     .formatted(dialler.peer.id, dialler.index, hello.senderId(), hello.laneIndex()));
         }
+    }
+
+    private void sendHello(Lane target) {
+        PeerHello hello = transport.createHello(target);
+        announcedMembers = hello.members();
+        writeFrame(FrameType.PEER_HELLO, 0, hello.encode());
     }
 
     /** The dialler sends nothing more until it has our answer, so the channel is idle while it changes threads. */
@@ -110,10 +150,7 @@ final class PeerConnection extends FramedConnection {
                         .addListener(registration -> {
                             if (registration.isSuccess() && channel.isActive() && getCloseCause() == null) {
                                 startTicker();
-                                writeFrame(
-                                        FrameType.PEER_HELLO,
-                                        0,
-                                        transport.createHello(target).encode());
+                                sendHello(target);
                                 joinLane(target);
                             } else if (registration.isSuccess()) {
                                 abort(new IOException("the connection failed during its handshake"));
@@ -121,11 +158,21 @@ final class PeerConnection extends FramedConnection {
                         }));
     }
 
+    private boolean isFenced(Lane target) {
+        MemberTable table = transport.getMemberTable();
+        return table.isReplaced() || table.isReplaced(target.peer.id, peerGeneration);
+    }
+
     private void joinLane(Lane target) {
+        if (isFenced(target)) {
+            abort(new IOException(FENCED_REASON));
+            return;
+        }
         lane = target;
         silentTickCount = 0;
         setFrameLimits(PeerTransport.MAX_MESSAGE_BYTES, PeerTransport.MAX_MESSAGE_BYTES);
         target.addConnection(this);
+        announceMembers();
     }
 
     private void startTicker() {

@@ -33,6 +33,7 @@ import io.cinnabar.protocol.wire.ClientHello;
 import io.cinnabar.protocol.wire.ConnectionError;
 import io.cinnabar.protocol.wire.ConnectionException;
 import io.cinnabar.protocol.wire.InvalidRequest;
+import io.cinnabar.protocol.wire.Member;
 import io.cinnabar.protocol.wire.PeerHello;
 import io.cinnabar.protocol.wire.ReplicaLoad;
 import io.cinnabar.protocol.wire.Role;
@@ -70,7 +71,10 @@ class FormatFuzzTests {
         return List.of(
                 new Format("ClientHello", new ClientHello(CLUSTER_ID, "token").encode(), ClientHello::decode),
                 new Format("ReplicaLoad", new ReplicaLoad(true, 300).encode(), ReplicaLoad::decode),
-                new Format("PeerHello", new PeerHello(CLUSTER_ID, 1, 2, 0, 3, "host:1").encode(), PeerHello::decode),
+                new Format(
+                        "PeerHello",
+                        new PeerHello(CLUSTER_ID, 1, 2, 0, 3, List.of(new Member(5, "host:1"))).encode(),
+                        PeerHello::decode),
                 new Format(
                         "Welcome",
                         new Welcome(CLUSTER_ID, 1, Role.SELL, state, List.of("a:1", "b:2")).encode(),

@@ -7,6 +7,7 @@ import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.wire.ConnectionError.Code;
 import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.FrameType;
+import io.cinnabar.protocol.wire.Member;
 import io.cinnabar.protocol.wire.PeerHello;
 import io.cinnabar.server.network.RecordingListener.Delivery;
 import io.cinnabar.server.replica.PeerTransport;
@@ -22,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -136,15 +139,44 @@ final class PeerTransportTests {
         Replica first = startReplica(1, PeerSettings.DEFAULT);
         UUID clusterId = cluster.configuration.clusterId();
         Map<PeerHello, Code> expectedCodes = Map.of(
-                new PeerHello(UUID.randomUUID(), 2, 1, 0, 7, "127.0.0.1:1"), Code.WRONG_CLUSTER,
-                new PeerHello(clusterId, 2, 3, 0, 7, "127.0.0.1:1"), Code.MALFORMED,
-                new PeerHello(clusterId, 1, 1, 0, 7, "127.0.0.1:1"), Code.MALFORMED,
-                new PeerHello(clusterId, 4, 1, 0, 7, "127.0.0.1:1"), Code.MALFORMED,
-                new PeerHello(clusterId, 2, 1, 200, 7, "127.0.0.1:1"), Code.MALFORMED);
+                new PeerHello(UUID.randomUUID(), 2, 1, 0, 7, cluster.listMembers()), Code.WRONG_CLUSTER,
+                new PeerHello(clusterId, 2, 1, 0, 7, List.of()), Code.MALFORMED,
+                new PeerHello(clusterId, 2, 3, 0, 7, cluster.listMembers()), Code.MALFORMED,
+                new PeerHello(clusterId, 1, 1, 0, 7, cluster.listMembers()), Code.MALFORMED,
+                new PeerHello(clusterId, 4, 1, 0, 7, cluster.listMembers()), Code.MALFORMED,
+                new PeerHello(clusterId, 2, 1, 200, 7, cluster.listMembers()), Code.MALFORMED);
         for (Map.Entry<PeerHello, Code> expected : expectedCodes.entrySet()) {
             assertThat(sendHello(expected.getKey()).readError().code()).isEqualTo(expected.getValue());
         }
         assertThat(first.listener().connectedPeers).isEmpty();
+    }
+
+    @Test
+    void announcesASuccessorAheadOfAnyMessageAndOnlySendsOnceItIsStored() throws Exception {
+        cluster = new TestCluster(directory, 3, false);
+        BlockingQueue<Runnable> storeTasks = new LinkedBlockingQueue<>();
+        RecordingListener listener = new RecordingListener();
+        NettyPeerTransport transport = cluster.startTransport(
+                1,
+                createSettings(MEBIBYTE, Duration.ofMinutes(10)),
+                listener,
+                new MemberTable(cluster.configuration, 1, 0, new byte[0], _ -> {}, storeTasks::add));
+        RawConnection second = openLane(Lane.CONTROL_INDEX, 7);
+        await().until(() -> listener.connectedPeers.contains(2));
+        List<Member> members = new ArrayList<>(cluster.listMembers());
+        members.set(2, new Member(9, members.get(2).address()));
+
+        sendHello(new PeerHello(cluster.configuration.clusterId(), 3, 1, 0, 8, members));
+        Runnable storeTask = storeTasks.take();
+        transport.sendControl(2, new byte[] {42});
+
+        assertThat(PeerHello.decode(second.readFrame().payload()).members()).isEqualTo(members);
+        // A second change is written after the message was submitted, so it shows that the message still waits.
+        members.set(2, new Member(10, members.get(2).address()));
+        sendHello(new PeerHello(cluster.configuration.clusterId(), 3, 1, 0, 9, members));
+        assertThat(second.readFrame().type()).isEqualTo(FrameType.PEER_HELLO);
+        storeTask.run();
+        assertThat(second.readFrame().payload()).containsExactly(42);
     }
 
     @Test
@@ -176,23 +208,14 @@ final class PeerTransportTests {
     }
 
     private Replica startReplica(int replicaId, PeerSettings settings) throws IOException {
-        Replica replica = new Replica(
-                cluster.closeLater(new NettyPeerTransport(
-                        cluster.configuration, replicaId, cluster.loadSecurity(replicaId), settings)),
-                new RecordingListener());
-        replica.transport().start(replica.listener());
-        return replica;
+        RecordingListener listener = new RecordingListener();
+        return new Replica(cluster.startTransport(replicaId, settings, listener), listener);
     }
 
     /** Connects to replica 1 as replica 2. */
     private RawConnection openLane(int laneIndex, long processId) throws IOException {
-        RawConnection connection = sendHello(new PeerHello(
-                cluster.configuration.clusterId(),
-                2,
-                1,
-                laneIndex,
-                processId,
-                cluster.configuration.getAddress(2).toString()));
+        RawConnection connection = sendHello(
+                new PeerHello(cluster.configuration.clusterId(), 2, 1, laneIndex, processId, cluster.listMembers()));
         assertThat(connection.readFrame().type()).isEqualTo(FrameType.PEER_HELLO);
         return connection;
     }

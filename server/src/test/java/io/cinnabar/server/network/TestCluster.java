@@ -2,8 +2,10 @@ package io.cinnabar.server.network;
 
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.ClientSettings;
+import io.cinnabar.protocol.wire.Member;
 import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.config.ReplicaAddress;
+import io.cinnabar.server.replica.PeerListener;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.server.security.ServerSecurity;
 import java.io.IOException;
@@ -69,14 +71,35 @@ final class TestCluster implements AutoCloseable {
         listeners.put(
                 replicaId,
                 closeLater(ClientListener.start(
-                        configuration,
+                        configuration.clusterId(),
                         replicaId,
+                        configuration.getAddress(replicaId),
                         configuration::addresses,
                         security,
                         handler,
                         Echo.Validator::new,
                         settings)));
         return handler;
+    }
+
+    NettyPeerTransport startTransport(int replicaId, PeerSettings settings, PeerListener listener) throws IOException {
+        MemberTable members = new MemberTable(configuration, replicaId, 0, new byte[0], _ -> {}, Runnable::run);
+        return startTransport(replicaId, settings, listener, members);
+    }
+
+    NettyPeerTransport startTransport(int replicaId, PeerSettings settings, PeerListener listener, MemberTable members)
+            throws IOException {
+        NettyPeerTransport transport =
+                closeLater(new NettyPeerTransport(configuration, replicaId, loadSecurity(replicaId), settings));
+        transport.start(listener, members, configuration.getAddress(replicaId));
+        return transport;
+    }
+
+    /** Returns the members of the formatted cluster, as a hello lists them. */
+    List<Member> listMembers() {
+        return configuration.addresses().stream()
+                .map(address -> new Member(0, address.toString()))
+                .toList();
     }
 
     ClientListener getListener(int replicaId) {

@@ -131,9 +131,7 @@ final class TlsTests {
     @Test
     void peerPortAcceptsOnlyTheCertificateOfTheClaimedReplica(@TempDir Path otherDirectory) throws Exception {
         RecordingListener listener = new RecordingListener();
-        cluster.closeLater(
-                        new NettyPeerTransport(cluster.configuration, 1, cluster.loadSecurity(1), PeerSettings.DEFAULT))
-                .start(listener);
+        cluster.startTransport(1, PeerSettings.DEFAULT, listener);
         // The same cluster id and subjects, signed by another CA.
         CredentialIssuer.format(otherDirectory, cluster.configuration, true);
         Path foreignCredential =
@@ -188,9 +186,7 @@ final class TlsTests {
                                                         1,
                                                         0,
                                                         7,
-                                                        cluster.configuration
-                                                                .getAddress(2)
-                                                                .toString())
+                                                        cluster.listMembers())
                                                 .encode());
                             }
 

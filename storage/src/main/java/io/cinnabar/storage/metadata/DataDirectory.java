@@ -18,7 +18,7 @@ public final class DataDirectory implements AutoCloseable {
         INTACT,
         /** The files were copied or restored, so they may be out of date. */
         COPY,
-        /** The identity or metadata file is damaged or missing. */
+        /** The identity or metadata file is damaged or missing, or the members file is damaged. */
         DAMAGED,
         /** The directory held no data. The replica must recover from its peers. */
         EMPTY
@@ -26,6 +26,8 @@ public final class DataDirectory implements AutoCloseable {
 
     private static final String LOCK_NAME = "lock";
     private static final String IDENTITY_NAME = "identity";
+    private static final String MEMBERS_NAME = "members";
+    private static final ChecksummedContent MEMBERS_FORMAT = new ChecksummedContent(0x424d_454d, 1);
 
     /** Its version is that of the whole directory. From 2, entries and heads may have the state format 2. */
     private static final ChecksummedContent FORMAT = new ChecksummedContent(0x4e4e_4943, 2);
@@ -39,7 +41,9 @@ public final class DataDirectory implements AutoCloseable {
     private final byte[] metadata;
     private final Condition condition;
     private final @Nullable String damage;
+    private final byte[] members;
     private boolean hasIdentityFile;
+    private boolean isMembersFileDamaged;
 
     private DataDirectory(FileSystem fileSystem, DirectoryIdentity identity, DirectoryLock lock) {
         this.fileSystem = fileSystem;
@@ -49,9 +53,14 @@ public final class DataDirectory implements AutoCloseable {
         metadataFile = new MetadataFile(fileSystem);
         StoredMetadata stored = metadataFile.read();
         metadata = stored.content();
+        ByteReader membersReader = fileSystem.exists(MEMBERS_NAME)
+                ? MEMBERS_FORMAT.read(fileSystem, MEMBERS_NAME)
+                : new ByteReader(new byte[0]);
+        isMembersFileDamaged = membersReader == null;
+        members = membersReader == null ? new byte[0] : membersReader.readBytes(membersReader.getRemaining());
         if (!hasIdentityFile && listDataFiles(fileSystem).isEmpty()) {
             condition = Condition.EMPTY;
-        } else if (!hasIdentityFile) {
+        } else if (!hasIdentityFile || isMembersFileDamaged) {
             condition = Condition.DAMAGED;
         } else {
             condition = switch (stored.condition()) {
@@ -60,9 +69,9 @@ public final class DataDirectory implements AutoCloseable {
                 case DAMAGED, ABSENT -> Condition.DAMAGED;
             };
         }
+        String damagedName = isMembersFileDamaged ? MEMBERS_NAME : hasIdentityFile ? MetadataFile.NAME : IDENTITY_NAME;
         damage = condition == Condition.DAMAGED
-                ? "file=%s is damaged or missing"
-                        .formatted(fileSystem.getPath(hasIdentityFile ? MetadataFile.NAME : IDENTITY_NAME))
+                ? "file=%s is damaged or missing".formatted(fileSystem.getPath(damagedName))
                 : null;
         if (hasIdentityFile && FORMAT.isOutdated(fileSystem, IDENTITY_NAME)) {
             // An earlier release must refuse the directory once this one may have written to it.
@@ -120,13 +129,28 @@ public final class DataDirectory implements AutoCloseable {
         return metadata;
     }
 
-    /** Durably replaces the metadata. A lost identity file is restored only afterwards, as it is evidence of damage. */
-    public void writeMetadata(byte[] content) {
+    /** Durably replaces the metadata. Other damaged files are repaired only afterwards, as they are the evidence. */
+    public synchronized void writeMetadata(byte[] content) {
         metadataFile.write(content);
         if (!hasIdentityFile) {
             writeIdentity(fileSystem, identity);
             hasIdentityFile = true;
         }
+        if (isMembersFileDamaged) {
+            writeMembers(members);
+        }
+    }
+
+    /** Returns what {@link #writeMembers} had stored at the time of {@link #open}: empty if nothing, or if it is lost. */
+    public byte[] getMembers() {
+        return members;
+    }
+
+    /** Durably replaces the opaque record of replaced machines. May overlap with {@link #writeMetadata}. */
+    public synchronized void writeMembers(byte[] content) {
+        fileSystem.replaceFile(
+                MEMBERS_NAME, MEMBERS_FORMAT.finish(MEMBERS_FORMAT.begin().writeBytes(content)));
+        isMembersFileDamaged = false;
     }
 
     /** Releases the lock. */
@@ -145,7 +169,7 @@ public final class DataDirectory implements AutoCloseable {
 
     private static List<String> listDataFiles(FileSystem fileSystem) {
         return fileSystem.listFiles().stream()
-                .filter(name -> !name.equals(LOCK_NAME))
+                .filter(name -> !name.equals(LOCK_NAME) && !name.equals(MEMBERS_NAME))
                 .toList();
     }
 

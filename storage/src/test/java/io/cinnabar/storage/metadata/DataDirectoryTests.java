@@ -41,6 +41,27 @@ class DataDirectoryTests {
     }
 
     @Test
+    void damagedMembersFileIsReportedUntilTheNextMetadataIsDurable() {
+        DataDirectory.format(fileSystem, IDENTITY);
+        try (DataDirectory directory = DataDirectory.open(fileSystem, IDENTITY)) {
+            directory.writeMembers(new byte[] {7});
+        }
+        fileSystem.losePower();
+        try (DataDirectory directory = DataDirectory.open(fileSystem, IDENTITY)) {
+            assertThat(directory.getMembers()).containsExactly(7);
+        }
+
+        fileSystem.replaceFile("members", new byte[20]);
+
+        try (DataDirectory directory = DataDirectory.open(fileSystem, IDENTITY)) {
+            assertThat(directory.getCondition()).isEqualTo(Condition.DAMAGED);
+            assertThat(directory.getDamage()).contains("members");
+            directory.writeMetadata(new byte[] {1});
+        }
+        assertThat(readCondition(fileSystem)).isEqualTo(Condition.INTACT);
+    }
+
+    @Test
     void emptyDirectoryIsNeverIntactBeforeItsFirstMetadataIsDurable() {
         for (int seed = 0; seed < 200; seed++) {
             MemoryFileSystem emptyFileSystem = new MemoryFileSystem(seed);

@@ -6,6 +6,7 @@ import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DepartureLookup;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.server.config.ReplicaAddress;
 import io.cinnabar.server.http.Request;
 import io.cinnabar.server.http.Response;
 import io.cinnabar.server.http.Route;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,13 +54,20 @@ final class ClusterEndpoint {
 
     private final ClusterConfiguration cluster;
     private final int replicaId;
+    private final Supplier<List<ReplicaAddress>> addresses;
     private final ReplicaMonitor monitor;
     private final OperationSubmitter submitter;
     private final Map<Long, DepartureId> departuresBySegmentKey = new ConcurrentHashMap<>();
 
-    ClusterEndpoint(ClusterConfiguration cluster, int replicaId, ReplicaMonitor monitor, OperationSubmitter submitter) {
+    ClusterEndpoint(
+            ClusterConfiguration cluster,
+            int replicaId,
+            Supplier<List<ReplicaAddress>> addresses,
+            ReplicaMonitor monitor,
+            OperationSubmitter submitter) {
         this.cluster = cluster;
         this.replicaId = replicaId;
+        this.addresses = addresses;
         this.monitor = monitor;
         this.submitter = submitter;
     }
@@ -95,7 +104,7 @@ final class ClusterEndpoint {
     }
 
     private Member describeMember(int memberId, @Nullable ReplicaReport report) {
-        String address = cluster.getAddress(memberId).toString();
+        String address = addresses.get().get(memberId - 1).toString();
         return report == null
                 ? new Member(memberId, address, null, null, null, null)
                 : new Member(

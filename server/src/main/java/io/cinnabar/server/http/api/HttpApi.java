@@ -5,6 +5,7 @@ import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.server.config.ReplicaAddress;
 import io.cinnabar.server.http.HttpServer;
 import io.cinnabar.server.http.HttpSettings;
 import io.cinnabar.server.http.Route;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,11 +36,13 @@ public final class HttpApi implements AutoCloseable {
     public HttpApi(
             ClusterConfiguration cluster,
             int replicaId,
+            ReplicaAddress listenAddress,
+            Supplier<List<ReplicaAddress>> addresses,
             ServerSecurity security,
             ReplicaMonitor monitor,
             HttpSettings settings)
             throws IOException {
-        server = new HttpServer(cluster.getAddress(replicaId), security, settings);
+        server = new HttpServer(listenAddress, security, settings);
         try {
             OperationSubmitter submitter = createSubmitter(monitor.getHandler(), server);
             NamedInventory inventory = new NamedInventory(submitter, NamedInventory.DEFAULT_CACHE_CAPACITY);
@@ -50,14 +54,13 @@ public final class HttpApi implements AutoCloseable {
             routes.addAll(new DepartureEndpoints(inventory, keys).listRoutes());
             routes.addAll(new BookingEndpoints(inventory, keys).listRoutes());
             routes.addAll(new OperatorEndpoints(monitor, metrics, cluster.getReplicaCount()).listRoutes());
-            routes.add(new ClusterEndpoint(cluster, replicaId, monitor, submitter).createRoute());
+            routes.add(new ClusterEndpoint(cluster, replicaId, addresses, monitor, submitter).createRoute());
             routes.addAll(StaticFiles.loadRoutes());
             server.listen(
                     routes,
                     (route, status) -> metrics.countHttpResponse(
                             route == null ? "none" : route.method(), route == null ? "none" : route.path(), status));
-            LOGGER.info(
-                    "serving HTTP on address={}", cluster.getAddress(replicaId).resolveHttpAddress());
+            LOGGER.info("serving HTTP on address={}", listenAddress.resolveHttpAddress());
             server.runPeriodically(monitor::pingPeers, PING_INTERVAL);
         } catch (IOException | RuntimeException e) {
             server.close();

@@ -172,8 +172,9 @@ class CapacityLimitTests {
         Query.GetDeparture query = new Query.GetDeparture(TRAIN);
         try (ServerSecurity security = ServerSecurity.load(directory.resolve("absent"), configuration, 1);
                 ClientListener _ = ClientListener.start(
-                        configuration,
+                        configuration.clusterId(),
                         1,
+                        configuration.getAddress(1),
                         configuration::addresses,
                         security,
                         cluster.getServer(1).getReplica(),
