@@ -1,34 +1,48 @@
 # Sourced by bin/cinnabar. A replica starts from an AOT cache of loaded classes and method profiles, which is valid
 # only for one JDK and one set of jars, so each installation records its own. CINNABAR_AOT_CACHE=off disables it.
 
+# Prints a checksum of the paths and contents of the jars and of the JDK's description. The JVM would run the classes of
+# a cache even if the jars have changed, and modification times do not show that, because tar restores old ones.
+compute_aot_key() {
+  local key
+  key=$(cksum "$library_directory"/*.jar "$JAVA_HOME/release" | cksum)
+  echo "${key%% *}"
+}
+
 # Sets aot_cache to a file beside the jars, or in the user's cache directory if the installation is read-only.
 locate_aot_cache() {
-  local name=replica${JAVA_HOME//\//-}.aot
+  aot_key=$(compute_aot_key)
+  local name=replica${JAVA_HOME//\//-}.$aot_key.aot
   aot_cache=$library_directory/$name
   if [[ ! -w $library_directory ]] && ! is_aot_cache_current; then
     aot_cache=${XDG_CACHE_HOME:-${HOME:-/nonexistent}/.cache}/cinnabar/${library_directory//\//-}/$name
   fi
 }
 
+# A JVM may refuse a cache whose jars were rewritten with the same content, so that case is recorded again too.
 is_aot_cache_current() {
-  local input
+  local jar
   [[ -f $aot_cache ]] || return
-  for input in "$library_directory"/*.jar "$JAVA_HOME/release"; do
-    [[ ! $input -nt $aot_cache ]] || return
+  for jar in "$library_directory"/*.jar; do
+    [[ ! $jar -nt $aot_cache ]] || return
   done
 }
 
-# A failure leaves an empty cache, so that it delays only one start.
+# Replaces this JDK's earlier caches. A failure leaves an empty cache, so that it delays only one start.
 record_aot_cache() {
-  local output=$aot_cache.$$
+  local output=$aot_cache.$$ prefix=${aot_cache%.*.aot}
   echo "Recording an AOT cache for fast restarts, once for this installation..." >&2
   if ! CINNABAR_AOT_CACHE=off "$JAVA_HOME/bin/java" "@$home/bin/jvm.options" "@$home/bin/replica.options" \
-    -XX:AOTCacheOutput="$output" "${program[@]}" record-aot-cache </dev/null >"$aot_cache.log" 2>&1; then
-    echo "warning: replicas will start more slowly, because recording failed; see $aot_cache.log" >&2
+    -XX:AOTCacheOutput="$output" "${program[@]}" record-aot-cache </dev/null >"$prefix.aot.log" 2>&1; then
+    echo "warning: replicas will start more slowly, because recording failed; see $prefix.aot.log" >&2
     : >"$output"
   fi
-  mv -f "$output" "$aot_cache"
-  rm -f "$output.config"
+  # An upgrade since the key was computed would store other classes under it.
+  if [[ $(compute_aot_key) == "$aot_key" ]]; then
+    rm -f "$prefix".aot "$prefix".*.aot
+    mv -f "$output" "$aot_cache"
+  fi
+  rm -f "$output" "$output.config"
 }
 
 # Of several concurrent launches, one records and the others wait for it.
@@ -36,7 +50,7 @@ record_aot_cache_once() {
   {
     ! command -v flock >/dev/null || flock 9
     is_aot_cache_current || record_aot_cache
-  } 9>"$aot_cache.lock"
+  } 9>"${aot_cache%.*.aot}.aot.lock"
 }
 
 # Records for the next start, once this one has had time to rejoin, and yields processor and memory to the replica.
