@@ -31,6 +31,11 @@ public abstract class ForwardingStateMachine implements StateMachine {
     }
 
     @Override
+    public boolean readsDetails(byte[] array, int offset) {
+        return delegate.readsDetails(array, offset);
+    }
+
+    @Override
     public boolean canGrowState(byte[] array, int offset) {
         return delegate.canGrowState(array, offset);
     }

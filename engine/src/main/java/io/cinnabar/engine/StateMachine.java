@@ -29,6 +29,11 @@ public interface StateMachine {
     /** Returns whether a valid command needs the admin role rather than the sell role. */
     boolean isAdministrative(byte[] array, int offset);
 
+    /** Returns whether a valid read can return personal data, and so needs the details role rather than the read role. */
+    default boolean readsDetails(byte[] array, int offset) {
+        return false;
+    }
+
     /** Returns whether a valid command can add to the state, and so is refused at the memory limit. */
     default boolean canGrowState(byte[] array, int offset) {
         return true;

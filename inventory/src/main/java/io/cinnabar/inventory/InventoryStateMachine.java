@@ -56,6 +56,13 @@ public final class InventoryStateMachine implements StateMachine {
     }
 
     @Override
+    public boolean readsDetails(byte[] array, int offset) {
+        Request request = workspace.request;
+        request.parse(array, offset, false);
+        return request.opcode == Opcode.GET_BOOKING || (request.opcode == Opcode.GET_MANIFEST && request.flag);
+    }
+
+    @Override
     public boolean canGrowState(byte[] array, int offset) {
         return readCommandOpcode(array, offset).canGrowState();
     }

@@ -12,8 +12,13 @@ import picocli.CommandLine.Parameters;
 /** {@code cinnabar token}. */
 @Command(
         name = "token",
-        description = "Issues, revokes and lists clients' tokens.",
-        subcommands = {TokenCommand.Issue.class, TokenCommand.Revoke.class, TokenCommand.ListAll.class})
+        description = "Issues, rotates, revokes and lists clients' tokens.",
+        subcommands = {
+            TokenCommand.Issue.class,
+            TokenCommand.Rotate.class,
+            TokenCommand.Revoke.class,
+            TokenCommand.ListAll.class
+        })
 public final class TokenCommand {
     @Command(name = "issue", description = "Adds a token, and writes it to a client properties file.")
     static final class Issue extends CredentialCommand {
@@ -26,6 +31,21 @@ public final class TokenCommand {
         @Override
         void run(CredentialIssuer issuer, PrintWriter out) throws IOException {
             out.printf("Wrote %s, the only copy of the token. %s%n", issuer.issueToken(name, role), COPY_REMINDER);
+        }
+    }
+
+    @Command(
+            name = "rotate",
+            description = "Replaces a token. The old one stays valid as NAME.previous until it is revoked.")
+    static final class Rotate extends CredentialCommand {
+        @Parameters(index = "1", paramLabel = "NAME", description = "The token's name.")
+        String name;
+
+        @Override
+        void run(CredentialIssuer issuer, PrintWriter out) throws IOException {
+            out.printf(
+                    "Wrote %s, the only copy of the new token. %s When every client uses it, revoke token %s.%n",
+                    issuer.rotateToken(name), COPY_REMINDER, CredentialIssuer.getPreviousName(name));
         }
     }
 

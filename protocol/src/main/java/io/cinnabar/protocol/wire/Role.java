@@ -2,8 +2,10 @@ package io.cinnabar.protocol.wire;
 
 /** What a token permits. Each role includes the ones before it. */
 public enum Role {
-    /** Reads and replica status. */
+    /** Replica status, and the reads that return no details of passengers. */
     READ,
+    /** Also the reads that return details. */
+    DETAILS,
     /** Commands on bookings. */
     SELL,
     /** Commands on departures, and actions on replicas. */

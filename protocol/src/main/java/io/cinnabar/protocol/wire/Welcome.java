@@ -11,7 +11,11 @@ import java.util.UUID;
  * @param members the HOST:PORT on which each replica accepts clients; element 0 is replica 1
  */
 public record Welcome(UUID clusterId, int replicaId, Role role, ServingState state, List<String> members) {
+    /** By wire code. Clients of 0.1.x reject any other code, so {@link Role#DETAILS} is announced as {@link Role#READ}. */
+    private static final Role[] ANNOUNCED_ROLES = {Role.READ, Role.SELL, Role.ADMIN};
+
     public Welcome {
+        role = role == Role.DETAILS ? Role.READ : role;
         members = List.copyOf(members);
     }
 
@@ -20,7 +24,7 @@ public record Welcome(UUID clusterId, int replicaId, Role role, ServingState sta
         return new Welcome(
                 new UUID(reader.readLong(), reader.readLong()),
                 reader.readUnsignedByte(),
-                reader.readEnum(Role.values()),
+                reader.readEnum(ANNOUNCED_ROLES),
                 ServingState.decode(reader),
                 reader.readList(ByteReader::readString));
     }
@@ -30,7 +34,7 @@ public record Welcome(UUID clusterId, int replicaId, Role role, ServingState sta
                 .writeLong(clusterId.getMostSignificantBits())
                 .writeLong(clusterId.getLeastSignificantBits())
                 .writeByte(replicaId)
-                .writeEnum(role);
+                .writeByte(List.of(ANNOUNCED_ROLES).indexOf(role));
         state.encode(writer).writeList(members, (member, target) -> target.writeString(member));
         return writer.finish();
     }

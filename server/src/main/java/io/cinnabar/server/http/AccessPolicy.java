@@ -32,21 +32,23 @@ final class AccessPolicy {
                 .collect(Collectors.toUnmodifiableSet());
     }
 
-    /** Returns the request's token, or throws {@link ProblemException}. */
-    String authorize(Route route, HttpHeaders headers) {
+    /** Returns the request's caller, or throws {@link ProblemException}. */
+    Caller authorize(Route route, HttpHeaders headers) {
         String token = "";
         if (security.isTlsEnabled()) {
             token = parseToken(headers);
         } else {
             checkOrigin(headers);
         }
+        Caller caller = Caller.ANONYMOUS;
         if (route.role() != null) {
-            checkRole(token, route.role());
+            caller = authenticate(token);
+            caller.requireRole(route.role());
         }
         if (Route.hasBody(route.method())) {
             checkContentType(headers);
         }
-        return token;
+        return caller;
     }
 
     private void checkOrigin(HttpHeaders headers) {
@@ -65,7 +67,7 @@ final class AccessPolicy {
         }
     }
 
-    private void checkRole(String token, Role requiredRole) {
+    private Caller authenticate(String token) {
         Role role = security.getAuthenticator().findRole(token);
         if (role == null) {
             String detail = token.isEmpty() ? "send Authorization: Bearer TOKEN" : "the token is unknown or revoked";
@@ -73,10 +75,7 @@ final class AccessPolicy {
                     Problem.create(ProblemType.UNAUTHENTICATED, detail),
                     Map.of("www-authenticate", "Bearer realm=\"cinnabar\""));
         }
-        if (!role.includes(requiredRole)) {
-            throw new ProblemException(
-                    ProblemType.FORBIDDEN, "requires role=%s, but role=%s".formatted(requiredRole, role));
-        }
+        return new Caller(token, role);
     }
 
     private static String parseToken(HttpHeaders headers) {

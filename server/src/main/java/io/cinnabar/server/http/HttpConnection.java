@@ -40,7 +40,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final class Exchange {
         final HttpRequest head;
         Router.@Nullable Match match;
-        String token = "";
+        Caller caller = Caller.ANONYMOUS;
 
         /** Set if the request was answered before its end; the rest is discarded, and the connection then closed. */
         boolean isRefused;
@@ -150,7 +150,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         HttpRequest head = current.head;
         Router.Match match = server.router().findRoute(head.method().name(), head.uri());
         current.match = match;
-        current.token = server.accessPolicy().authorize(match.route(), head.headers());
+        current.caller = server.accessPolicy().authorize(match.route(), head.headers());
         body.begin(HttpUtil.getContentLength(head, 0L), match.route().maxBodyBytes());
         if (HttpUtil.is100ContinueExpected(head)) {
             context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -165,7 +165,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 match.pathParameters(),
                 match.queryParameters(),
                 current.head.headers(),
-                current.token,
+                current.caller,
                 body.finish(),
                 context.executor());
         CompletableFuture<Response> response;

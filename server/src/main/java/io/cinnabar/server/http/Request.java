@@ -10,13 +10,12 @@ import org.jspecify.annotations.Nullable;
  * An authorized request. Its string form is omitted, because it holds a token and may hold passenger details.
  *
  * @param pathParameters decoded, in the order of the route's template
- * @param token empty on a cluster without tokens
  */
 public record Request(
         List<String> pathParameters,
         Map<String, List<String>> queryParameters,
         HttpHeaders headers,
-        String token,
+        Caller caller,
         byte[] body,
         Executor eventLoop) {
     public @Nullable String findQueryParameter(String name) {

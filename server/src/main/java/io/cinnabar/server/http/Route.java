@@ -41,7 +41,7 @@ public record Route(
 
     /** Returns whether the operation changes nothing, so that its response may be discarded. */
     boolean isReadOnly() {
-        return role == null || role == Role.READ;
+        return role == null || !role.includes(Role.SELL);
     }
 
     static boolean hasBody(String method) {

@@ -79,7 +79,9 @@ public final class RequestValidator {
                     index, Refusal.MALFORMED, message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)));
         }
         if (!isCommand) {
-            return null;
+            return role.includes(Role.DETAILS) || !stateMachine.readsDetails(envelopes, offset)
+                    ? null
+                    : createForbidden(index, role, Role.DETAILS);
         }
         if (role != Role.ADMIN) {
             Role requiredRole = stateMachine.isAdministrative(envelopes, offset) ? Role.ADMIN : Role.SELL;

@@ -38,6 +38,7 @@ public final class CredentialIssuer {
     public static final String TOKEN_PREFIX = "v2.";
 
     private static final String ADMIN_TOKEN_NAME = "admin";
+    private static final String PREVIOUS_TOKEN_SUFFIX = ".previous";
     private static final int TOKEN_BYTES = 32;
 
     private final Path clusterDirectory;
@@ -143,12 +144,46 @@ public final class CredentialIssuer {
     /** Adds a token and returns its client properties file, which is the only place that holds the token itself. */
     public Path issueToken(String name, Role role) throws IOException {
         List<TokenEntry> entries = new ArrayList<>(listTokens());
+        requireUnusedName(entries, name);
+        return addToken(entries, name, role);
+    }
+
+    /** Issues a new token with the name and role of an existing one, which stays valid as {@link #getPreviousName}. */
+    public Path rotateToken(String name) throws IOException {
+        List<TokenEntry> entries = new ArrayList<>(listTokens());
+        requireUnusedName(entries, getPreviousName(name));
+        TokenEntry previous = entries.stream()
+                .filter(entry -> entry.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("no token has name='%s'".formatted(name)));
+        entries.set(entries.indexOf(previous), new TokenEntry(getPreviousName(name), previous.role(), previous.hash()));
+        return addToken(entries, name, previous.role());
+    }
+
+    public static String getPreviousName(String name) {
+        return name + PREVIOUS_TOKEN_SUFFIX;
+    }
+
+    /**
+     * Returns what all tokens that were issued under one name have in common: the text before the secret. A token of
+     * 0.1.x contains no name, and is returned whole.
+     */
+    public static String getTokenOwner(String token) {
+        int separatorIndex = token.lastIndexOf('.');
+        return separatorIndex < TOKEN_PREFIX.length() ? token : token.substring(0, separatorIndex);
+    }
+
+    private static void requireUnusedName(List<TokenEntry> entries, String name) {
         if (entries.stream().anyMatch(entry -> entry.name().equals(name))) {
             throw new IllegalArgumentException("a token with name='%s' already exists".formatted(name));
         }
+    }
+
+    private Path addToken(List<TokenEntry> entries, String name, Role role) throws IOException {
         byte[] secret = new byte[TOKEN_BYTES];
         new SecureRandom().nextBytes(secret);
-        String token = TOKEN_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
+        String token = TOKEN_PREFIX + name + "."
+                + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
         entries.add(new TokenEntry(name, role, TokenEntry.hashToken(token)));
         Path file = resolveClientProperties(name);
         PrivateFiles.writeFile(

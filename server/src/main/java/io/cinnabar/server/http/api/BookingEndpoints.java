@@ -112,10 +112,13 @@ final class BookingEndpoints {
                 new Route(
                         "GET",
                         BOOKING_PATH,
-                        Role.READ,
+                        Role.DETAILS,
                         request -> toResponse(inventory.getBooking(parseReference(request)))),
                 new Route(
-                        "GET", DepartureEndpoints.DEPARTURE_PATH + "/bookings/{id}", Role.READ, this::getBookingById));
+                        "GET",
+                        DepartureEndpoints.DEPARTURE_PATH + "/bookings/{id}",
+                        Role.DETAILS,
+                        this::getBookingById));
     }
 
     private Route createCommandRoute(

@@ -198,6 +198,9 @@ final class DepartureEndpoints {
         if (details != null && !details.equals("true") && !details.equals("false")) {
             throw new IllegalArgumentException("details=%s is neither true nor false".formatted(details));
         }
+        if ("true".equals(details)) {
+            request.caller().requireRole(Role.DETAILS);
+        }
         return toResponse(inventory.getManifest(new Query.GetManifest(
                 parseDeparture(request),
                 cursor == null ? null : BookingId.parse(cursor),

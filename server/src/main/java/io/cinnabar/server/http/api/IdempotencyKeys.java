@@ -57,7 +57,7 @@ final class IdempotencyKeys {
             throw new IllegalArgumentException(
                     "expected one %s of 1..%d printable ASCII characters".formatted(HEADER, MAX_KEY_LENGTH));
         }
-        ByteBuffer hash = ByteBuffer.wrap(computeHash(getScope(request.token(), key) + "\n" + key));
+        ByteBuffer hash = ByteBuffer.wrap(computeHash(getScope(request.caller().token(), key) + "\n" + key));
         return new UUID(hash.getLong(), hash.getLong());
     }
 
@@ -79,14 +79,14 @@ final class IdempotencyKeys {
     }
 
     /**
-     * A key such as "order-1" belongs to its token, so that clients cannot collide. A random UUID needs no scope, and
-     * without one a retry under a rotated token books nothing twice. Older tokens keep their ids across an upgrade.
+     * A key such as "order-1" belongs to its token's name, so applications cannot collide and a retry survives a
+     * rotation. A random UUID needs no scope. Tokens of 0.1.x keep their request ids across an upgrade.
      */
     private static String getScope(String token, String key) {
         return token.startsWith(CredentialIssuer.TOKEN_PREFIX)
                         && RANDOM_UUID.matcher(key).matches()
                 ? ""
-                : token;
+                : CredentialIssuer.getTokenOwner(token);
     }
 
     private static byte[] computeHash(String text) {

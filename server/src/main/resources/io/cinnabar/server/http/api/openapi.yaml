@@ -45,7 +45,7 @@ paths:
     get:
       operationId: getBooking
       summary: Read a booking with its details
-      security: [{token: [read]}]
+      security: [{token: [details]}]
       responses:
         '200': {$ref: '#/components/responses/Booking'}
         default: {$ref: '#/components/responses/Problem'}
@@ -264,7 +264,7 @@ paths:
     get:
       operationId: getBookingById
       summary: Read a booking by its id and one of its departures
-      security: [{token: [read]}]
+      security: [{token: [details]}]
       responses:
         '200': {$ref: '#/components/responses/Booking'}
         default: {$ref: '#/components/responses/Problem'}

@@ -2,6 +2,8 @@ package io.cinnabar.server.http.api;
 
 import static org.awaitility.Awaitility.await;
 
+import io.cinnabar.client.CinnabarClient;
+import io.cinnabar.client.ClientSettings;
 import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.recovery.RouteChoice;
@@ -64,6 +66,10 @@ final class ApiCluster implements AutoCloseable {
     ApiClient connect(int replicaId, String token) {
         int port = configuration.getAddress(replicaId).resolveHttpAddress().getPort();
         return new ApiClient(httpClient, URI.create((useTls ? "https" : "http") + "://127.0.0.1:" + port), token);
+    }
+
+    CinnabarClient connectBinary(String fileName) throws IOException {
+        return CinnabarClient.connect(ClientSettings.load(directory.resolve(fileName)));
     }
 
     String readToken(String fileName) throws IOException {
