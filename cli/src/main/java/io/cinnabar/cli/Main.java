@@ -24,6 +24,7 @@ import io.cinnabar.cli.server.StartArguments;
 import io.cinnabar.cli.server.StartCommand;
 import io.cinnabar.cli.timetable.ImportCommand;
 import io.cinnabar.cli.verify.VerifyCommand;
+import io.cinnabar.protocol.SoftwareVersion;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -42,7 +43,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "cinnabar",
         description = "A replicated seat-inventory service.",
-        version = "cinnabar 0.1.2",
+        version = "cinnabar " + SoftwareVersion.CURRENT,
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         usageHelpAutoWidth = true,

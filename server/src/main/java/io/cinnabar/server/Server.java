@@ -129,6 +129,7 @@ public final class Server implements AutoCloseable {
             monitor = new ReplicaMonitor(
                     replica, transport, replicaId, configuration.cluster().getReplicaCount());
             transport.start(replica.getPeerListener(monitor::receiveMessage), members, listenAddress);
+            replica.setCertificateExpiry(security::getCertificateExpiryMillis);
             replica.setMemoryLimit(memoryLimit.join());
             ClientListener listener = ClientListener.start(
                     configuration.cluster().clusterId(),

@@ -72,12 +72,10 @@ public final class ClusterAdministrator {
         return pollUntil(ClusterAdministrator::isHealthy);
     }
 
-    /** Returns whether there is a leader and every replica serves and votes, so that one may be stopped. */
+    /** Returns whether there is a leader and every replica is {@linkplain ReplicaStatus#isReady ready}. */
     public static boolean isHealthy(List<MemberStatus> members) {
         return findLeader(members).isPresent()
-                && members.stream()
-                        .map(MemberStatus::status)
-                        .allMatch(status -> status != null && status.isServing() && status.isVoting());
+                && members.stream().map(MemberStatus::status).allMatch(status -> status != null && status.isReady());
     }
 
     /** Returns the leader of the highest term; a deposed one may not know yet that it is. */

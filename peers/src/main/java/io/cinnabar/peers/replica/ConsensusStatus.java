@@ -1,6 +1,8 @@
 package io.cinnabar.peers.replica;
 
+import io.cinnabar.protocol.SoftwareVersion;
 import io.cinnabar.protocol.admin.RecoveryStatus;
+import io.cinnabar.protocol.admin.ReplicaHealth;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 
 /**
@@ -29,6 +31,7 @@ public record ConsensusStatus(boolean isLeader, boolean isMember, long term, lon
                 0,
                 0,
                 progress.digests(),
-                RecoveryStatus.NONE);
+                RecoveryStatus.NONE,
+                ReplicaHealth.fromFlags(isMember, isMember, SoftwareVersion.CURRENT));
     }
 }

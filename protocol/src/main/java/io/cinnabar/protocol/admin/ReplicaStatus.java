@@ -9,7 +9,8 @@ import java.util.List;
  *
  * @param leaderId 0 if the replica knows no leader
  * @param isServing whether it accepts requests
- * @param isVoting whether its acknowledgements count for new commits: it is not stale and follows the leader's log
+ * @param isVoting whether its acknowledgements count for new commits: it is not stale, follows the leader's log
+ *     and syncs it
  * @param position the number of commands that it has applied
  * @param lagEntries committed entries, as far as it knows, that it has not applied
  * @param stateBytes the serialized size of its state
@@ -36,7 +37,8 @@ public record ReplicaStatus(
         int repairCount,
         long startMillis,
         List<StateDigest> digests,
-        RecoveryStatus recovery) {
+        RecoveryStatus recovery,
+        ReplicaHealth health) {
 
     /** Ordinals are sent, so constants may only be appended. */
     public enum Role {
@@ -46,13 +48,19 @@ public record ReplicaStatus(
     }
 
     public static ReplicaStatus decode(ByteReader reader) {
+        int replicaId = reader.readUnsignedByte();
+        Role role = reader.readEnum(Role.values());
+        long term = reader.readLong();
+        int leaderId = reader.readUnsignedByte();
+        boolean isServing = reader.readBoolean();
+        boolean isVoting = reader.readBoolean();
         return new ReplicaStatus(
-                reader.readUnsignedByte(),
-                reader.readEnum(Role.values()),
-                reader.readLong(),
-                reader.readUnsignedByte(),
-                reader.readBoolean(),
-                reader.readBoolean(),
+                replicaId,
+                role,
+                term,
+                leaderId,
+                isServing,
+                isVoting,
                 reader.readLong(),
                 reader.readLong(),
                 reader.readLong(),
@@ -65,7 +73,11 @@ public record ReplicaStatus(
                 reader.readInt(),
                 reader.readLong(),
                 reader.readList(StateDigest::decode),
-                RecoveryStatus.decode(reader));
+                RecoveryStatus.decode(reader),
+                // During an upgrade, the status shows which replicas still run the old version.
+                reader.getRemaining() == 0
+                        ? ReplicaHealth.fromFlags(isServing, isVoting, "0.1.x")
+                        : ReplicaHealth.decode(reader));
     }
 
     public void encode(ByteWriter writer) {
@@ -82,5 +94,12 @@ public record ReplicaStatus(
                 .writeLong(startMillis);
         writer.writeList(digests, StateDigest::encode);
         recovery.encode(writer);
+        // Clients of 0.1.x ignore trailing bytes, so new fields go last.
+        health.encode(writer);
+    }
+
+    /** Returns whether the replica does its whole job, so that a rolling restart may stop another one. */
+    public boolean isReady() {
+        return isVoting && health.isComplete() && health.sales().isOperational();
     }
 }

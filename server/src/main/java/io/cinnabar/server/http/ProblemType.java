@@ -1,6 +1,7 @@
 package io.cinnabar.server.http;
 
 import io.cinnabar.protocol.Refusal;
+import io.cinnabar.protocol.admin.SalesState;
 
 /** The failures other than the inventory's rejections. A constant's name is part of the API, as its type URI. */
 public enum ProblemType {
@@ -23,6 +24,8 @@ public enum ProblemType {
     DRAINING(503, "the replica is shutting down"),
     DISK_FULL(503, "the replica's disk is almost full"),
     MEMORY_FULL(503, "the state is at its memory limit"),
+    DISK_STALLED(503, "a sync hangs on the replica's disk"),
+    STALLED(503, "no log entry is being committed and applied"),
     UNRESPONSIVE(503, "the replica's core thread does not respond"),
     DEADLINE_EXCEEDED(503, "the command reached the log outside its deadline"),
     RESULT_STORE_FULL(503, "the departure cannot store another result until earlier ones expire"),
@@ -47,6 +50,20 @@ public enum ProblemType {
             case MALFORMED -> INVALID_REQUEST;
             case FORBIDDEN -> FORBIDDEN;
             case OUTCOME_UNKNOWN -> OUTCOME_UNKNOWN;
+        };
+    }
+
+    /** Returns the reason for {@code sales}, which must not be {@link SalesState#RUNNING}. */
+    public static ProblemType from(SalesState sales) {
+        return switch (sales) {
+            case RUNNING -> throw new IllegalArgumentException("sales=RUNNING is no problem");
+            case MEMORY_FULL -> MEMORY_FULL;
+            case DISK_FULL -> DISK_FULL;
+            case OVERLOADED -> OVERLOADED;
+            case STALLED -> STALLED;
+            case NO_LEADER, UNREACHABLE -> NO_LEADER;
+            case RECOVERING -> RECOVERING;
+            case DRAINING -> DRAINING;
         };
     }
 

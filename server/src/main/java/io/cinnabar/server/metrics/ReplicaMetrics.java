@@ -1,7 +1,9 @@
 package io.cinnabar.server.metrics;
 
 import io.cinnabar.protocol.Refusal;
+import io.cinnabar.protocol.admin.ReplicaHealth;
 import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.admin.SalesState;
 import io.cinnabar.server.replica.LatencyHistogram;
 import io.cinnabar.server.replica.MemoryPressure;
 import io.cinnabar.server.replica.ReplicaDiagnostics;
@@ -19,13 +21,16 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.InfoSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -72,6 +77,7 @@ public final class ReplicaMetrics {
     public byte[] formatMetrics(ReplicaDiagnostics diagnostics) {
         List<MetricSnapshot> metrics = new ArrayList<>();
         registry.scrape().forEach(metrics::add);
+        metrics.addAll(listHealthMetrics(diagnostics.status().health()));
         metrics.addAll(listConsensusMetrics(diagnostics));
         metrics.addAll(listStateMetrics(diagnostics));
         metrics.addAll(listRequestMetrics());
@@ -82,6 +88,32 @@ public final class ReplicaMetrics {
             throw new UncheckedIOException(e);
         }
         return text.toByteArray();
+    }
+
+    private static List<MetricSnapshot> listHealthMetrics(ReplicaHealth health) {
+        GaugeSnapshot.Builder sales = GaugeSnapshot.builder()
+                .name(PREFIX + "sales_state")
+                .help("1 for the state of sales through this replica, and 0 for the other states.");
+        for (SalesState state : EnumSet.complementOf(EnumSet.of(SalesState.UNREACHABLE))) {
+            sales.dataPoint(GaugeDataPointSnapshot.builder()
+                    .labels(Labels.of("state", state.name().toLowerCase(Locale.ROOT)))
+                    .value(state == health.sales() ? 1 : 0)
+                    .build());
+        }
+        Instant expiryTime = health.getCertificateExpiryTime();
+        return List.of(
+                sales.build(),
+                createFlag("is_complete", "Whether the replica is a complete copy of the data.", health.isComplete()),
+                createFlag("is_disk_stalled", "Whether a sync hangs.", health.isDiskStalled()),
+                createGauge(
+                        "certificate_expiry_timestamp_seconds",
+                        "When the replica's or the authority's certificate expires; NaN without TLS.",
+                        expiryTime == null ? Double.NaN : (double) expiryTime.getEpochSecond()),
+                InfoSnapshot.builder()
+                        .name(PREFIX + "build")
+                        .help("The replica's software version.")
+                        .dataPoint(new InfoSnapshot.InfoDataPointSnapshot(Labels.of("version", health.version())))
+                        .build());
     }
 
     private List<MetricSnapshot> listConsensusMetrics(ReplicaDiagnostics diagnostics) {

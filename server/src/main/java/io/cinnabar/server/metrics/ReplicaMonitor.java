@@ -2,11 +2,13 @@ package io.cinnabar.server.metrics;
 
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.admin.ClusterHealth;
 import io.cinnabar.server.replica.LatencyHistogram;
 import io.cinnabar.server.replica.PeerMessageType;
 import io.cinnabar.server.replica.PeerTransport;
 import io.cinnabar.server.replica.Replica;
 import io.cinnabar.server.replica.ReplicaDiagnostics;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -76,6 +78,12 @@ public final class ReplicaMonitor {
         replica.readDiagnostics(diagnostics -> addReport(replicaId, started.startNanos(), createReport(diagnostics)));
         broadcast(MessageType.REPORT_REQUEST, started.startNanos());
         return started.result();
+    }
+
+    /** Returns the verdict that follows from the result of {@link #collectReports}. */
+    public ClusterHealth evaluateCluster(Map<Integer, ReplicaReport> reports) {
+        return ClusterHealth.evaluate(
+                reports.values().stream().map(ReplicaReport::status).toList(), replicaCount, Instant.now());
     }
 
     /** Takes one sample of the round-trip time to each peer. */

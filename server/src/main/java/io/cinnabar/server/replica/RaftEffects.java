@@ -20,6 +20,7 @@ final class RaftEffects implements RaftOutput {
     private final PayloadResolver payloads;
     private final LatencyHistogram syncDurations = new LatencyHistogram();
     private boolean isLogStarted;
+    private long pendingMetadataSequence;
 
     /** Confined to the log executor. */
     private long writeStartNanos;
@@ -72,6 +73,11 @@ final class RaftEffects implements RaftOutput {
         return syncDurations;
     }
 
+    /** Returns the sequence of the metadata write in progress, or 0. */
+    long getPendingMetadataSequence() {
+        return pendingMetadataSequence;
+    }
+
     void flush() {
         raft.flush();
         // Starting the log removes a damaged tail, which is the evidence for the stale flag until that is durable.
@@ -117,9 +123,13 @@ final class RaftEffects implements RaftOutput {
 
     @Override
     public void saveMetadata(long sequence, byte[] metadata) {
+        pendingMetadataSequence = sequence;
         environment.executors().metadata().execute(() -> {
             storage.directory().writeMetadata(metadata);
-            core.execute(() -> raft.onMetadataSynced(sequence));
+            core.execute(() -> {
+                pendingMetadataSequence = 0;
+                raft.onMetadataSynced(sequence);
+            });
         });
     }
 

@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +47,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private final RequestPath requests;
     private final StateHolder state;
     private final Maintenance maintenance;
+    private final HealthMonitor health;
     private final Recovery recovery;
     private final long startMillis;
     private final AtomicBoolean isTickQueued = new AtomicBoolean();
@@ -78,6 +80,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         requests = new RequestPath(commands, reads, core, environment.nanoClock());
         state = new StateHolder(environment, settings, storage.checkpoints(), core, observer, this::repairState);
         maintenance = new Maintenance(environment, settings, storage, state, proposals, core, observer);
+        health = new HealthMonitor(settings.raft(), raftEffects, requests, maintenance.getMemoryMonitor());
         recovery = new Recovery(
                 new RecoveryContext(
                         environment.getReplicaId(),
@@ -179,7 +182,6 @@ public final class Replica implements RequestHandler, AutoCloseable {
             ReplicaStatus status = getStatus();
             callback.accept(new ReplicaDiagnostics(
                     status,
-                    requests.getRefusal(),
                     leadership.getLeaderChangeCount(),
                     engine.isStarted() ? engine.getDispatchedPoint().position() - status.position() : 0,
                     storage.checkpoints().getPoint().logTime(),
@@ -203,6 +205,11 @@ public final class Replica implements RequestHandler, AutoCloseable {
     @Override
     public MemoryPressure getMemoryPressure() {
         return maintenance.getMemoryMonitor().getPressure();
+    }
+
+    /** Makes the status report the expiry time that {@code expiryMillis} returns. It must not block. */
+    public void setCertificateExpiry(LongSupplier expiryMillis) {
+        health.setCertificateExpiry(expiryMillis);
     }
 
     public void setMemoryLimit(MemoryLimit limit) {
@@ -260,6 +267,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         if (!recovery.isRecovering()) {
             requests.setDiskFull(maintenance.isDiskFull());
         }
+        health.tick(nowNanos, state.getEngine());
         isPeerRecovering = recovery.isPeerRecovering();
         isIdle = logTime - lastCommandLogTime > IDLE_AFTER_MILLIS
                 && isServing()
@@ -337,6 +345,8 @@ public final class Replica implements RequestHandler, AutoCloseable {
     public ReplicaStatus getStatus() {
         Engine engine = state.getEngine();
         LogPoint applied = engine.isStarted() ? engine.getAppliedPoint() : LogPoint.ORIGIN;
+        boolean hasWholeState =
+                raft.getVotingState().isVoting() && !raft.isBehindLeaderTail() && !recovery.isRecovering();
         return new ReplicaStatus(
                 environment.getReplicaId(),
                 switch (raft.getRole()) {
@@ -347,10 +357,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 raft.getTerm(),
                 raft.getLeaderId(),
                 isServing(),
-                raft.getVotingState().isVoting()
-                        && raft.getLeaderId() != Raft.NO_REPLICA
-                        && !raft.isBehindLeaderTail()
-                        && !recovery.isRecovering(),
+                hasWholeState && raft.getLeaderId() != Raft.NO_REPLICA && !health.isDiskStalled(),
                 raft.getLeaderCommitIndex(),
                 applied.index(),
                 applied.position(),
@@ -363,7 +370,8 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 repairCount + maintenance.getDiskMonitor().getDamageCount(),
                 startMillis,
                 state.getDigestMonitor().getLocalDigests(),
-                recovery.getStatus());
+                recovery.getStatus(),
+                health.getHealth(hasWholeState));
     }
 
     private final class Host extends RaftRecoveryHost {

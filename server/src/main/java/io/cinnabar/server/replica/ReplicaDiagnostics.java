@@ -2,15 +2,12 @@ package io.cinnabar.server.replica;
 
 import io.cinnabar.engine.HotSegment;
 import io.cinnabar.engine.segment.MemoryUsage;
-import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What monitoring reads from a replica, beyond its status.
  *
- * @param refusal why requests are refused, or null if the replica serves
  * @param scheduledCommandCount commands that are dispatched and not yet applied
  * @param checkpointLogTime 0 if there is no checkpoint
  * @param diskFreeBytes {@link Long#MAX_VALUE} until it is first measured
@@ -19,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record ReplicaDiagnostics(
         ReplicaStatus status,
-        @Nullable Refusal refusal,
         int leaderChangeCount,
         long scheduledCommandCount,
         long checkpointLogTime,

@@ -60,6 +60,10 @@ final class RequestPath {
         return refusal;
     }
 
+    boolean isDiskFull() {
+        return isDiskFull;
+    }
+
     void setDiskFull(boolean isFull) {
         isDiskFull = isFull;
     }

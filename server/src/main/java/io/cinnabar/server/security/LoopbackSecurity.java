@@ -1,5 +1,6 @@
 package io.cinnabar.server.security;
 
+import io.cinnabar.protocol.admin.ReplicaHealth;
 import io.cinnabar.protocol.wire.Role;
 import io.netty.channel.Channel;
 
@@ -10,6 +11,11 @@ final class LoopbackSecurity implements ServerSecurity {
     @Override
     public boolean isTlsEnabled() {
         return false;
+    }
+
+    @Override
+    public long getCertificateExpiryMillis() {
+        return ReplicaHealth.NO_CERTIFICATE;
     }
 
     @Override

@@ -55,6 +55,9 @@ public sealed interface ServerSecurity extends AutoCloseable permits LoopbackSec
 
     boolean isTlsEnabled();
 
+    /** Returns when the first of the certificates in use expires, or {@code ReplicaHealth.NO_CERTIFICATE}. */
+    long getCertificateExpiryMillis();
+
     /** Returns the same object until the tokens change. */
     Authenticator getAuthenticator();
 

@@ -13,7 +13,7 @@ import javax.net.ssl.SSLException;
 import javax.security.auth.x500.X500Principal;
 
 /** The TLS 1.3 contexts of one certificate. Netty uses BoringSSL where it loads, and the JDK elsewhere. */
-record TlsContexts(SslContext forClients, SslContext forAcceptedPeers, SslContext forDialledPeers) {
+record TlsContexts(SslContext forClients, SslContext forAcceptedPeers, SslContext forDialledPeers, long expiryMillis) {
     private static final String PROTOCOL = "TLSv1.3";
 
     /** Netty passes the key through a store in memory. The default type would stretch an empty password for 0.1 s. */
@@ -64,6 +64,9 @@ record TlsContexts(SslContext forClients, SslContext forAcceptedPeers, SslContex
                         .trustManager(authority)
                         // The subject identifies a replica, so that it can move to another host.
                         .endpointIdentificationAlgorithm(null)
-                        .build());
+                        .build(),
+                Math.min(
+                        certificate.getNotAfter().getTime(),
+                        authority.getNotAfter().getTime()));
     }
 }

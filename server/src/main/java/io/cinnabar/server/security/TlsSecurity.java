@@ -1,10 +1,12 @@
 package io.cinnabar.server.security;
 
+import io.cinnabar.protocol.admin.ReplicaHealth;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Executors;
@@ -12,9 +14,12 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.security.auth.x500.X500Principal;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** TLS and tokens from a directory whose files may be replaced while the replica runs. */
 final class TlsSecurity implements ServerSecurity {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TlsSecurity.class);
     private static final long RELOAD_INTERVAL_MILLIS = 500;
 
     private final UUID clusterId;
@@ -41,12 +46,18 @@ final class TlsSecurity implements ServerSecurity {
         TlsSecurity security = new TlsSecurity(directory, clusterId, replicaId);
         security.reloader.scheduleWithFixedDelay(
                 security::reloadFiles, RELOAD_INTERVAL_MILLIS, RELOAD_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        security.reloader.scheduleWithFixedDelay(security::warnOfExpiry, 0, 1, TimeUnit.HOURS);
         return security;
     }
 
     @Override
     public boolean isTlsEnabled() {
         return true;
+    }
+
+    @Override
+    public long getCertificateExpiryMillis() {
+        return contexts.getValue().expiryMillis();
     }
 
     @Override
@@ -82,6 +93,13 @@ final class TlsSecurity implements ServerSecurity {
     @Override
     public void close() {
         reloader.shutdownNow();
+    }
+
+    private void warnOfExpiry() {
+        Instant expiryTime = Instant.ofEpochMilli(getCertificateExpiryMillis());
+        if (ReplicaHealth.isCertificateExpiring(expiryTime, Instant.now())) {
+            LOGGER.warn("no TLS connection can be opened after expiryTime={}; renew the certificate", expiryTime);
+        }
     }
 
     private void reloadFiles() {

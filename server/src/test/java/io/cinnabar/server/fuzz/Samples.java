@@ -6,7 +6,9 @@ import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.admin.RecoveryStatus;
+import io.cinnabar.protocol.admin.ReplicaHealth;
 import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.admin.SalesState;
 import io.cinnabar.protocol.admin.StateDigest;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.Coach;
@@ -45,7 +47,8 @@ public final class Samples {
             11,
             12,
             List.of(DIGEST),
-            new RecoveryStatus("replay", 1, List.of(2L, 3L), 4, List.of(new RecoveryStatus.Event("started", 5))));
+            new RecoveryStatus("replay", 1, List.of(2L, 3L), 4, List.of(new RecoveryStatus.Event("started", 5))),
+            new ReplicaHealth(SalesState.RUNNING, true, false, 13, "1.0.0"));
 
     public static final DepartureDefinition DEFINITION = new DepartureDefinition(
             new DepartureId("T1", LocalDate.of(2030, 1, 1)),

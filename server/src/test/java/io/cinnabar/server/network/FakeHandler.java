@@ -4,6 +4,7 @@ import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.RecoveryStatus;
+import io.cinnabar.protocol.admin.ReplicaHealth;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.server.replica.RequestBatch;
 import io.cinnabar.server.replica.RequestHandler;
@@ -76,7 +77,8 @@ final class FakeHandler implements RequestHandler {
                 0,
                 0,
                 List.of(),
-                RecoveryStatus.NONE));
+                RecoveryStatus.NONE,
+                ReplicaHealth.fromFlags(isServing, true, "1.0.0")));
     }
 
     @Override

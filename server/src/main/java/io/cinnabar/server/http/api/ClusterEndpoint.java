@@ -2,6 +2,8 @@ package io.cinnabar.server.http.api;
 
 import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.engine.HotSegment;
+import io.cinnabar.protocol.admin.ClusterHealth;
+import io.cinnabar.protocol.admin.SalesState;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DepartureLookup;
 import io.cinnabar.protocol.wire.Role;
@@ -32,10 +34,15 @@ final class ClusterEndpoint {
             .mapToObj(LatencyHistogram::getUpperBoundSeconds)
             .toList();
 
-    /** {@code failureTolerance} is the number of voting replicas beyond a majority; negative without one. */
+    /** {@link ClusterHealth} defines the components from {@code sales} to {@code failureTolerance}. */
     record ClusterBody(
             UUID clusterId,
             int replicaId,
+            SalesState sales,
+            String summary,
+            List<String> warnings,
+            int votingCount,
+            int completeCount,
             int failureTolerance,
             List<Member> replicas,
             List<HotTrain> hotTrains,
@@ -89,13 +96,16 @@ final class ClusterEndpoint {
     }
 
     private ClusterBody describeCluster(Map<Integer, ReplicaReport> reports, List<HotSegment> hotSegments) {
-        long votingCount = reports.values().stream()
-                .filter(report -> report.status().isVoting())
-                .count();
+        ClusterHealth health = monitor.evaluateCluster(reports);
         return new ClusterBody(
                 cluster.clusterId(),
                 replicaId,
-                (int) votingCount - (cluster.getReplicaCount() / 2 + 1),
+                health.sales(),
+                health.summary(),
+                health.warnings(),
+                health.votingCount(),
+                health.completeCount(),
+                health.failureTolerance(),
                 IntStream.rangeClosed(1, cluster.getReplicaCount())
                         .mapToObj(memberId -> describeMember(memberId, reports.get(memberId)))
                         .toList(),

@@ -1,8 +1,8 @@
 package io.cinnabar.server.http.api;
 
-import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.admin.SalesState;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.server.http.ProblemException;
 import io.cinnabar.server.http.ProblemType;
@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class OperatorEndpoints {
     private static final long CORE_TIMEOUT_SECONDS = 5;
 
-    record HealthBody(String status) {}
+    record HealthBody(String status, @Nullable SalesState sales) {}
+
+    private record Readiness(ReplicaStatus status, SalesState clusterSales) {}
 
     record EmptyBody() {}
 
@@ -43,16 +45,13 @@ final class OperatorEndpoints {
     List<Route> listRoutes() {
         return List.of(
                 new Route("GET", "/livez", null, this::checkLiveness),
+                new Route("GET", "/readyz", null, this::probeReadiness),
                 new Route(
                         "GET",
-                        "/readyz",
+                        "/readyz/sales",
                         null,
                         request -> awaitCore(
-                                request,
-                                monitor.readDiagnostics(),
-                                diagnostics -> checkReadiness(
-                                        diagnostics.refusal(),
-                                        diagnostics.status().isVoting()))),
+                                request, submitAction(AdminRequest.GET_STATUS), OperatorEndpoints::checkSales)),
                 new Route(
                         "GET",
                         "/metrics",
@@ -74,15 +73,44 @@ final class OperatorEndpoints {
 
     private CompletableFuture<Response> checkLiveness(Request request) {
         return awaitCore(
-                request, submitAction(AdminRequest.GET_STATUS), status -> Response.createJson(new HealthBody("ok")));
+                request,
+                submitAction(AdminRequest.GET_STATUS),
+                status -> Response.createJson(new HealthBody("ok", null)));
     }
 
-    /** A rolling restart stops the next replica once this one is ready, so serving without a vote is not enough. */
-    static Response checkReadiness(@Nullable Refusal refusal, boolean isVoting) {
-        if (refusal != null || !isVoting) {
-            throw new ProblemException(ProblemType.from(Objects.requireNonNullElse(refusal, Refusal.RECOVERING)));
+    private CompletableFuture<Response> probeReadiness(Request request) {
+        CompletableFuture<Readiness> readiness = submitAction(AdminRequest.GET_STATUS)
+                .thenCompose(status -> status.health().sales() == SalesState.DISK_FULL
+                        ? monitor.collectReports()
+                                .thenApply(reports -> new Readiness(
+                                        status, monitor.evaluateCluster(reports).sales()))
+                        : CompletableFuture.completedFuture(
+                                new Readiness(status, status.health().sales())));
+        return awaitCore(request, readiness, answer -> checkReadiness(answer.status(), answer.clusterSales()));
+    }
+
+    /**
+     * A replica that refuses only sales stays ready unless another one does better. Otherwise a load balancer would
+     * remove them all, and with them the reads and the commands that free memory.
+     */
+    static Response checkReadiness(ReplicaStatus status, SalesState clusterSales) {
+        SalesState sales = status.health().sales();
+        if (status.health().isDiskStalled()) {
+            throw new ProblemException(ProblemType.DISK_STALLED);
+        } else if (!sales.isOperational() || clusterSales.compareTo(sales) < 0) {
+            throw new ProblemException(ProblemType.from(sales));
+        } else if (!status.isReady()) {
+            throw new ProblemException(status.leaderId() == 0 ? ProblemType.NO_LEADER : ProblemType.RECOVERING);
         }
-        return Response.createJson(new HealthBody("ok"));
+        return Response.createJson(new HealthBody("ok", sales));
+    }
+
+    private static Response checkSales(ReplicaStatus status) {
+        SalesState sales = status.health().sales();
+        if (sales != SalesState.RUNNING) {
+            throw new ProblemException(ProblemType.from(sales));
+        }
+        return Response.createJson(new HealthBody("ok", sales));
     }
 
     private Response formatMetrics(ReplicaDiagnostics diagnostics) {

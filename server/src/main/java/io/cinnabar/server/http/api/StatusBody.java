@@ -1,7 +1,9 @@
 package io.cinnabar.server.http.api;
 
 import io.cinnabar.protocol.admin.RecoveryStatus;
+import io.cinnabar.protocol.admin.ReplicaHealth;
 import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.admin.SalesState;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
@@ -15,6 +17,11 @@ record StatusBody(
         @Nullable Integer leaderId,
         boolean serving,
         boolean voting,
+        boolean complete,
+        SalesState sales,
+        boolean diskStalled,
+        String version,
+        @Nullable Instant certificateExpiryTime,
         long commitIndex,
         long appliedIndex,
         long position,
@@ -30,6 +37,7 @@ record StatusBody(
     record Digest(long index, long position, String digest) {}
 
     static StatusBody from(ReplicaStatus status) {
+        ReplicaHealth health = status.health();
         return new StatusBody(
                 status.replicaId(),
                 status.role(),
@@ -37,6 +45,11 @@ record StatusBody(
                 status.leaderId() == 0 ? null : status.leaderId(),
                 status.isServing(),
                 status.isVoting(),
+                health.isComplete(),
+                health.sales(),
+                health.isDiskStalled(),
+                health.version(),
+                health.getCertificateExpiryTime(),
                 status.commitIndex(),
                 status.appliedIndex(),
                 status.position(),

@@ -383,12 +383,25 @@ paths:
   /readyz:
     get:
       operationId: checkReadiness
-      summary: Check that the replica accepts requests and votes
-      description: A 503 has the type `recovering`, `no-leader`, `draining` or `unresponsive`.
+      summary: Check that the replica accepts requests, votes and is a complete copy
+      description: >-
+        The type of a 503 is the reason. A replica that refuses only sales is ready unless another one does better, and
+        `sales` then names the reason.
       security: []
       responses:
         '200':
           description: The replica is ready.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Health'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /readyz/sales:
+    get:
+      operationId: checkSales
+      summary: Check that sales through this replica are running
+      description: The type of a 503 is the reason.
+      security: []
+      responses:
+        '200':
+          description: Sales are running.
           content: {application/json: {schema: {$ref: '#/components/schemas/Health'}}}
         default: {$ref: '#/components/responses/Problem'}
   /metrics:
@@ -786,6 +799,11 @@ components:
       required: [status]
       properties:
         status: {type: string, const: ok}
+        sales: {$ref: '#/components/schemas/SalesState'}
+    SalesState:
+      description: Whether sales are running, and if not, why. Only a cluster can be `UNREACHABLE`.
+      type: string
+      enum: [RUNNING, MEMORY_FULL, DISK_FULL, OVERLOADED, STALLED, NO_LEADER, RECOVERING, DRAINING, UNREACHABLE]
     Status:
       type: object
       additionalProperties: false
@@ -795,6 +813,10 @@ components:
         - term
         - serving
         - voting
+        - complete
+        - sales
+        - disk_stalled
+        - version
         - commit_index
         - applied_index
         - position
@@ -814,6 +836,11 @@ components:
         leader_id: {type: integer}
         serving: {type: boolean}
         voting: {type: boolean}
+        complete: {type: boolean, description: Whether the replica holds the whole state and keeps it on disk.}
+        sales: {$ref: '#/components/schemas/SalesState'}
+        disk_stalled: {type: boolean, description: Whether a sync hangs.}
+        version: {type: string, description: Of the replica's software.}
+        certificate_expiry_time: {$ref: '#/components/schemas/Time'}
         commit_index: {$ref: '#/components/schemas/Count'}
         applied_index: {$ref: '#/components/schemas/Count'}
         position: {$ref: '#/components/schemas/Count'}
@@ -855,10 +882,26 @@ components:
     Cluster:
       type: object
       additionalProperties: false
-      required: [cluster_id, replica_id, failure_tolerance, replicas, hot_trains, latency_bounds_seconds]
+      required:
+        - cluster_id
+        - replica_id
+        - sales
+        - summary
+        - warnings
+        - voting_count
+        - complete_count
+        - failure_tolerance
+        - replicas
+        - hot_trains
+        - latency_bounds_seconds
       properties:
         cluster_id: {type: string, format: uuid}
         replica_id: {type: integer}
+        sales: {$ref: '#/components/schemas/SalesState'}
+        summary: {type: string, description: For people. Programs use `sales`.}
+        warnings: {type: array, items: {type: string}}
+        voting_count: {$ref: '#/components/schemas/Count'}
+        complete_count: {$ref: '#/components/schemas/Count'}
         failure_tolerance: {type: integer, description: Voting replicas beyond a majority. Negative without a majority.}
         replicas: {type: array, items: {$ref: '#/components/schemas/Member'}}
         hot_trains: {type: array, items: {$ref: '#/components/schemas/HotTrain'}}
@@ -992,6 +1035,10 @@ components:
           description: "503: the replica's disk is almost full"
         - const: urn:cinnabar:problem:memory-full
           description: "503: the state is at its memory limit"
+        - const: urn:cinnabar:problem:disk-stalled
+          description: "503: a sync hangs on the replica's disk"
+        - const: urn:cinnabar:problem:stalled
+          description: "503: no log entry is being committed and applied"
         - const: urn:cinnabar:problem:unresponsive
           description: "503: the replica's core thread does not respond"
         - const: urn:cinnabar:problem:deadline-exceeded

@@ -14,6 +14,7 @@ import io.cinnabar.server.config.ServerConfiguration;
 import io.cinnabar.server.http.FreePorts;
 import io.cinnabar.server.http.HttpSettings;
 import io.cinnabar.server.http.Route;
+import io.cinnabar.server.replica.MaintenanceSettings;
 import io.cinnabar.server.replica.ReplicaSettings;
 import java.io.IOException;
 import java.io.InputStream;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -39,12 +41,20 @@ final class ApiCluster implements AutoCloseable {
 
     private final Path directory;
     private final boolean useTls;
+    private final Set<Integer> fullDiskIds;
     private final ClusterConfiguration configuration;
     private final List<Server> servers = new ArrayList<>();
     private final HttpClient httpClient;
     private List<Route> routes = List.of();
 
     ApiCluster(Path directory, int replicaCount, boolean useTls) throws IOException, GeneralSecurityException {
+        this(directory, replicaCount, useTls, Set.of());
+    }
+
+    /** The replicas in {@code fullDiskIds} require more free space than any disk has. */
+    ApiCluster(Path directory, int replicaCount, boolean useTls, Set<Integer> fullDiskIds)
+            throws IOException, GeneralSecurityException {
+        this.fullDiskIds = fullDiskIds;
         this.directory = directory;
         this.useTls = useTls;
         configuration = ClusterFormatter.format(
@@ -111,10 +121,33 @@ final class ApiCluster implements AutoCloseable {
                         replicaDirectory.resolve(ClusterFormatter.DATA_DIRECTORY),
                         replicaDirectory.resolve(ClusterFormatter.SECURITY_DIRECTORY),
                         Map.of(),
-                        ReplicaSettings.create(
-                                EngineSettings.DEFAULT.scheduler(), 2, RouteChoice.AUTO, LOG_BYTES, LOG_BYTES),
+                        createSettings(replicaId),
                         ServerConfiguration.DERIVED_FROM_MACHINE),
                 InventoryStateMachine::create);
+    }
+
+    private ReplicaSettings createSettings(int replicaId) {
+        ReplicaSettings settings =
+                ReplicaSettings.create(EngineSettings.DEFAULT.scheduler(), 2, RouteChoice.AUTO, LOG_BYTES, LOG_BYTES);
+        if (!fullDiskIds.contains(replicaId)) {
+            return settings;
+        }
+        MaintenanceSettings base = settings.maintenance();
+        return new ReplicaSettings(
+                settings.raft(),
+                settings.log(),
+                settings.store(),
+                settings.engine(),
+                settings.checkpoint(),
+                settings.recovery(),
+                settings.requests(),
+                new MaintenanceSettings(
+                        base.checkpointLogBytes(),
+                        base.minCheckpointMillis(),
+                        base.maxCheckpointMillis(),
+                        base.sweepMillis(),
+                        base.purgeMillis(),
+                        Long.MAX_VALUE / 2));
     }
 
     private SSLContext loadTrust() throws IOException, GeneralSecurityException {

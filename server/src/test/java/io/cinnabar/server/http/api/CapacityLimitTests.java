@@ -106,7 +106,10 @@ class CapacityLimitTests {
                         .asString())
                 .isEqualTo("NOT_APPLIED");
         assertThat(api.get("/metrics").response().body()).contains("cinnabar_is_memory_full 1.0");
-        api.get("/readyz").expectStatus(200);
+        assertThat(api.get("/readyz").expectStatus(200).get("sales").asString()).isEqualTo("MEMORY_FULL");
+        api.get("/readyz/sales").expectProblem(503, "memory-full");
+        assertThat(api.get("/v1/cluster").expectStatus(200).get("sales").asString())
+                .isEqualTo("MEMORY_FULL");
 
         client.submit(new Command.SetSalesOpen(pastTrain, false)).join().getValue();
         client.submit(new Command.RetireDeparture(pastTrain)).join().getValue();

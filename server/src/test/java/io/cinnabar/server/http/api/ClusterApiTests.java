@@ -2,6 +2,7 @@ package io.cinnabar.server.http.api;
 
 import static io.cinnabar.server.http.api.ApiClient.formatLine;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
 import io.cinnabar.protocol.wire.Role;
@@ -10,6 +11,9 @@ import io.cinnabar.server.security.CredentialIssuer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -45,6 +49,13 @@ class ClusterApiTests {
                 }
             }
             cluster.connect(1, null).get("/readyz").expectStatus(200);
+            Instant expiryTime = Instant.parse(reader.get("/v1/status")
+                    .expectStatus(200)
+                    .get("certificate_expiry_time")
+                    .asString());
+            assertThat(expiryTime).isCloseTo(Instant.now().plus(Duration.ofDays(5 * 365)), within(1, ChronoUnit.DAYS));
+            assertThat(reader.get("/metrics").response().body())
+                    .contains("cinnabar_certificate_expiry_timestamp_seconds " + (double) expiryTime.getEpochSecond());
 
             String departure = admin.loadDeparture("IC1");
             seller.send("POST", "/v1/holds", HOLD, "key").expectStatus(201);
@@ -98,6 +109,36 @@ class ClusterApiTests {
                             .asInt())
                     .isNegative();
             assertThat(last.get("/metrics").response().body()).contains("cinnabar_has_leader 0.0");
+        }
+    }
+
+    @Test
+    void replicaWithAFullDiskIsReadyOnlyIfNoOtherSells() throws Exception {
+        try (ApiCluster cluster = new ApiCluster(directory, 3, false, Set.of(1, 2))) {
+            ApiClient full = cluster.connect(1, null);
+            await().atMost(TIMEOUT).untilAsserted(() -> {
+                full.get("/readyz").expectProblem(503, "disk-full");
+                cluster.connect(3, null).get("/readyz/sales").expectStatus(200);
+                JsonNode view = full.get("/v1/cluster").expectStatus(200);
+                assertThat(view.get("sales").asString()).isEqualTo("RUNNING");
+                assertThat(view.get("warnings")).hasSize(2);
+            });
+
+            cluster.getServer(3).close();
+            await().atMost(TIMEOUT).untilAsserted(() -> {
+                assertThat(full.get("/readyz").expectStatus(200).get("sales").asString())
+                        .isEqualTo("DISK_FULL");
+                full.get("/readyz/sales").expectProblem(503, "disk-full");
+                assertThat(full.get("/v1/cluster")
+                                .expectStatus(200)
+                                .get("summary")
+                                .asString())
+                        .startsWith("Sales have stopped: the disk");
+                assertThat(full.get("/metrics").response().body())
+                        .contains(
+                                "cinnabar_sales_state{state=\"running\"} 0.0",
+                                "cinnabar_sales_state{state=\"disk_full\"} 1.0");
+            });
         }
     }
 

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.protocol.admin.RecoveryStatus;
+import io.cinnabar.protocol.admin.ReplicaHealth;
 import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.admin.SalesState;
 import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.config.ReplicaAddress;
 import io.cinnabar.server.http.FreePorts;
@@ -129,11 +131,12 @@ class DashboardTests {
                 0,
                 0,
                 List.of(),
-                recovery);
+                recovery,
+                ReplicaHealth.fromFlags(isDone, isDone, "1.0.0"));
         byte[] segmentMap = {100, (byte) (100 - pendingCount)};
         ClusterEndpoint.Member member =
                 new ClusterEndpoint.Member(1, "a:1", StatusBody.from(status), List.of(), List.of(), segmentMap);
-        return Response.createJson(
-                new ClusterEndpoint.ClusterBody(new UUID(0, 0), 1, 0, List.of(member), List.of(), List.of()));
+        return Response.createJson(new ClusterEndpoint.ClusterBody(
+                new UUID(0, 0), 1, SalesState.RUNNING, "", List.of(), 1, 1, 0, List.of(member), List.of(), List.of()));
     }
 }

@@ -90,7 +90,8 @@ class InventoryApiTests {
         }
         await().until(() ->
                 !client.get("/v1/status").expectStatus(200).get("digests").isEmpty());
-        List.of("/livez", "/readyz", "/metrics", "/openapi.yaml", "/v1/cluster").forEach(client::get);
+        List.of("/livez", "/readyz", "/readyz/sales", "/metrics", "/openapi.yaml", "/v1/cluster")
+                .forEach(client::get);
         assertThat(client.getSucceededOperations())
                 .containsExactlyInAnyOrderElementsOf(OpenApiDocument.listOperations().stream()
                         .map(operation -> operation.substring(0, operation.lastIndexOf(' ')))

@@ -1,0 +1,79 @@
+package io.cinnabar.protocol.admin;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Whether a cluster sells, according to the replicas that an observer reaches.
+ *
+ * @param summary the verdict and its reason, as a sentence
+ * @param failureTolerance the voting replicas beyond a majority; negative without one
+ * @param warnings sentences on what needs an operator, whether or not sales run
+ */
+public record ClusterHealth(
+        SalesState sales,
+        String summary,
+        int votingCount,
+        int completeCount,
+        int failureTolerance,
+        List<String> warnings) {
+
+    /** {@code statuses} are of those among the {@code replicaCount} members that answered. */
+    public static ClusterHealth evaluate(Collection<ReplicaStatus> statuses, int replicaCount, Instant now) {
+        int majorityCount = replicaCount / 2 + 1;
+        SalesState sales = statuses.stream()
+                .map(status -> status.health().sales())
+                .min(Comparator.naturalOrder())
+                .filter(best -> best.isOperational() || statuses.size() >= majorityCount)
+                .orElse(SalesState.UNREACHABLE);
+        int votingCount = countStatuses(statuses, ReplicaStatus::isVoting);
+        // Commits prove that a majority votes, even if the observer does not reach it.
+        int provenVotingCount = sales.isOperational() ? Math.max(votingCount, majorityCount) : votingCount;
+        return new ClusterHealth(
+                sales,
+                formatSummary(sales, statuses.size(), replicaCount),
+                votingCount,
+                countStatuses(statuses, status -> status.health().isComplete()),
+                provenVotingCount - majorityCount,
+                statuses.stream()
+                        .sorted(Comparator.comparingInt(ReplicaStatus::replicaId))
+                        .flatMap(status -> listWarnings(status, now).stream())
+                        .toList());
+    }
+
+    private static String formatSummary(SalesState sales, int answerCount, int replicaCount) {
+        return switch (sales) {
+            case RUNNING -> "Sales are running.";
+            case UNREACHABLE ->
+                "Sales have stopped, unless the %d of %d replicas that do not answer here still reach each other."
+                        .formatted(replicaCount - answerCount, replicaCount);
+            default -> "Sales have stopped: %s.".formatted(sales.getDescription());
+        };
+    }
+
+    private static List<String> listWarnings(ReplicaStatus status, Instant now) {
+        ReplicaHealth health = status.health();
+        List<String> warnings = new ArrayList<>();
+        if (health.isDiskStalled()) {
+            warnings.add("A sync hangs on replica %d, so it does not vote.".formatted(status.replicaId()));
+        }
+        if (health.sales() == SalesState.DISK_FULL) {
+            warnings.add(
+                    "The disk of replica %d is almost full, so it refuses commands.".formatted(status.replicaId()));
+        }
+        Instant expiryTime = Instant.ofEpochMilli(health.certificateExpiryMillis());
+        if (ReplicaHealth.isCertificateExpiring(expiryTime, now)) {
+            warnings.add("A certificate of replica %d %s at %s."
+                    .formatted(status.replicaId(), expiryTime.isBefore(now) ? "expired" : "expires", expiryTime));
+        }
+        return warnings;
+    }
+
+    private static int countStatuses(Collection<ReplicaStatus> statuses, Predicate<ReplicaStatus> condition) {
+        return (int) statuses.stream().filter(condition).count();
+    }
+}

@@ -1,0 +1,52 @@
+package io.cinnabar.protocol.admin;
+
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's verdict on itself. Probes, metrics and {@link ClusterHealth} present it, and add no conditions.
+ *
+ * @param isComplete whether it holds the whole state and keeps it on disk. A replica can vote or serve before that.
+ * @param isDiskStalled whether a sync hangs. It may still sell, because the other replicas store the commands.
+ * @param certificateExpiryMillis when its certificate or that of the authority expires, or {@link #NO_CERTIFICATE}
+ * @param version its software version
+ */
+public record ReplicaHealth(
+        SalesState sales, boolean isComplete, boolean isDiskStalled, long certificateExpiryMillis, String version) {
+    public static final long NO_CERTIFICATE = Long.MAX_VALUE;
+
+    private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
+
+    /** Returns whether an operator must be warned of {@code expiryTime}. */
+    public static boolean isCertificateExpiring(Instant expiryTime, Instant now) {
+        return expiryTime.isBefore(now.plus(CERTIFICATE_WARNING_PERIOD));
+    }
+
+    /** Returns the health of a replica that reports only these two flags. */
+    public static ReplicaHealth fromFlags(boolean isServing, boolean isVoting, String version) {
+        return new ReplicaHealth(
+                isServing ? SalesState.RUNNING : SalesState.RECOVERING, isVoting, false, NO_CERTIFICATE, version);
+    }
+
+    /** Returns null without TLS. */
+    public @Nullable Instant getCertificateExpiryTime() {
+        return certificateExpiryMillis == NO_CERTIFICATE ? null : Instant.ofEpochMilli(certificateExpiryMillis);
+    }
+
+    static ReplicaHealth decode(ByteReader reader) {
+        return new ReplicaHealth(
+                reader.readEnum(SalesState.values()),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readLong(),
+                reader.readString());
+    }
+
+    void encode(ByteWriter writer) {
+        writer.writeEnum(sales).writeBoolean(isComplete).writeBoolean(isDiskStalled);
+        writer.writeLong(certificateExpiryMillis).writeString(version);
+    }
+}
