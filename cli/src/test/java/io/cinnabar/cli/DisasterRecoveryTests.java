@@ -17,8 +17,10 @@ import io.cinnabar.storage.file.DamagedFileException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -74,10 +76,48 @@ class DisasterRecoveryTests {
             assertThat(ClientSettings.load(newCluster.getClientPropertiesFile()).clusterId())
                     .isNotEqualTo(ClientSettings.load(cluster.getClientPropertiesFile())
                             .clusterId());
+            assertThat(ClientSettings.load(newCluster.getClientPropertiesFile()).token())
+                    .isNotNull();
             SoldSeats.assertSoldExactly(newClient, 20);
             SoldSeats.sell(newClient, 20, 22);
             SoldSeats.assertSoldExactly(newClient, 22);
         }
+    }
+
+    @Test
+    void restoreOmitsTlsOnlyOnRequestOrIfTheSourceHadNone() throws IOException {
+        Path plain = root.resolve("plain");
+        assertThat(execute("restore", plain, "--from", takeBackup(), "--no-tls"))
+                .isZero();
+        assertThat(plain.resolve("replica-1/security")).doesNotExist();
+        Path plainBackup = root.resolve("plain.backup");
+        assertThat(execute("backup", plain.resolve("replica-1"), plainBackup, "--stored"))
+                .isZero();
+
+        assertThat(execute("restore", root.resolve("second"), "--from", plainBackup))
+                .isZero();
+
+        assertThat(root.resolve("second/replica-1/security")).doesNotExist();
+    }
+
+    @Test
+    void storedBackupSaysWhichSalesItLacksAndWritesNothingToTheDataDirectory() throws IOException {
+        assertThat(execute("checkpoint", "--client", cluster.getClientPropertiesFile()))
+                .isZero();
+        SoldSeats.sell(client, 20, 25);
+        cluster.close();
+        Path replica = directory.resolve("replica-2");
+        FileTime modificationTime = Files.getLastModifiedTime(replica.resolve("data"));
+        Path backup = root.resolve("backup");
+
+        Invocation stored = Invocation.run("backup", replica.toString(), backup.toString(), "--stored")
+                .assertExitCode(0);
+
+        Instant logTime = Instant.ofEpochMilli(
+                BackupReader.verify(backup, (done, total) -> {}).point().logTime());
+        assertThat(stored.out()).contains("lacks every sale and other change after " + logTime);
+        assertThat(stored.err()).contains("lacks every sale acknowledged after " + logTime);
+        assertThat(Files.getLastModifiedTime(replica.resolve("data"))).isEqualTo(modificationTime);
     }
 
     @Test

@@ -104,7 +104,7 @@ class StoredFormatTests {
         try (EmbeddedCluster cluster = new EmbeddedCluster(directory, InventoryStateMachine::create).startAll();
                 CinnabarClient client = cluster.connect()) {
             SoldSeats.sell(client, 0, CHECKPOINTED_COUNT);
-            new OnlineBackup(clusterId, 1, directory.resolve("replica-1/data"))
+            new OnlineBackup(clusterId, true, 1, directory.resolve("replica-1/data"))
                     .copyNewCheckpoint(
                             new ClusterAdministrator(client, Duration.ofMinutes(1)),
                             directory.resolve("backup"),

@@ -3,13 +3,14 @@ package io.cinnabar.client;
 import io.cinnabar.client.transport.Addresses;
 import io.cinnabar.protocol.wire.Frame;
 import java.io.IOException;
-import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Properties;
 import java.util.UUID;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,9 @@ public record ClientSettings(
 
     private static final int MAX_FILE_BYTES = 64 * 1024;
     private static final int MAX_TOKEN_LENGTH = 256;
+
+    /** 256 bits in URL-safe Base64. */
+    private static final Pattern TOKEN_SECRET = Pattern.compile("[\\w-]{43}");
 
     public ClientSettings {
         addresses = List.copyOf(addresses);
@@ -72,21 +76,24 @@ public record ClientSettings(
         if (Files.size(file) > MAX_FILE_BYTES) {
             throw new IllegalArgumentException("file=%s is larger than %d bytes".formatted(file, MAX_FILE_BYTES));
         }
-        Properties properties = new Properties();
-        try (Reader reader = Files.newBufferedReader(file)) {
-            properties.load(reader);
-        }
+        Properties properties = SettingsFiles.readProperties(file);
         Builder builder = builder();
         try {
             for (String key : properties.stringPropertyNames()) {
                 String value = properties.getProperty(key).strip();
                 switch (key) {
-                    case "addresses" -> builder.addresses(List.of(value.split("\\s*,\\s*")));
-                    case "cluster-id" -> builder.clusterId(parseClusterId(value));
-                    case "certificate-authority" -> builder.certificateAuthority(file.resolveSibling(value));
+                    case "addresses" ->
+                        builder.addresses(parseValue(
+                                key, value, "HOST:PORT, separated by commas", ClientSettings::parseAddresses));
+                    case "cluster-id" -> builder.clusterId(parseValue(key, value, "a UUID", UUID::fromString));
+                    case "certificate-authority" ->
+                        builder.certificateAuthority(
+                                parseValue(key, value, "the path of a file", path -> resolveCertificate(file, path)));
                     case "token" -> builder.token(value);
-                    case "request-timeout-millis" -> builder.requestTimeout(Duration.ofMillis(Long.parseLong(value)));
-                    default -> throw new IllegalArgumentException("unknown key='%s'".formatted(key));
+                    case "request-timeout-millis" ->
+                        builder.requestTimeout(
+                                Duration.ofMillis(parseValue(key, value, "an integer", Long::parseLong)));
+                    default -> throw new IllegalArgumentException(SettingsFiles.describeUnknownKey(file, key));
                 }
             }
             return builder.build();
@@ -95,12 +102,29 @@ public record ClientSettings(
         }
     }
 
-    private static UUID parseClusterId(String value) {
+    /** A lost line break can put the token into any value, so the error has neither the value nor the parser's exception. */
+    @SuppressWarnings("UnusedException")
+    private static <T> T parseValue(String key, String value, String expected, Function<String, T> parser) {
         try {
-            return UUID.fromString(value);
+            return parser.apply(value);
         } catch (IllegalArgumentException invalid) {
-            throw new IllegalArgumentException("cluster-id='%s' is not a UUID".formatted(value), invalid);
+            throw new IllegalArgumentException("expected %s as the value of key='%s'".formatted(expected, key));
         }
+    }
+
+    private static List<String> parseAddresses(String value) {
+        List<String> addresses = List.of(value.split("\\s*,\\s*"));
+        addresses.forEach(Addresses::parseAddress);
+        return addresses;
+    }
+
+    /** Later errors quote the path, so one that may contain a token must exist. */
+    private static Path resolveCertificate(Path settingsFile, String value) {
+        Path path = settingsFile.resolveSibling(value);
+        if (TOKEN_SECRET.matcher(value).find() && !Files.exists(path)) {
+            throw new IllegalArgumentException("the file does not exist");
+        }
+        return path;
     }
 
     public Builder toBuilder() {

@@ -7,10 +7,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.assertj.core.util.Throwables;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ClientSettingsTests {
     @TempDir
@@ -36,6 +38,34 @@ final class ClientSettingsTests {
     })
     void namesTheFileAndTheInvalidValue(String lines, String expectedMessage) {
         assertThatThrownBy(() -> loadSettings(lines)).hasMessageContainingAll("client.properties", expectedMessage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "addresses=a:1;tokenTOKEN",
+                "addresses=a:1;token-TOKEN",
+                "addresses=a:1;token=;TOKEN",
+                "addresses=a:1;Token=TOKEN",
+                "addresses=a:1token=TOKEN",
+                "addresses=a:1,TOKEN",
+                "addresses=a:1;cluster-id=TOKEN",
+                "addresses=a:1;request-timeout-millis=5 token=TOKEN",
+                "addresses=a:1;certificate-authority=ca.pemtoken=TOKEN",
+                "addresses=a:1;certificate-authority=ca.pem\\;token=TOKEN"
+            })
+    void mistypedLineNeverRevealsTheToken(String lines) {
+        String secret = "q7Lw-3Zk_9XbT1mNc5VyHs0PaE8uRdGf2JiKo4BnC6A";
+        assertThatThrownBy(() -> loadSettings(lines.replace("TOKEN", "v2." + secret)))
+                .hasMessageContaining("client.properties")
+                .satisfies(
+                        failure -> assertThat(Throwables.getStackTrace(failure)).doesNotContain(secret));
+    }
+
+    @Test
+    void readsAFileWithAByteOrderMark() throws IOException {
+        assertThat(loadSettings("\uFEFFaddresses=shop_cinnabar_1:7100\r").addresses())
+                .containsExactly("shop_cinnabar_1:7100");
     }
 
     @Test

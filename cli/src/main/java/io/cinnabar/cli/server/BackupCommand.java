@@ -4,11 +4,14 @@ import io.cinnabar.cli.support.ClientCommand;
 import io.cinnabar.client.admin.ClusterAdministrator;
 import io.cinnabar.server.backup.BackupHeader;
 import io.cinnabar.server.backup.OnlineBackup;
+import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.server.config.ReplicaAddress;
+import io.cinnabar.server.security.SecurityFiles;
+import io.cinnabar.server.security.ServerSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -27,13 +30,19 @@ public final class BackupCommand extends ClientCommand {
     @Parameters(index = "1", paramLabel = "FILE", description = "The file to create.")
     Path file;
 
-    @Option(names = "--stored", description = "Copy the checkpoint that is on disk, without a running cluster.")
+    @Option(
+            names = "--stored",
+            description =
+                    "Copy the last checkpoint without a running cluster. It lacks the sales since that checkpoint.")
     boolean usesStoredCheckpoint;
 
     @Override
     protected int run() throws IOException, InterruptedException {
-        UUID clusterId = replica.getCluster().clusterId();
-        OnlineBackup backup = new OnlineBackup(clusterId, replica.replicaId, replica.resolveDataDirectory());
+        ClusterConfiguration cluster = replica.getCluster();
+        boolean isUnauthenticated = !SecurityFiles.hasCredentials(replica.resolveSecurityDirectory())
+                && cluster.addresses().stream().map(ReplicaAddress::host).allMatch(ServerSecurity::isLoopback);
+        OnlineBackup backup = new OnlineBackup(
+                cluster.clusterId(), isUnauthenticated, replica.replicaId, replica.resolveDataDirectory());
         BackupHeader header;
         try (ByteProgressBar progress = new ByteProgressBar("Backup")) {
             Duration checkpointTimeout = Objects.requireNonNullElse(timeout, Duration.ofMinutes(10));
@@ -42,7 +51,15 @@ public final class BackupCommand extends ClientCommand {
                     : backup.copyNewCheckpoint(
                             new ClusterAdministrator(getClient(), checkpointTimeout), file, progress);
         }
-        printValue(new BackupSummary(header), BackupSummary::print);
+        BackupSummary summary = new BackupSummary(header);
+        printValue(summary, BackupSummary::print);
+        if (usesStoredCheckpoint) {
+            getErr().printf(
+                            "warning: --stored omits the log of replica %d, so the backup lacks every sale acknowledged"
+                                    + " after %s, and a cluster restored from it would sell those seats again. For a"
+                                    + " complete backup, start the cluster and omit --stored.%n",
+                            replica.replicaId, summary.logTime());
+        }
         return ExitCode.OK;
     }
 }

@@ -10,14 +10,16 @@ import java.util.HexFormat;
 import java.util.UUID;
 
 /** What the commands print about a backup. */
-record BackupSummary(UUID clusterId, String logTime, long position, String digest, long stateBytes) {
+record BackupSummary(
+        UUID clusterId, String logTime, long position, String digest, long stateBytes, boolean unauthenticated) {
     BackupSummary(BackupHeader header) {
         this(
                 header.clusterId(),
                 Instant.ofEpochMilli(header.point().logTime()).toString(),
                 header.point().position(),
                 HexFormat.of().toHexDigits(header.digest()),
-                header.stateBytes());
+                header.stateBytes(),
+                header.isUnauthenticated());
     }
 
     /** Checks every byte of {@code file}, with a progress bar. */
@@ -31,6 +33,7 @@ record BackupSummary(UUID clusterId, String logTime, long position, String diges
         out.printf(
                 "Verified backup of cluster %s at %s: position %,d, digest %s, %,d bytes of state%n",
                 clusterId, logTime, position, digest, stateBytes);
+        out.printf("It lacks every sale and other change after %s (position %,d).%n", logTime, position);
         out.flush();
     }
 }

@@ -1,5 +1,6 @@
 package io.cinnabar.cli.server;
 
+import io.cinnabar.client.SettingsFiles;
 import io.cinnabar.server.config.ClusterFormatter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,7 +49,7 @@ final class ConfigurationDefaults implements IDefaultValueProvider {
         for (String key : fileProperties.stringPropertyNames()) {
             // The other commands read only the keys that identify the replica.
             if (command.userObject() instanceof StartCommand && command.findOption("--" + key) == null) {
-                throw new IllegalArgumentException("unknown key='%s' in file=%s".formatted(key, file));
+                throw new IllegalArgumentException(SettingsFiles.describeUnknownKey(file, key) + " in file=" + file);
             }
         }
         return fileProperties;

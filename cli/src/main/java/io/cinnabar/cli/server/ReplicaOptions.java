@@ -36,6 +36,10 @@ final class ReplicaOptions {
                 clusterId, addresses.stream().map(ReplicaAddress::parse).toList());
     }
 
+    Path resolveSecurityDirectory() {
+        return directory.resolve(ClusterFormatter.SECURITY_DIRECTORY);
+    }
+
     Path resolveDataDirectory() {
         return directory.resolve(dataDirectory);
     }

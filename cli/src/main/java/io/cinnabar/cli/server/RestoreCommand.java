@@ -1,11 +1,14 @@
 package io.cinnabar.cli.server;
 
 import io.cinnabar.server.backup.BackupReader;
+import io.cinnabar.server.config.ReplicaAddress;
+import io.cinnabar.server.security.ServerSecurity;
 import io.cinnabar.storage.file.FileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 
 /** {@code cinnabar restore}. */
 @Command(name = "restore", description = "Creates a new cluster, with a new id, that starts from a backup.")
@@ -13,9 +16,26 @@ public final class RestoreCommand extends FormatCommand {
     @Option(names = "--from", paramLabel = "FILE", required = true, description = "The backup.")
     Path file;
 
+    @Option(
+            names = "--no-tls",
+            description = "On loopback, use neither TLS nor tokens, even if the backup's cluster may have used them.")
+    boolean allowsUnauthenticated;
+
     @Override
     public Integer call() throws IOException {
-        BackupSummary.verifyFile(file).print(spec.commandLine().getOut());
+        if (allowsUnauthenticated
+                && (isTlsForced
+                        || !addresses.stream()
+                                .map(address -> ReplicaAddress.parse(address).host())
+                                .allMatch(ServerSecurity::isLoopback))) {
+            throw new ParameterException(spec.commandLine(), "--no-tls needs loopback addresses, and excludes --tls");
+        }
+        BackupSummary backup = BackupSummary.verifyFile(file);
+        backup.print(spec.commandLine().getOut());
+        if (!backup.unauthenticated() && !allowsUnauthenticated) {
+            isTlsForced = true;
+            spec.commandLine().getOut().println("The new cluster uses TLS and new tokens.");
+        }
         return super.call();
     }
 

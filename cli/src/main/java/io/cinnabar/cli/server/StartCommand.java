@@ -8,7 +8,6 @@ import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.server.Server;
 import io.cinnabar.server.config.ClusterConfiguration;
-import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.ReplicaAddress;
 import io.cinnabar.server.config.ServerConfiguration;
 import io.cinnabar.server.http.HttpSettings;
@@ -122,7 +121,7 @@ public final class StartCommand implements Callable<Integer> {
                                 listenAddress,
                                 cluster.getAddress(replica.replicaId).port()),
                 replica.resolveDataDirectory(),
-                replica.directory.resolve(ClusterFormatter.SECURITY_DIRECTORY),
+                replica.resolveSecurityDirectory(),
                 dialAddresses,
                 ReplicaSettings.create(scheduler, workerCount, route, checkpointLogBytes, logRetentionBytes)
                         .withPurgeMillis(TimeUnit.MINUTES.toMillis(purgeIntervalMinutes)),

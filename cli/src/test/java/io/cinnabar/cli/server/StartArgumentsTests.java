@@ -56,6 +56,15 @@ class StartArgumentsTests {
     }
 
     @Test
+    void readsAFileWithAByteOrderMark() throws IOException {
+        Path file = directory.resolve(ClusterFormatter.CONFIGURATION_FILE);
+        Files.writeString(file, "\uFEFF" + Files.readString(file));
+
+        assertThat(StartArguments.tryParse(createArguments(""), Map.of()).orElseThrow().replica.clusterId)
+                .isNotNull();
+    }
+
+    @Test
     void flagOverridesEnvironmentWhichOverridesFile() {
         Map<String, String> environment = Map.of("CINNABAR_WORKERS", "4", "CINNABAR_REPLICA_ID", "1");
         StartCommand command = StartArguments.tryParse(createArguments("--replica-id 3"), environment)

@@ -12,29 +12,35 @@ import java.util.zip.CRC32C;
  * then the details that the head names. The digest covers the heads, and each head covers its details.
  *
  * @param clusterId the cluster that the backup was taken from
+ * @param isUnauthenticated whether that cluster is known to have run without TLS and tokens; false before version 3
  * @param stateBytes the bytes of all heads and details
  */
-public record BackupHeader(UUID clusterId, LogPoint point, long digest, int segmentCount, long stateBytes) {
+public record BackupHeader(
+        UUID clusterId, boolean isUnauthenticated, LogPoint point, long digest, int segmentCount, long stateBytes) {
     static final int LENGTH = 84;
 
     /** "CNBACKUP" in ASCII. */
     private static final long MAGIC = 0x50554B4341424E43L;
 
-    /** Differs from version 1 only in that heads may have format version 2. */
-    private static final int VERSION = 2;
+    /** Heads may have any format version up to this one. From 3, the upper half of its four bytes holds flags. */
+    private static final int VERSION = 3;
+
+    private static final int UNAUTHENTICATED_FLAG = 1;
 
     static BackupHeader decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         if (reader.readLong() != MAGIC) {
             throw new MalformedMessageException("it is not a Cinnabar backup");
         }
-        int version = reader.readInt();
+        int version = reader.readUnsignedShort();
+        int flags = reader.readUnsignedShort();
         if (version < 1 || version > VERSION) {
             throw new MalformedMessageException(
                     "it has format version=%d, but this release reads versions 1 to %d".formatted(version, VERSION));
         }
         BackupHeader header = new BackupHeader(
                 new UUID(reader.readLong(), reader.readLong()),
+                (flags & UNAUTHENTICATED_FLAG) != 0,
                 LogPoint.decode(reader),
                 reader.readLong(),
                 reader.readInt(),
@@ -46,7 +52,8 @@ public record BackupHeader(UUID clusterId, LogPoint point, long digest, int segm
     }
 
     byte[] encode() {
-        ByteWriter writer = new ByteWriter(LENGTH).writeLong(MAGIC).writeInt(VERSION);
+        ByteWriter writer = new ByteWriter(LENGTH).writeLong(MAGIC).writeShort(VERSION);
+        writer.writeShort(isUnauthenticated ? UNAUTHENTICATED_FLAG : 0);
         writer.writeLong(clusterId.getMostSignificantBits()).writeLong(clusterId.getLeastSignificantBits());
         point.encode(writer);
         writer.writeLong(digest).writeInt(segmentCount).writeLong(stateBytes);

@@ -30,13 +30,15 @@ final class BackupWriter {
     private BackupWriter() {}
 
     /** Creates {@code file}, readable only by its owner. It appears only when it is complete, verified and durable. */
-    static BackupHeader write(Checkpoint checkpoint, UUID clusterId, Path file, BackupProgress progress)
+    static BackupHeader write(
+            Checkpoint checkpoint, UUID clusterId, boolean isUnauthenticated, Path file, BackupProgress progress)
             throws IOException {
         if (Files.exists(file)) {
             throw new FileAlreadyExistsException(file.toString(), null, "a backup never overwrites a file");
         }
         BackupHeader header = new BackupHeader(
                 clusterId,
+                isUnauthenticated,
                 checkpoint.getPoint(),
                 checkpoint.getDigest(),
                 checkpoint.getSegmentCount(),

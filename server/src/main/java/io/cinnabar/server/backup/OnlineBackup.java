@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.UUID;
 
 /** Takes a backup from the data directory of a replica, which may be running. */
-public record OnlineBackup(UUID clusterId, int replicaId, Path dataDirectory) {
+public record OnlineBackup(UUID clusterId, boolean isUnauthenticated, int replicaId, Path dataDirectory) {
 
     /** Backs up every command that was acknowledged before this call, in a state that a majority agrees on. */
     public BackupHeader copyNewCheckpoint(ClusterAdministrator administrator, Path file, BackupProgress progress)
@@ -18,16 +18,16 @@ public record OnlineBackup(UUID clusterId, int replicaId, Path dataDirectory) {
         if (administrator.storeCheckpoint().contains(replicaId)) {
             throw new IOException("replicaId=%d did not store a new checkpoint".formatted(replicaId));
         }
-        try (LinkedCheckpoint linked = LinkedCheckpoint.open(dataDirectory)) {
-            requireAgreement(linked.getCheckpoint(), administrator.getStatuses());
-            return BackupWriter.write(linked.getCheckpoint(), clusterId, file, progress);
+        try (PinnedCheckpoint pinned = new PinnedCheckpoint(dataDirectory)) {
+            requireAgreement(pinned.getCheckpoint(), administrator.getStatuses());
+            return BackupWriter.write(pinned.getCheckpoint(), clusterId, isUnauthenticated, file, progress);
         }
     }
 
     /** Backs up the last checkpoint, without the commands in the log after it. */
     public BackupHeader copyStoredCheckpoint(Path file, BackupProgress progress) throws IOException {
-        try (LinkedCheckpoint linked = LinkedCheckpoint.open(dataDirectory)) {
-            return BackupWriter.write(linked.getCheckpoint(), clusterId, file, progress);
+        try (PinnedCheckpoint pinned = new PinnedCheckpoint(dataDirectory)) {
+            return BackupWriter.write(pinned.getCheckpoint(), clusterId, isUnauthenticated, file, progress);
         }
     }
 

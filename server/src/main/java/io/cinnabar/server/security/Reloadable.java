@@ -1,7 +1,7 @@
 package io.cinnabar.server.security;
 
+import io.cinnabar.client.SettingsFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
@@ -56,7 +56,7 @@ final class Reloadable<T> {
     private static List<String> readFiles(List<Path> files) throws IOException {
         List<String> texts = new ArrayList<>();
         for (Path file : files) {
-            texts.add(Files.readString(file));
+            texts.add(SettingsFiles.readText(file));
         }
         return texts;
     }

@@ -1,7 +1,10 @@
 package io.cinnabar.server.security;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+
 /** The names of the files that hold credentials. */
-final class SecurityFiles {
+public final class SecurityFiles {
     static final String CA_CERTIFICATE = "ca.pem";
 
     /** A private key and its certificate share a file, so that a reload never sees half of a rotation. */
@@ -11,4 +14,11 @@ final class SecurityFiles {
     static final String TOKENS = "tokens";
 
     private SecurityFiles() {}
+
+    /** Any of the files counts, as does an unreadable directory, so that no accident can turn authentication off. */
+    public static boolean hasCredentials(Path securityDirectory) {
+        return !Files.notExists(securityDirectory.resolve(REPLICA_CREDENTIAL))
+                || !Files.notExists(securityDirectory.resolve(CA_CERTIFICATE))
+                || !Files.notExists(securityDirectory.resolve(TOKENS));
+    }
 }

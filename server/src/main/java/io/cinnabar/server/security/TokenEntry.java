@@ -8,6 +8,9 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A token as replicas store it: one line of the tokens file.
@@ -17,13 +20,16 @@ import java.util.Locale;
  */
 public record TokenEntry(String name, Role role, String hash) {
     private static final String FILE_HEADER = "cinnabar-tokens 1";
+    private static final String NAME_PATTERN = "[A-Za-z0-9][A-Za-z0-9._-]{0,63}";
+    private static final String HASH_PATTERN = "[0-9a-f]{64}";
+    private static final Pattern LINE = Pattern.compile("(" + NAME_PATTERN + ")\\s+(\\w+)\\s+(" + HASH_PATTERN + ")");
 
     public TokenEntry {
-        if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}")) {
+        if (!name.matches(NAME_PATTERN)) {
             throw new IllegalArgumentException(
                     "expected 1 to 64 letters, digits, '.', '_' or '-', but name='%s'".formatted(name));
         }
-        if (!hash.matches("[0-9a-f]{64}")) {
+        if (!hash.matches(HASH_PATTERN)) {
             throw new IllegalArgumentException(
                     "expected 64 hexadecimal digits as the hash of name='%s'".formatted(name));
         }
@@ -48,12 +54,14 @@ public record TokenEntry(String name, Role role, String hash) {
             if (lines.get(index).isEmpty()) {
                 continue;
             }
-            String[] fields = lines.get(index).split("\\s+", -1);
-            if (fields.length != 3) {
+            Matcher fields = LINE.matcher(lines.get(index));
+            Role role = fields.matches() ? findRole(fields.group(2)) : null;
+            if (role == null) {
+                // The line is not quoted, because it may hold a token where its hash belongs.
                 throw new IllegalArgumentException(
                         "expected 'NAME ROLE HASH' as line %d of the tokens file".formatted(index + 1));
             }
-            entries.add(new TokenEntry(fields[0], Role.valueOf(fields[1].toUpperCase(Locale.ROOT)), fields[2]));
+            entries.add(new TokenEntry(fields.group(1), role, fields.group(3)));
         }
         return entries;
     }
@@ -64,5 +72,14 @@ public record TokenEntry(String name, Role role, String hash) {
             content.append("%s %s %s\n".formatted(entry.name, entry.role.name().toLowerCase(Locale.ROOT), entry.hash));
         }
         return content.toString();
+    }
+
+    private static @Nullable Role findRole(String name) {
+        for (Role role : Role.values()) {
+            if (role.name().equalsIgnoreCase(name)) {
+                return role;
+            }
+        }
+        return null;
     }
 }

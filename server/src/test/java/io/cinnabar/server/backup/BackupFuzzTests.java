@@ -41,6 +41,7 @@ class BackupFuzzTests {
             byte[] head = encodeValue(writer -> snapshot.copyHead(key, writer));
             BackupHeader header = new BackupHeader(
                     new UUID(1, 2),
+                    false,
                     LogPoint.ORIGIN,
                     engine.computeDigest(),
                     1,

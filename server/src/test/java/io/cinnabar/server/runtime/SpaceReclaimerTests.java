@@ -3,6 +3,7 @@ package io.cinnabar.server.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.storage.file.DiskFileSystem;
+import io.cinnabar.storage.file.PinnedFileSystem;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -28,6 +29,23 @@ class SpaceReclaimerTests {
             Thread.sleep(5);
         }
         assertThat(Files.size(path)).isEqualTo(1 << 20);
+    }
+
+    @Test
+    void pinnedFileIsOnlyUnlinkedAndStaysReadable() throws IOException {
+        Files.write(directory.resolve("data"), CONTENT);
+        DiskFileSystem fileSystem = new DiskFileSystem(directory, _ -> {
+            throw new AssertionError("a pinned file reached the reclaimer");
+        });
+        try (PinnedFileSystem pinned = new PinnedFileSystem(directory)) {
+            assertThat(pinned.tryPinFile("data")).isTrue();
+            assertThat(pinned.tryPinFile("absent")).isFalse();
+
+            fileSystem.deleteUnused("data");
+
+            assertThat(fileSystem.listFiles()).isEmpty();
+            assertThat(pinned.readFile("data")).isEqualTo(CONTENT);
+        }
     }
 
     @Test

@@ -9,6 +9,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Set;
@@ -31,17 +32,46 @@ final class DiskFileHandle implements FileHandle {
     /** The same as {@link #bufferedChannel} on a file system without direct I/O. */
     private final FileChannel directChannel;
 
-    DiskFileHandle(Path path, boolean isNew) {
+    enum Mode {
+        CREATE(CREATE_NEW, READ, WRITE),
+        READ_WRITE(READ, WRITE),
+        READ_ONLY(READ);
+
+        @SuppressWarnings("ImmutableEnumChecker") // Set.of is immutable.
+        private final Set<OpenOption> options;
+
+        Mode(OpenOption... options) {
+            this.options = Set.of(options);
+        }
+    }
+
+    DiskFileHandle(Path path, Mode mode) {
         this.path = path;
         try {
-            bufferedChannel = isNew
-                    ? FileChannel.open(path, Set.of(CREATE_NEW, READ, WRITE), DiskFileSystem.FILE_MODE)
-                    : FileChannel.open(path, READ, WRITE);
+            bufferedChannel = FileChannel.open(path, mode.options, DiskFileSystem.FILE_MODE);
         } catch (IOException e) {
             throw createFailure("open", path, e);
         }
-        FileChannel channel = openDirect(path);
+        FileChannel channel = openDirect(path, mode == Mode.READ_ONLY ? READ : WRITE);
         directChannel = channel == null ? bufferedChannel : channel;
+    }
+
+    /** Takes a shared lock until {@link #close}, and returns false if the file is locked exclusively. */
+    boolean tryLockShared() {
+        try {
+            return tryLock(bufferedChannel, true);
+        } catch (IOException e) {
+            throw createFailure("lock", path, e);
+        }
+    }
+
+    /** Locks the whole file until {@code channel} closes, and returns false on a conflict with any process. */
+    static boolean tryLock(FileChannel channel, boolean isShared) throws IOException {
+        try {
+            return channel.tryLock(0, Long.MAX_VALUE, isShared) != null;
+        } catch (OverlappingFileLockException lockedByThisProcess) {
+            return false;
+        }
     }
 
     @Override
@@ -188,13 +218,13 @@ final class DiskFileHandle implements FileHandle {
     }
 
     /** Returns null if the platform has no direct I/O, or requires an alignment above {@code BLOCK_BYTES}. */
-    private static @Nullable FileChannel openDirect(Path path) {
+    private static @Nullable FileChannel openDirect(Path path, OpenOption access) {
         try {
             // A direct reference to this JDK-specific option is a compiler warning that cannot be suppressed.
             OpenOption direct = (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
                     .getField("DIRECT")
                     .get(null);
-            FileChannel channel = FileChannel.open(path, READ, WRITE, direct);
+            FileChannel channel = FileChannel.open(path, READ, access, direct);
             try {
                 // Reads nothing, but the JDK checks the position against the file system's block size.
                 channel.read(STAGING_BUFFER.get().clear().limit(0), BLOCK_BYTES);

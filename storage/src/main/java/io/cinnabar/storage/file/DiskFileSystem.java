@@ -65,12 +65,12 @@ public final class DiskFileSystem implements FileSystem {
     @Override
     public FileHandle create(String name) {
         delete(name);
-        return new DiskFileHandle(directory.resolve(name), true);
+        return new DiskFileHandle(directory.resolve(name), DiskFileHandle.Mode.CREATE);
     }
 
     @Override
     public FileHandle open(String name) {
-        return new DiskFileHandle(directory.resolve(name), false);
+        return new DiskFileHandle(directory.resolve(name), DiskFileHandle.Mode.READ_WRITE);
     }
 
     @Override
@@ -119,7 +119,7 @@ public final class DiskFileSystem implements FileSystem {
             delete(name);
             return;
         }
-        // A backup may hold a hard link, and must keep the content. Under this name it cannot make another.
+        // A hard link or the lock of a PinnedFileSystem must keep the content. Under this name neither can be added.
         rename(name, UNUSED_NAME);
         Path path = directory.resolve(UNUSED_NAME);
         try {
@@ -129,7 +129,7 @@ public final class DiskFileSystem implements FileSystem {
             }
             FileChannel file = FileChannel.open(path, WRITE);
             Files.delete(path);
-            if (!reclaimer.test(file)) {
+            if (!DiskFileHandle.tryLock(file, false) || !reclaimer.test(file)) {
                 file.close();
             }
         } catch (IOException e) {

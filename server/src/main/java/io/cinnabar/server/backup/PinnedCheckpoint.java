@@ -1,0 +1,66 @@
+package io.cinnabar.server.backup;
+
+import io.cinnabar.storage.checkpoint.Checkpoint;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.checkpoint.StoreSettings;
+import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.storage.file.DiskFileSystem;
+import io.cinnabar.storage.file.PinnedFileSystem;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+
+/**
+ * The stored checkpoint of a replica that may be running. Its files never change, so holding them open keeps them for
+ * as long as a backup takes, at no cost to the replica's memory or latency.
+ */
+final class PinnedCheckpoint implements AutoCloseable {
+    private static final int MAX_ATTEMPT_COUNT = 3;
+
+    private final PinnedFileSystem files;
+    private final CheckpointStore store;
+    private final Checkpoint checkpoint;
+
+    PinnedCheckpoint(Path dataDirectory) throws IOException {
+        files = new PinnedFileSystem(dataDirectory);
+        try {
+            store = openStore(dataDirectory);
+        } catch (IOException | RuntimeException e) {
+            files.close();
+            throw e;
+        }
+        checkpoint = store.acquire();
+    }
+
+    Checkpoint getCheckpoint() {
+        return checkpoint;
+    }
+
+    @Override
+    public void close() {
+        checkpoint.close();
+        store.close();
+        files.close();
+    }
+
+    /** An attempt fails if a newer checkpoint replaces a file of the pinned manifest before that file is pinned. */
+    private CheckpointStore openStore(Path dataDirectory) throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            if (!files.tryPinFile(CheckpointStore.MANIFEST_NAME)) {
+                throw new NoSuchFileException(dataDirectory.toString(), null, "the data directory has no checkpoint");
+            }
+            new DiskFileSystem(dataDirectory)
+                    .listFiles().stream().filter(CheckpointStore::isDataFile).forEach(files::tryPinFile);
+            CheckpointStore pinnedStore = CheckpointStore.open(files, StoreSettings.DEFAULT, Runnable::run);
+            DamagedFileException damage = pinnedStore.getDamage();
+            if (damage == null) {
+                return pinnedStore;
+            }
+            pinnedStore.close();
+            files.close();
+            if (attempt == MAX_ATTEMPT_COUNT) {
+                throw damage;
+            }
+        }
+    }
+}

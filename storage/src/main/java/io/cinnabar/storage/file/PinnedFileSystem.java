@@ -1,0 +1,114 @@
+package io.cinnabar.storage.file;
+
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/**
+ * A read-only view of chosen files in a directory that another process uses. Each stays readable after that process has
+ * deleted it: an open descriptor keeps its blocks, and a shared lock keeps {@link DiskFileSystem#deleteUnused} from
+ * truncating it. Nothing is written to the directory, so any user who can read the files can do this without a trace.
+ */
+public final class PinnedFileSystem implements FileSystem, AutoCloseable {
+    private final Path directory;
+    private final Map<String, DiskFileHandle> handles = new ConcurrentSkipListMap<>();
+
+    public PinnedFileSystem(Path directory) {
+        this.directory = directory.toAbsolutePath().normalize();
+    }
+
+    /** Adds the file to this view, unless it has been deleted, and returns whether it was added. */
+    public boolean tryPinFile(String name) {
+        Path path = directory.resolve(name);
+        DiskFileHandle handle;
+        try {
+            handle = new DiskFileHandle(path, DiskFileHandle.Mode.READ_ONLY);
+        } catch (StorageException e) {
+            if (e.getCause() instanceof NoSuchFileException) {
+                return false;
+            }
+            throw e;
+        }
+        handles.put(name, handle);
+        // A file loses its name before it is truncated, so one that has its name under the lock is whole.
+        if (!handle.tryLockShared() || !Files.exists(path)) {
+            delete(name);
+        }
+        return exists(name);
+    }
+
+    @Override
+    public String getDirectoryPath() {
+        return directory.toString();
+    }
+
+    /** Returns the file's only handle, so closing it ends the pin. */
+    @Override
+    public FileHandle open(String name) {
+        FileHandle handle = handles.get(name);
+        if (handle == null) {
+            throw new StorageException("file=%s is missing".formatted(getPath(name)));
+        }
+        return handle;
+    }
+
+    @Override
+    public boolean exists(String name) {
+        return handles.containsKey(name);
+    }
+
+    @Override
+    public List<String> listFiles() {
+        return List.copyOf(handles.keySet());
+    }
+
+    /** Removes the file from this view only. */
+    @Override
+    public void delete(String name) {
+        FileHandle handle = handles.remove(name);
+        if (handle != null) {
+            handle.close();
+        }
+    }
+
+    @Override
+    public void syncDirectory() {}
+
+    @Override
+    public long getFreeBytes() {
+        return 0;
+    }
+
+    @Override
+    public FileHandle create(String name) {
+        throw createUnsupportedError("create", name);
+    }
+
+    @Override
+    public void rename(String sourceName, String targetName) {
+        throw createUnsupportedError("rename", sourceName);
+    }
+
+    @Override
+    public FileIdentity getIdentity(String name) {
+        throw createUnsupportedError("stat", name);
+    }
+
+    @Override
+    public DirectoryLock lock(String name) {
+        throw createUnsupportedError("lock", name);
+    }
+
+    @Override
+    public void close() {
+        listFiles().forEach(this::delete);
+    }
+
+    private StorageException createUnsupportedError(String operation, String name) {
+        return new StorageException(
+                "%s of file=%s is not possible in a read-only view".formatted(operation, getPath(name)));
+    }
+}
