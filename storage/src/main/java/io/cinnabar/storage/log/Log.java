@@ -2,6 +2,7 @@ package io.cinnabar.storage.log;
 
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.SkipPoint;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.FileSystem;
 import java.util.List;
@@ -33,14 +34,14 @@ public final class Log implements AutoCloseable {
     /** Creates an empty log. Without it, {@link #open} reports the log as missing. */
     public static void format(FileSystem fileSystem) {
         try (LogFile file = NewLogFile.createSmallest(fileSystem, 1)) {
-            file.begin(1, 0, LogFileHeader.ORIGIN_TERM, 0);
+            file.begin(1, 0, LogFileHeader.ORIGIN_TERM, 0, SkipPoint.NONE);
         }
         NewLogFile.createSmallest(fileSystem, 2).close();
     }
 
     /**
      * Finds the end of the log without modifying any file. A log that does not contain the checkpoint's index and term
-     * is reset to the checkpoint.
+     * is reset to the checkpoint, unless it has a gap that ends above the checkpoint.
      */
     public static OpenedLog open(FileSystem fileSystem, LogSettings settings, LogPoint checkpoint) {
         return new LogLoader(fileSystem, settings, checkpoint).load();
@@ -62,7 +63,7 @@ public final class Log implements AutoCloseable {
      * Queues consecutive entries. If the first is at or below the last index, the conflicting suffix is removed first,
      * and a crash may keep only the removal. The caller bounds the unsynced bytes.
      *
-     * @param sequence increases with every append and reset
+     * @param sequence increases with every append, reset and skip
      * @param commitIndex the commit index that is valid for the log including {@code entries}
      */
     public void append(long sequence, List<LogEntry> entries, long commitIndex) {
@@ -72,7 +73,25 @@ public final class Log implements AutoCloseable {
 
     /** Queues the removal of all entries. The log continues after {@code index}, which a durable checkpoint holds. */
     public void reset(long sequence, long index, long term) {
-        queue.reset(sequence, index, term);
+        queue.reset(sequence, index, term, SkipPoint.NONE);
+        writer.schedule();
+    }
+
+    /**
+     * Queues the removal of all entries. The log continues after {@code point}, which no local checkpoint holds, so
+     * there is a gap between the two. One sector write both removes the entries and marks the gap.
+     */
+    public void skip(long sequence, SkipPoint point) {
+        queue.reset(sequence, point.index(), point.term(), point);
+        writer.schedule();
+    }
+
+    /**
+     * Queues the removal of the gap marker, after a durable checkpoint has reached the gap's end. From then on, {@link
+     * #open} reports the loss of that checkpoint as damage.
+     */
+    public void closeGap() {
+        queue.closeGap();
         writer.schedule();
     }
 

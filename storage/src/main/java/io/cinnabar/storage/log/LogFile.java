@@ -1,5 +1,6 @@
 package io.cinnabar.storage.log;
 
+import io.cinnabar.storage.SkipPoint;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.FileHandle;
 import io.cinnabar.storage.file.FileSystem;
@@ -143,9 +144,13 @@ final class LogFile implements AutoCloseable {
     }
 
     /** Durably turns a spare file into the last file of the log. */
-    void begin(long firstIndex, long commitIndex, long resetTerm, int previousEndSector) {
-        writeHeader(new LogFileHeader(firstIndex, commitIndex, resetTerm, previousEndSector, sectorCount));
+    void begin(long firstIndex, long commitIndex, long resetTerm, int previousEndSector, SkipPoint gapEnd) {
+        writeHeader(new LogFileHeader(firstIndex, commitIndex, resetTerm, previousEndSector, sectorCount, gapEnd));
         lastIndex = firstIndex - 1;
+    }
+
+    void eraseGapMarker() {
+        writeHeader(getHeader().withoutGap());
     }
 
     /** Reads the blocks that hold the range into the calling thread's window. */

@@ -3,6 +3,7 @@ package io.cinnabar.storage.log;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.SkipPoint;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.log.WriteQueue.BeginFile;
@@ -55,7 +56,7 @@ final class LogLoader {
         }
     }
 
-    /** Opens the files from the newest back to a reset, a gap or damage, and returns the used ones, oldest first. */
+    /** Opens the files from the newest back to a reset, a missing file or damage, and returns the used ones, oldest first. */
     private List<LogFile> openFiles() {
         List<Integer> numbers = LogFile.listNumbers(fileSystem);
         nextFileNumber = numbers.isEmpty() ? 1 : numbers.getLast() + 1;
@@ -120,17 +121,20 @@ final class LogLoader {
         }
 
         LogFileHeader oldestHeader = usedFiles.getFirst().getHeader();
-        if (files.getFirstIndex() - (oldestHeader.isReset() ? 1 : 0) > checkpoint.index()) {
+        LogFileHeader newestHeader = usedFiles.getLast().getHeader();
+        SkipPoint gapEnd = newestHeader.gapEnd().index() > checkpoint.index() ? newestHeader.gapEnd() : SkipPoint.NONE;
+        long startIndex = Math.max(checkpoint.index(), gapEnd.index());
+        if (files.getFirstIndex() - (oldestHeader.isReset() ? 1 : 0) > startIndex) {
             recordDamage("the log starts at index=%d, after the checkpoint at index=%d: %s"
                     .formatted(files.getFirstIndex(), checkpoint.index(), missingFilesReason));
             return resetToCheckpoint();
         }
 
         // The entries up to the recorded commit index match the checkpoint; above it, its term has to be compared.
-        long commitIndex = Math.max(scan.commitIndex(), checkpoint.index());
+        long commitIndex = Math.max(scan.commitIndex(), startIndex);
         List<LogEntry> entries = readEntries(Math.max(commitIndex, files.getFirstIndex()), scan.lastIndex());
         long term = oldestHeader.resetTerm();
-        long logTime = checkpoint.logTime();
+        long logTime = startIndex > checkpoint.index() ? gapEnd.logTime() : checkpoint.logTime();
         if (commitIndex >= files.getFirstIndex()) {
             if (entries.isEmpty()) {
                 return resetToCheckpoint();
@@ -146,9 +150,13 @@ final class LogLoader {
         if (damage != null) {
             long firstRemovedIndex = commitIndex + entries.size() + 1;
             usedFiles.forEach(file -> file.removeEntriesFrom(firstRemovedIndex));
-            repair = new BeginFile(WriteQueue.NO_SEQUENCE, firstRemovedIndex, LogFileHeader.NO_RESET);
+            repair = BeginFile.continueAt(firstRemovedIndex);
         }
-        return createLog(commitIndex, term, logTime, entries, repair);
+        OpenedLog opened = createLog(commitIndex, term, logTime, entries, gapEnd, repair);
+        if (newestHeader.hasGap() && startIndex == checkpoint.index()) {
+            opened.log().closeGap(); // A crash came between the checkpoint and the removal of the marker.
+        }
+        return opened;
     }
 
     /** Returns the intact prefix of the inclusive range. */
@@ -178,18 +186,24 @@ final class LogLoader {
             file.close();
             obsoleteNames.add(LogFile.getName(file.getNumber()));
         }
-        BeginFile reset = new BeginFile(WriteQueue.NO_SEQUENCE, checkpoint.index() + 1, checkpoint.term());
-        return createLog(checkpoint.index(), checkpoint.term(), checkpoint.logTime(), List.of(), reset);
+        BeginFile reset =
+                new BeginFile(WriteQueue.NO_SEQUENCE, checkpoint.index() + 1, checkpoint.term(), SkipPoint.NONE);
+        return createLog(checkpoint.index(), checkpoint.term(), checkpoint.logTime(), List.of(), SkipPoint.NONE, reset);
     }
 
     private OpenedLog createLog(
-            long commitIndex, long term, long logTime, List<LogEntry> tail, @Nullable BeginFile repair) {
+            long commitIndex,
+            long term,
+            long logTime,
+            List<LogEntry> tail,
+            SkipPoint gapEnd,
+            @Nullable BeginFile repair) {
         files.setLastReadableIndex(commitIndex);
         WriteQueue queue = new WriteQueue(files, commitIndex + tail.size(), commitIndex, repair);
         SpareFileProvider spareFileProvider = new SpareFileProvider(fileSystem, files, nextFileNumber, obsoleteNames);
         LogWriter writer = new LogWriter(settings, files, queue, spareFileProvider, tornEndSector);
         Log log = new Log(files, reader, queue, writer, spareFileProvider);
-        return new OpenedLog(log, files.getFirstIndex(), commitIndex, term, logTime, List.copyOf(tail), damage);
+        return new OpenedLog(log, files.getFirstIndex(), commitIndex, term, logTime, List.copyOf(tail), gapEnd, damage);
     }
 
     private void recordDamage(@Nullable String description) {

@@ -8,6 +8,7 @@ import io.cinnabar.protocol.Bytes;
 import io.cinnabar.storage.log.WriteQueue.AppendEntry;
 import io.cinnabar.storage.log.WriteQueue.Barrier;
 import io.cinnabar.storage.log.WriteQueue.BeginFile;
+import io.cinnabar.storage.log.WriteQueue.CloseGap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -62,8 +63,12 @@ final class LogWriter {
         int completedCount = switch (queue.peek()) {
             case null -> 0;
             case Barrier _ -> 1;
+            case CloseGap _ -> {
+                getLastFile().eraseGapMarker();
+                yield 1;
+            }
             case BeginFile begin -> {
-                if (tryBeginFile(begin.firstIndex(), begin.resetTerm())) {
+                if (tryBeginFile(begin)) {
                     yield 1;
                 }
                 spareFileProvider.scheduleUnpaced();
@@ -90,14 +95,19 @@ final class LogWriter {
         }
     }
 
-    private boolean tryBeginFile(long firstIndex, long resetTerm) {
+    private boolean tryBeginFile(BeginFile begin) {
         LogFile file = files.getNextSpareFile();
         if (file == null) {
             return false;
         }
         LogFile previousFile = files.getLastUsedFile();
-        long commitIndex = resetTerm == LogFileHeader.NO_RESET ? files.getLastReadableIndex() : firstIndex - 1;
-        file.begin(firstIndex, commitIndex, resetTerm, previousFile == null ? 0 : previousFile.getEndSector());
+        boolean isReset = begin.resetTerm() != LogFileHeader.NO_RESET;
+        file.begin(
+                begin.firstIndex(),
+                isReset ? begin.firstIndex() - 1 : files.getLastReadableIndex(),
+                begin.resetTerm(),
+                previousFile == null ? 0 : previousFile.getEndSector(),
+                isReset ? begin.gapEnd() : getLastFile().getHeader().gapEnd());
         files.addUsedFile(file);
         // While files still grow, the next spare is larger than the file that has to last until it is ready.
         if (Sectors.toBytes(file.getSectorCount()) > files.getNewFileBytes() / 2) {
@@ -116,7 +126,7 @@ final class LogWriter {
         boolean hasEntries = file.getEndSector() > LogFile.FIRST_DATA_SECTOR;
         boolean isReplacementDue = file.isDamaged() || files.isExpired(file);
         if (hasEntries && (isReplacementDue || file.getEndSector() + requiredSectors > limitSector)) {
-            if (tryBeginFile(first.entry().index(), LogFileHeader.NO_RESET)) {
+            if (tryBeginFile(BeginFile.continueAt(first.entry().index()))) {
                 return appendEntries(first);
             }
             // Extending the file is slower than overwriting a spare, but faster than waiting for one.

@@ -61,7 +61,7 @@ record TailScan(
         return writeStart;
     }
 
-    /** Examines all that a torn write can reach. A sector of a later write there proves that the gap was synced. */
+    /** Examines all that a torn write can reach. A sector of a later write there proves that the sectors before it were synced. */
     private static int findTornEndSector(LogFile file, int endSector, int syncedEndSector) {
         int limitSector = Math.min(file.getSectorCount(), endSector + Sectors.MAX_PER_WRITE + 1);
         Sectors sectors = file.read(endSector, limitSector);

@@ -1,6 +1,7 @@
 package io.cinnabar.storage.log;
 
 import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.SkipPoint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -19,7 +20,14 @@ final class WriteQueue {
     record AppendEntry(long sequence, LogEntry entry, long commitIndex) implements Operation {}
 
     /** A truncation or reset. Both begin a new file, so the entries of a file are never overwritten. */
-    record BeginFile(long sequence, long firstIndex, long resetTerm) implements Operation {}
+    record BeginFile(long sequence, long firstIndex, long resetTerm, SkipPoint gapEnd) implements Operation {
+        /** Returns the operation that keeps the entries below {@code firstIndex}, and any gap before them. */
+        static BeginFile continueAt(long firstIndex) {
+            return new BeginFile(NO_SEQUENCE, firstIndex, LogFileHeader.NO_RESET, SkipPoint.NONE);
+        }
+    }
+
+    record CloseGap(long sequence) implements Operation {}
 
     /** An append without entries, which is durable when its predecessors are. */
     record Barrier(long sequence) implements Operation {}
@@ -47,7 +55,7 @@ final class WriteQueue {
             operations.add(new Barrier(sequence));
         } else {
             if (entries.getFirst().index() <= lastIndex) {
-                operations.add(new BeginFile(NO_SEQUENCE, entries.getFirst().index(), LogFileHeader.NO_RESET));
+                operations.add(BeginFile.continueAt(entries.getFirst().index()));
             }
             lastIndex = entries.getLast().index();
         }
@@ -62,15 +70,19 @@ final class WriteQueue {
         queuedBytes = byteCount;
     }
 
-    synchronized void reset(long sequence, long index, long term) {
+    synchronized void reset(long sequence, long index, long term, SkipPoint gapEnd) {
         if (index < 0 || term < 0) {
             throw new IllegalArgumentException("index=%d or term=%d is negative".formatted(index, term));
         }
         advanceSequence(sequence);
-        operations.add(new BeginFile(sequence, index + 1, term));
+        operations.add(new BeginFile(sequence, index + 1, term, gapEnd));
         files.limitCheckpointIndex(index);
         lastIndex = index;
         commitIndex = index;
+    }
+
+    synchronized void closeGap() {
+        operations.add(new CloseGap(NO_SEQUENCE));
     }
 
     synchronized void advanceCommitIndex(long newCommitIndex) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.SkipPoint;
 import io.cinnabar.storage.file.SimulatedCrashException;
 import io.cinnabar.storage.file.StorageException;
 import java.util.ArrayList;
@@ -80,7 +81,7 @@ class LogCrashTests {
         });
     }
 
-    /** The entries above {@code base}. */
+    /** The entries above {@code base}, which is above the checkpoint while there is a gap. */
     private record State(LogPoint base, List<LogEntry> entries) {
         long getLastIndex() {
             return base.index() + entries.size();
@@ -107,6 +108,9 @@ class LogCrashTests {
         }
 
         State moveBase(LogPoint point) {
+            if (point.index() < base.index()) {
+                return this;
+            }
             boolean isContained = point.index() <= getLastIndex() && getTerm(point.index()) == point.term();
             return new State(point, isContained ? getEntriesAbove(point.index()) : List.of());
         }
@@ -121,6 +125,7 @@ class LogCrashTests {
         private final Map<Long, LogEntry> committedEntries = new HashMap<>();
         private final List<State> states = new ArrayList<>(List.of(new State(LogPoint.ORIGIN, List.of())));
         private LogPoint checkpoint = LogPoint.ORIGIN;
+        private SkipPoint gapEnd = SkipPoint.NONE;
         private long term = 1;
         private long commitIndex;
 
@@ -155,14 +160,17 @@ class LogCrashTests {
         private void openAndVerify() {
             OpenedLog opened = fixture.open(checkpoint);
             assertThat(opened.damage()).as("seed=%d", seed).isNull();
-            State actual = new State(checkpoint, fixture.readAbove(checkpoint.index(), opened));
+            gapEnd = opened.gapEnd();
+            LogPoint base = gapEnd.index() > 0 ? createPoint(gapEnd.index(), gapEnd.term()) : checkpoint;
+            State actual = new State(base, fixture.readAbove(base.index(), opened));
             List<String> actualEntries = describe(actual.entries());
             assertThat(states.subList(stateIndexesBySequence.getOrDefault(fixture.syncedSequence, 0), states.size()))
                     .as("seed=%d", seed)
-                    .map(state -> state.moveBase(checkpoint).entries())
-                    .anyMatch(entries -> entries.size() == actualEntries.size()
-                            && describe(entries).equals(actualEntries));
-            assertThat(opened.committedIndex()).isBetween(checkpoint.index(), commitIndex);
+                    .map(state -> state.moveBase(checkpoint))
+                    .anyMatch(state -> state.base().equals(base)
+                            && state.entries().size() == actualEntries.size()
+                            && describe(state.entries()).equals(actualEntries));
+            assertThat(opened.committedIndex()).isBetween(base.index(), commitIndex);
             assertThat(opened.committedTerm()).isEqualTo(actual.getTerm(opened.committedIndex()));
             assertThat(opened.committedLogTime()).isEqualTo(LogFixture.getLogTime(opened.committedIndex()));
             states.clear();
@@ -198,17 +206,32 @@ class LogCrashTests {
                 states.add(new State(checkpoint, List.of()));
                 stateIndexesBySequence.put(++fixture.lastSequence, states.size() - 1);
                 fixture.log.reset(fixture.lastSequence, checkpoint.index(), checkpoint.term());
+                gapEnd = SkipPoint.NONE;
             } else if (choice < 39) {
                 checkpoint = createPoint(commitIndex, states.getLast().getTerm(commitIndex));
                 fixture.log.discardBefore(commitIndex, random.nextBoolean() ? Long.MAX_VALUE : 1);
+                if (gapEnd.index() > 0) {
+                    gapEnd = SkipPoint.NONE;
+                    fixture.log.closeGap();
+                }
             } else if (choice < 44) {
                 advanceCommitIndex();
                 fixture.log.advanceCommitIndex(commitIndex);
             } else if (choice < 50) {
                 verifyRandomRead();
+            } else if (choice < 52) {
+                skipEntries();
             } else {
                 fixture.runTask();
             }
+        }
+
+        private void skipEntries() {
+            commitIndex += 1 + random.nextInt(20);
+            gapEnd = new SkipPoint(commitIndex, ++term, LogFixture.getLogTime(commitIndex));
+            states.add(new State(createPoint(commitIndex, term), List.of()));
+            stateIndexesBySequence.put(++fixture.lastSequence, states.size() - 1);
+            fixture.log.skip(fixture.lastSequence, gapEnd);
         }
 
         private void appendEntries(long firstIndex) {

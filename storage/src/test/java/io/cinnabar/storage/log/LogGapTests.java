@@ -1,0 +1,107 @@
+package io.cinnabar.storage.log;
+
+import static io.cinnabar.storage.log.LogFixture.createEntries;
+import static io.cinnabar.storage.log.LogFixture.createPoint;
+import static io.cinnabar.storage.log.LogFixture.describe;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.SkipPoint;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A log that has skipped from a checkpoint at index 5 to index 100. {@link LogCrashTests} covers power loss. */
+class LogGapTests {
+    private static final LogPoint OLD_CHECKPOINT = createPoint(5, 1);
+    private static final SkipPoint GAP_END = new SkipPoint(100, 2, LogFixture.getLogTime(100));
+
+    private final LogFixture fixture = new LogFixture(1, new LogSettings(16384, 16384, 32768));
+
+    @BeforeEach
+    void skipEntries() {
+        fixture.openAndStart(LogPoint.ORIGIN);
+        fixture.appendEach(createEntries(1, 10, 1, 100));
+        fixture.log.skip(++fixture.lastSequence, GAP_END);
+        fixture.runTasks();
+    }
+
+    @Test
+    void reopenContinuesAfterTheGap() {
+        OpenedLog opened = reopen(OLD_CHECKPOINT);
+
+        assertThat(opened.damage()).isNull();
+        assertThat(opened.gapEnd()).isEqualTo(GAP_END);
+        assertThat(new SkipPoint(opened.committedIndex(), opened.committedTerm(), opened.committedLogTime()))
+                .isEqualTo(GAP_END);
+        assertThat(fixture.readFrom(6)).isEmpty();
+    }
+
+    @Test
+    void keepsEveryEntryAfterTheGapBeyondTheRetention() {
+        List<LogEntry> entries = createEntries(101, 200, 2, 3000);
+        fixture.appendEach(entries);
+        fixture.log.discardBefore(OLD_CHECKPOINT.index(), Long.MAX_VALUE);
+        fixture.runTasks();
+
+        assertThat(reopen(OLD_CHECKPOINT).gapEnd()).isEqualTo(GAP_END);
+        assertThat(describe(fixture.readFrom(101))).isEqualTo(describe(entries));
+    }
+
+    @Test
+    void onlyACheckpointAtOrAboveItsEndClosesTheGap() {
+        List<LogEntry> entries = createEntries(101, 103, 2, 100);
+        fixture.appendEach(entries);
+
+        assertThat(reopen(createPoint(99, 2)).gapEnd()).isEqualTo(GAP_END);
+        assertThat(reopen(createPoint(100, 2)).gapEnd()).isEqualTo(SkipPoint.NONE);
+        assertThat(describe(fixture.readFrom(101))).isEqualTo(describe(entries));
+    }
+
+    @Test
+    void lossOfTheCheckpointThatClosedTheGapIsDamage() {
+        fixture.log.closeGap();
+        fixture.runTasks();
+
+        assertThat(reopen(OLD_CHECKPOINT).damage()).contains("the log starts at index=101");
+    }
+
+    @Test
+    void reopenRemovesAMarkerThatTheCheckpointHasReached() {
+        reopen(createPoint(100, 2));
+
+        assertThat(reopen(OLD_CHECKPOINT).damage()).contains("the log starts at index=101");
+    }
+
+    @Test
+    void lossOfTheFirstFileAfterTheGapIsDamage() {
+        String firstName = fixture.getLastUsedFileName();
+        fixture.appendEach(createEntries(101, 120, 2, 3000));
+        fixture.fileSystem.delete(firstName);
+        fixture.fileSystem.syncDirectory();
+
+        OpenedLog opened = reopen(OLD_CHECKPOINT);
+
+        assertThat(opened.damage()).contains("the log starts at index=104");
+        assertThat(opened.gapEnd()).isEqualTo(SkipPoint.NONE);
+        assertThat(opened.getLastIndex()).isEqualTo(OLD_CHECKPOINT.index());
+    }
+
+    @Test
+    void headerWithoutAGapKeepsTheFormatOfVersion1() {
+        LogFileHeader header = new LogFileHeader(7, 6, 2, 9, 32, SkipPoint.NONE);
+        byte[] version1 = HexFormat.of()
+                .parseHex(
+                        "01000000" + "0700000000000000" + "0600000000000000" + "0200000000000000" + "0900000020000000");
+
+        assertThat(header.encode()).isEqualTo(version1);
+        assertThat(LogFileHeader.decode(version1, "log")).isEqualTo(header);
+    }
+
+    private OpenedLog reopen(LogPoint checkpoint) {
+        fixture.fileSystem.losePower();
+        return fixture.openAndStart(checkpoint);
+    }
+}
