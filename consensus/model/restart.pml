@@ -1,21 +1,23 @@
 /*
  * Raft's election and commit rules with the restart rules of docs/consensus.md. Run it with ./check.
  *
- * Checked: a term has at most one leader, and a leader holds every entry committed in an earlier term.
+ * Checked: a term has at most one leader, and a leader holds every entry committed in an earlier term. gaps.pml adds the
+ * skip point, snapshots and pulled entries, and reads.pml adds the read index, each with its own checks.
  *
  * Abstractions, each of which only adds behaviour:
  *  - A request and its response are one step, and a requester keeps responses however old they get. This covers
  *    delayed votes and acknowledgements, also of earlier incarnations. A partition is a step that is not taken.
  *  - Every pre-vote succeeds, and no timeout has a length.
  *  - The rollback counter is a choice: a peer may expose a rollback at any time, or never.
- * Not modelled: unsynced writes, the transfer of only a part of the leader's log, snapshots, reads, and liveness.
+ *  - The leader's in-memory tail reaches every follower that holds the log through the leader's gap.
+ * Not modelled: unsynced metadata (no message or log write precedes its sync), and torn writes.
  */
 
 #ifndef N
 #define N 3 /* replicas: 3 or 5 */
 #endif
 #ifndef MAX_TERM
-#define MAX_TERM 3
+#define MAX_TERM 3 /* 2 to 4 */
 #endif
 #ifndef ELECTIONS
 #define ELECTIONS 2
@@ -32,6 +34,21 @@
 #endif
 #ifndef APPENDS
 #define APPENDS 2 /* entries beside the first of each term */
+#endif
+#ifndef SKIPS
+#define SKIPS 0
+#endif
+#ifndef FETCHES
+#define FETCHES 0 /* snapshots and pulls of committed entries */
+#endif
+#ifndef READS
+#define READS 0 /* 0 or 1 */
+#endif
+#ifndef UNSYNCED
+#define UNSYNCED 0 /* 1: a log write and its sync are two steps */
+#endif
+#ifndef PARTIAL
+#define PARTIAL 0 /* 1: a leader may send the entries of earlier terms without its own */
 #endif
 
 #define QUORUM (N / 2 + 1)
@@ -56,9 +73,11 @@ mtype = { FOLLOWER, CANDIDATE, LEADER, PROBING, STALE, COPY, UNCONFIRMED, UNCONF
 /* On disk. */
 byte term[N] = 1;
 byte votedFor[N] = NOBODY;
-short log[N] = 1;
+short syncedLog[N] = 1, syncedGap[N];
 
 /* In memory; STALE and COPY also survive a restart. */
+short log[N] = 1;
+short gap[N]; /* the prefix of the log that the replica has skipped and does not store, or 0 */
 mtype role[N] = FOLLOWER;
 mtype state[N] = CONFIRMED;
 byte probeAnswers[N];
@@ -70,6 +89,8 @@ bool isOpposed[N], hasChangedEpoch[N];
 
 /* A leader's acknowledgements: the entries of term t that replica p holds are at [t * N + p]. */
 byte acknowledged[(MAX_TERM + 1) * N];
+short gapFreeLog[(MAX_TERM + 1) * N]; /* what p has acknowledged without a gap */
+short skipPoint[MAX_TERM + 1];        /* the log through the highest skip point of each term */
 
 /* History and bounds, which no rule reads. */
 short electedLog[MAX_TERM + 1], committedLog[MAX_TERM + 1];
@@ -78,8 +99,25 @@ byte rolledBack; /* those among them that cannot tell */
 byte intactProbeAnswers[N], intactVoteAnswers[N];
 bool hasRolledBackVote[N];
 byte usedCount = 1;
-byte electionCount, diskFaultCount, crashCount, appendCount;
-hidden int i, entries, holders;
+byte electionCount, diskFaultCount, crashCount, appendCount, skipCount, fetchCount;
+hidden int i, entries, holders, sentLog;
+
+/* What p may acknowledge. The intersection of two logs is their common prefix. */
+#ifdef ACKNOWLEDGE_BEFORE_MARKER
+#define MATCH(p) (gap[p] == syncedGap[p] -> log[p] & syncedLog[p] : log[p])
+#else
+#define MATCH(p) (gap[p] == syncedGap[p] -> log[p] & syncedLog[p] : 0)
+#endif
+
+inline syncLog(p) {
+    syncedLog[p] = log[p]; syncedGap[p] = gap[p]
+}
+
+#if UNSYNCED
+#define WRITE_LOG(p, newLog) log[p] = newLog
+#else
+#define WRITE_LOG(p, newLog) log[p] = newLog; syncLog(p)
+#endif
 
 #ifdef STALE_REPLICA_VOTES
 #define IS_VOTING(p) (state[p] != PROBING)
@@ -106,7 +144,7 @@ inline use(p) {
 
 inline leaveRole(p) {
     if
-    :: role[p] == LEADER -> for (i : 0 .. N - 1) { acknowledged[term[p] * N + i] = 0 }
+    :: role[p] == LEADER -> for (i : 0 .. N - 1) { acknowledged[term[p] * N + i] = 0; gapFreeLog[term[p] * N + i] = 0 }
     :: else
     fi;
     role[p] = FOLLOWER;
@@ -199,15 +237,26 @@ inline requestVote(c, p) {
     || (COUNT(votes[c] & ~copyVotes[c]) >= QUORUM \
         && MAY_END_GRACE(answered[c], hasRolledBackVote[c], intactVoteAnswers[c]))))
 #define IS_ELECTED(c) (role[c] == CANDIDATE && (COUNT(confirmedVotes[c]) >= QUORUM || IS_UNOPPOSED(c)))
+#if defined(LEADER_CONFIRMED_WITH_GAP)
+#define HOLDS_ELECTED_LOG(l) CONTAINS(MATCH(l), electedLog[term[l]] & ~FIRST_ENTRY(term[l]))
+#elif defined(LEADER_CONFIRMED_BEFORE_SYNC)
+#define HOLDS_ELECTED_LOG(l) (gap[l] == 0)
+#else
+#define HOLDS_ELECTED_LOG(l) (gap[l] == 0 && CONTAINS(MATCH(l), electedLog[term[l]] & ~FIRST_ENTRY(term[l])))
+#endif
+#define MAY_CONFIRM_LEADER(l) (role[l] == LEADER && state[l] != CONFIRMED && HOLDS_ELECTED_LOG(l))
 inline becomeLeader(c) {
     printf("%d becomes the leader\n", c);
     assert(electedLog[term[c]] == 0);
     for (i : 1 .. term[c] - 1) { assert(CONTAINS(log[c], committedLog[i])) }
     leaveRole(c);
-    confirm(c);
     role[c] = LEADER;
-    log[c] = log[c] | FIRST_ENTRY(term[c]);
-    electedLog[term[c]] = log[c]
+    WRITE_LOG(c, log[c] | FIRST_ENTRY(term[c]));
+    electedLog[term[c]] = log[c];
+    if
+    :: MAY_CONFIRM_LEADER(c) -> confirm(c)
+    :: else
+    fi
 }
 
 /* Replication. */
@@ -216,12 +265,44 @@ inline becomeLeader(c) {
 inline append(l) {
     printf("%d appends\n", l);
     appendCount++;
-    log[l] = log[l] | (ENTRIES_OF(log[l], term[l]) + 1) * FIRST_ENTRY(term[l])
+    WRITE_LOG(l, log[l] | (ENTRIES_OF(log[l], term[l]) + 1) * FIRST_ENTRY(term[l]))
+}
+
+#ifdef GAPS_ATTEST
+#define MAY_ATTEST(p) true
+#else
+#define MAY_ATTEST(p) (gap[p] == 0)
+#endif
+#ifdef LEADER_WITH_GAP_ATTESTS
+#define OWN_GAP_FREE_LOG(l) MATCH(l)
+#else
+#define OWN_GAP_FREE_LOG(l) (MAY_ATTEST(l) -> MATCH(l) : 0)
+#endif
+#ifdef SKIP_POINT_NOT_COMMITTED
+#define MAY_BE_SKIP_POINT(l, entry) true
+#else
+#define MAY_BE_SKIP_POINT(l, entry) (BIT(entry) >= FIRST_ENTRY(term[l]))
+#endif
+#define HIGHEST_SKIP_POINT (skipPoint[1] | skipPoint[2] | skipPoint[MAX_TERM - 1] | skipPoint[MAX_TERM])
+#define PREFIX(log, entry) ((log) & (BIT((entry) + 1) - 1))
+
+/* Followers commit through a skip point, so it enters the committed log whether or not the commit rule agrees. */
+inline advanceSkipPoint(l) {
+    for (entries : 1 .. term[l] * TERM_BITS - 1) {
+        holders = HAS(OWN_GAP_FREE_LOG(l), entries);
+        for (i : 0 .. N - 1) { holders = holders + HAS(gapFreeLog[term[l] * N + i], entries) }
+        if
+        :: holders >= QUORUM && MAY_BE_SKIP_POINT(l, entries) ->
+            skipPoint[term[l]] = skipPoint[term[l]] | PREFIX(log[l], entries);
+            committedLog[term[l]] = committedLog[term[l]] | skipPoint[term[l]]
+        :: else
+        fi
+    }
 }
 
 inline commit(l) {
     for (entries : 1 .. ENTRIES_OF(log[l], term[l])) {
-        holders = 1;
+        holders = (ENTRIES_OF(MATCH(l), term[l]) >= entries -> 1 : 0);
         for (i : 0 .. N - 1) { holders = holders + (acknowledged[term[l] * N + i] >= entries -> 1 : 0) }
         if
         :: holders >= QUORUM ->
@@ -229,17 +310,37 @@ inline commit(l) {
         :: else
         fi
     }
+#if SKIPS
+    advanceSkipPoint(l);
+#endif
     for (i : term[l] + 1 .. MAX_TERM) { assert(electedLog[i] == 0 || CONTAINS(electedLog[i], committedLog[term[l]])) }
 }
 
-#define MAY_REPLICATE(l, p) (role[l] == LEADER && term[p] <= term[l])
+#define MAY_REPLICATE(l, p) (role[l] == LEADER && term[p] <= term[l] && CONTAINS(log[p], gap[l]))
 inline replicate(l, p) {
-    printf("%d replicates to %d\n", l, p);
+    printf("%d replicates log=%d to %d\n", l, sentLog, p);
     observeTerm(p, term[l]);
     leaveRole(p);
-    log[p] = log[l];
+    assert(CONTAINS(log[l], gap[p]));
+    WRITE_LOG(p, (CONTAINS(log[p], sentLog) -> log[p] : sentLog));
     if
-    :: IS_VOTING(p) -> acknowledged[term[l] * N + p] = ENTRIES_OF(log[l], term[l]); commit(l)
+    :: IS_VOTING(p) ->
+        acknowledged[term[l] * N + p] = acknowledged[term[l] * N + p] | ENTRIES_OF(MATCH(p) & sentLog, term[l]);
+        if
+        :: SKIPS && MAY_ATTEST(p) -> gapFreeLog[term[l] * N + p] = gapFreeLog[term[l] * N + p] | (MATCH(p) & sentLog)
+        :: else
+        fi;
+        commit(l)
+    :: else
+    fi
+}
+
+#define IS_UNSYNCED(p) (log[p] != syncedLog[p] || gap[p] != syncedGap[p])
+inline completeSync(p) {
+    printf("%d syncs its log\n", p);
+    syncLog(p);
+    if
+    :: role[p] == LEADER -> commit(p)
     :: else
     fi
 }
@@ -267,8 +368,13 @@ inline join(l, p) {
 }
 
 /* The model does not make a stale replica wait for its probe, which only restores the counter. */
-#define IS_CAUGHT_UP(p) (state[p] != PROBING && joinLog[p] != 0 \
-    && CONTAINS(log[p], joinLog[p]) && CONTAINS(committedLog[term[p]], joinLog[p]))
+#ifdef CONFIRMED_WITH_GAP
+#define HOLDS_STATE(p) true
+#else
+#define HOLDS_STATE(p) (gap[p] == 0)
+#endif
+#define IS_CAUGHT_UP(p) (state[p] != PROBING && joinLog[p] != 0 && HOLDS_STATE(p) \
+    && CONTAINS(MATCH(p), joinLog[p]) && CONTAINS(committedLog[term[p]], joinLog[p]))
 
 /* Restarts. */
 
@@ -276,13 +382,17 @@ inline restart(p, newState) {
     printf("%d restarts\n", p);
     leaveRole(p);
     changeEpoch(p);
+#ifdef NO_GAP_MARKER
+    syncedLog[p] = (syncedGap[p] != 0 -> 1 : syncedLog[p]); syncedGap[p] = 0;
+#endif
+    log[p] = syncedLog[p]; gap[p] = syncedGap[p];
     setState(p, newState); joinLog[p] = 0
 }
 
 #define STATE_AFTER_CRASH(p) \
     (state[p] == STALE -> STALE : (state[p] == COPY || state[p] == UNCONFIRMED_COPY -> COPY : PROBING))
 
-/* The disk returns to any term, without its vote, and to any prefix of its log. */
+/* The disk returns to any term, without its vote, and to any prefix of its log, with or without a gap. */
 #define MAY_LOSE_DATA(p) (diskFaultCount < DISK_FAULTS && COUNT(lostData | BIT(p)) <= MINORITY)
 inline loseData(p) {
     diskFaultCount++;
@@ -311,7 +421,13 @@ inline loseData(p) {
         }
     :: break
     od;
-    printf("%d has lost data: term=%d log=%d state=%d\n", p, term[p], log[p], state[p])
+    if
+    :: gap[p] = 0
+    :: gap[p] != 0 && CONTAINS(log[p], gap[p])
+    :: skipCount > 0 && (log[p] & HIGHEST_SKIP_POINT) > 1 -> gap[p] = log[p] & HIGHEST_SKIP_POINT
+    fi;
+    syncLog(p);
+    printf("%d has lost data: term=%d log=%d gap=%d state=%d\n", p, term[p], log[p], gap[p], state[p])
 }
 
 /*
@@ -325,7 +441,7 @@ inline markDamaged(p) {
 #ifndef DAMAGE_KEEPS_EPOCH
     changeEpoch(p);
 #endif
-    setState(p, STALE); joinLog[p] = 0; log[p] = 1;
+    setState(p, STALE); joinLog[p] = 0; log[p] = 1; gap[p] = 0; syncLog(p);
     lostData = lostData | BIT(p); rolledBack = rolledBack & ~BIT(p)
 }
 
@@ -347,11 +463,20 @@ inline completeProbe(p) {
     setState(p, (state[p] == COPY -> UNCONFIRMED_COPY : UNCONFIRMED))
 }
 
+#include "gaps.pml"
+#include "reads.pml"
+
+#define MAY_CONTACT(p) (self < usedCount && MAY_USE(p) && p != self)
 #define STEPS_WITH(p) \
-    :: d_step { self < usedCount && MAY_USE(p) && p != self && MAY_REQUEST_VOTE(self, p) -> use(p); requestVote(self, p) } \
-    :: d_step { self < usedCount && MAY_USE(p) && p != self && MAY_REPLICATE(self, p) -> use(p); replicate(self, p) } \
-    :: d_step { self < usedCount && MAY_USE(p) && p != self && MAY_JOIN(self, p) -> join(self, p) } \
-    :: d_step { self < usedCount && MAY_USE(p) && p != self && MAY_PROBE(self, p) -> use(p); probe(self, p) }
+    :: d_step { MAY_CONTACT(p) && MAY_REQUEST_VOTE(self, p) -> use(p); requestVote(self, p) } \
+    :: d_step { MAY_CONTACT(p) && MAY_REPLICATE(self, p) -> use(p); sentLog = log[self]; replicate(self, p) } \
+    :: d_step { \
+        PARTIAL && MAY_CONTACT(p) && MAY_REPLICATE(self, p) -> \
+        use(p); sentLog = log[self] & (FIRST_ENTRY(term[self]) - 1); replicate(self, p) \
+    } \
+    :: d_step { READS && MAY_CONTACT(p) && MAY_ANSWER_ROUND(self, p) -> use(p); answerRound(self, p) } \
+    :: d_step { MAY_CONTACT(p) && MAY_JOIN(self, p) -> join(self, p) } \
+    :: d_step { MAY_CONTACT(p) && MAY_PROBE(self, p) -> use(p); probe(self, p) }
 
 proctype Replica(byte self) {
 end:
@@ -359,7 +484,16 @@ end:
     :: d_step { MAY_USE(self) && MAY_CAMPAIGN(self) -> use(self); campaign(self) }
     :: d_step { IS_ELECTED(self) -> becomeLeader(self) }
     :: d_step { MAY_APPEND(self) -> append(self) }
-    :: d_step { IS_CAUGHT_UP(self) -> confirm(self) }
+    :: d_step { IS_UNSYNCED(self) -> completeSync(self) }
+    :: d_step { IS_CAUGHT_UP(self) || MAY_CONFIRM_LEADER(self) -> confirm(self) }
+    :: d_step { READS && MAY_START_READ(self) -> startRead(self) }
+#if SKIPS
+    :: atomic { MAY_USE(self) && MAY_SKIP(self) -> use(self); chooseAndSkip(self) }
+    :: d_step { self == 0 && HIGHEST_SKIP_POINT != 0 -> checkGaps() }
+#endif
+#if FETCHES
+    :: atomic { MAY_USE(self) && MAY_FETCH(self) -> use(self); chooseAndFetch(self) }
+#endif
     :: d_step { IS_PROBE_COMPLETE(self) -> completeProbe(self) }
     :: d_step {
         MAY_USE(self) && crashCount < CRASHES ->
