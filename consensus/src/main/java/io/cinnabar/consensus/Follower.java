@@ -3,6 +3,7 @@ package io.cinnabar.consensus;
 import io.cinnabar.consensus.RaftMessage.AppendRequest;
 import io.cinnabar.consensus.RaftMessage.AppendResponse;
 import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.SkipPoint;
 
 /** Accepts the leader's entries, and sends at most one cumulative response per flush. */
 final class Follower implements RoleState {
@@ -14,6 +15,7 @@ final class Follower implements RoleState {
     private boolean isLeaderLive;
     private long leaderContactMillis;
     private long leaderBaseIndex;
+    private SkipPoint leaderSkipPoint = SkipPoint.NONE;
     private long highestRound;
 
     /** The log equals the leader's through this index. */
@@ -26,6 +28,7 @@ final class Follower implements RoleState {
 
     private boolean isResponseDue;
     private long reportedMatchIndex;
+    private boolean hasReportedGap;
     private VotingState reportedVotingState = VotingState.PROBING;
 
     Follower(RaftContext context, long campaignDelayMillis) {
@@ -100,6 +103,10 @@ final class Follower implements RoleState {
             joinIndex = request.joinIndex();
         }
 
+        if (request.skipPoint().index() > leaderSkipPoint.index()) {
+            leaderSkipPoint = request.skipPoint();
+        }
+
         boolean isMatch = previousIndex < log.getBaseIndex()
                 ? endIndex >= log.getBaseIndex()
                 : log.contains(previousIndex, request.previousTerm());
@@ -112,6 +119,7 @@ final class Follower implements RoleState {
         } else if (previousIndex > log.getCommitIndex() && previousIndex <= log.getLastIndex()) {
             hasConflict = true;
         }
+        acceptSkipPoint();
         log.commitThrough(Math.min(request.commitIndex(), verifiedIndex));
 
         if (request.round() >= highestRound) {
@@ -119,6 +127,27 @@ final class Follower implements RoleState {
             highestRound = request.round();
             isRejecting = !isMatch;
         }
+    }
+
+    /** Without this, a conflict above the point would make this follower resume below a leader's gap. */
+    private boolean acceptSkipPoint() {
+        if (!log.acceptSkipPoint(leaderSkipPoint)) {
+            return false;
+        }
+        verifiedIndex = Math.max(verifiedIndex, leaderSkipPoint.index());
+        return true;
+    }
+
+    /** A log that holds the point is kept, because it may be one of the majority on which the point relies. */
+    boolean trySkip() {
+        if (!isBehindLeaderTail() || acceptSkipPoint()) {
+            return false;
+        }
+        log.skip(leaderSkipPoint);
+        verifiedIndex = leaderSkipPoint.index();
+        hasConflict = false;
+        reportResumeIndex();
+        return true;
     }
 
     /**
@@ -157,15 +186,19 @@ final class Follower implements RoleState {
         if (joinIndex != 0 && joinIncarnation == guard.getIncarnation() && log.getDurableCommitIndex() >= joinIndex) {
             guard.onCaughtUp();
         }
-        long matchIndex = Math.min(verifiedIndex, log.getSyncedIndex());
+        long matchIndex = log.isSkipPending() ? 0 : Math.min(verifiedIndex, log.getSyncedIndex());
         VotingState votingState = guard.getVotingState();
-        boolean hasNews = isResponseDue || matchIndex != reportedMatchIndex || votingState != reportedVotingState;
+        boolean hasNews = isResponseDue
+                || log.hasGap() != hasReportedGap
+                || matchIndex != reportedMatchIndex
+                || votingState != reportedVotingState;
         if (!hasNews || leaderId == Raft.NO_REPLICA || !context.metadata.isDurable()) {
             return;
         }
         isResponseDue = false;
         reportedMatchIndex = matchIndex;
         reportedVotingState = votingState;
+        hasReportedGap = log.hasGap();
         context.send(
                 leaderId,
                 new AppendResponse(
@@ -175,6 +208,7 @@ final class Follower implements RoleState {
                         matchIndex,
                         isRejecting ? getResumeIndex() : AppendResponse.NOT_REJECTED,
                         votingState,
+                        log.hasGap(),
                         context.isCatchingUp(),
                         context.getWallMillis()));
     }

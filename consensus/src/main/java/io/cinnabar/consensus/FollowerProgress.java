@@ -19,7 +19,11 @@ final class FollowerProgress {
     private long joinIndex;
     private boolean isVoting;
     private boolean isCatchingUp;
+    private boolean hasGap;
     private long matchIndex;
+    /** The highest match index of a response that was both voting and without a gap. */
+    private long gapFreeMatchIndex;
+
     private long votingRound;
     private long responseMillis;
     private long votingResponseMillis;
@@ -66,6 +70,7 @@ final class FollowerProgress {
         joinIndex = newJoinIndex;
         isVoting = false;
         matchIndex = 0;
+        gapFreeMatchIndex = 0;
         votingRound = 0;
         rewindRound = 0;
         isHeartbeatDue = true;
@@ -79,12 +84,16 @@ final class FollowerProgress {
         }
         responseMillis = context.getNowMillis();
         isCatchingUp = response.isCatchingUp();
+        hasGap = response.hasGap();
         matchIndex = Math.max(matchIndex, response.matchIndex());
         sentIndex = Math.max(sentIndex, matchIndex);
         if (response.votingState().isVoting()) {
             isVoting = true;
             votingRound = Math.max(votingRound, response.round());
             votingResponseMillis = responseMillis;
+            if (!response.hasGap()) {
+                gapFreeMatchIndex = Math.max(gapFreeMatchIndex, response.matchIndex());
+            }
         }
         if (response.resumeIndex() == AppendResponse.NOT_REJECTED || response.round() < rewindRound) {
             return false;
@@ -138,6 +147,7 @@ final class FollowerProgress {
                         log.getBaseIndex(),
                         incarnation,
                         joinIndex <= sentCommitIndex ? joinIndex : 0,
+                        log.getSkipPoint(),
                         entries));
     }
 
@@ -181,6 +191,10 @@ final class FollowerProgress {
         return isVoting ? matchIndex : 0;
     }
 
+    long getGapFreeMatchIndex() {
+        return gapFreeMatchIndex;
+    }
+
     long getVotingRound() {
         return votingRound;
     }
@@ -190,6 +204,6 @@ final class FollowerProgress {
     }
 
     FollowerStatus getStatus() {
-        return new FollowerStatus(replicaId, matchIndex, isActive(), isVoting, isReplicating());
+        return new FollowerStatus(replicaId, matchIndex, isActive(), isVoting, hasGap, isReplicating());
     }
 }

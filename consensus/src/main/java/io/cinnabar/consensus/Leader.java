@@ -183,6 +183,11 @@ final class Leader implements RoleState {
         if (quorumIndex >= firstIndexOfTerm) {
             log.commitThrough(quorumIndex);
         }
+        advanceSkipPoint();
+        // The election shows that this log has all that an earlier incarnation acknowledged, but not that it is stored.
+        if (!log.hasGap() && log.getSyncedIndex() >= firstIndexOfTerm - 1) {
+            context.guard.confirm();
+        }
         if (isBroadcastDue) {
             isBroadcastDue = false;
             broadcastMillis = context.getNowMillis();
@@ -196,6 +201,15 @@ final class Leader implements RoleState {
             follower.flush(round);
         }
         completeTransfer();
+    }
+
+    /** Counts like the commit rule, but only replicas without a gap, so the point is always committed. */
+    private void advanceSkipPoint() {
+        long ownIndex = log.hasGap() ? 0 : log.getSyncedIndex();
+        long gapFreeIndex = getQuorumValue(ownIndex, FollowerProgress::getGapFreeMatchIndex);
+        if (gapFreeIndex >= firstIndexOfTerm) {
+            log.advanceSkipPoint(gapFreeIndex);
+        }
     }
 
     private void confirmReads() {

@@ -1,13 +1,15 @@
 package io.cinnabar.consensus;
 
 import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.SkipPoint;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The entries in memory, {@code (baseIndex, lastIndex]}, and how far they are committed, written and synced. Only
- * entries that are both committed and synced are evicted.
+ * entries that are both committed and synced are evicted. After a {@link #skip} the stored log has a gap: it starts
+ * above the checkpoint.
  */
 final class LogTail {
     /** The heap cost of an entry beside its payload, so that byte limits also bound the number of small entries. */
@@ -44,12 +46,25 @@ final class LogTail {
     private long writtenIndex;
     private long syncedIndex;
     private long writeSequence;
+    private long syncedSequence;
     private boolean isResetPending;
+
+    /** The highest known skip point among the committed entries. */
+    private SkipPoint skipPoint = SkipPoint.NONE;
+
+    private SkipPoint gapEnd;
+    private boolean isGapMarked;
+
+    /** The write that marks the gap. It does not exist yet while {@link #isResetPending}. */
+    private long skipSequence;
 
     LogTail(RestartState state, RaftOutput output) {
         this.output = output;
         reset(state.baseIndex(), state.baseTerm(), state.baseLogTime());
         isResetPending = false;
+        skipPoint = state.gapEnd();
+        gapEnd = state.gapEnd();
+        isGapMarked = hasGap();
         state.tail().forEach(this::append);
         writtenIndex = lastIndex;
         syncedIndex = lastIndex;
@@ -182,6 +197,59 @@ final class LogTail {
         writtenIndex = index;
         syncedIndex = index;
         isResetPending = true;
+        gapEnd = SkipPoint.NONE;
+        if (skipPoint.index() > index) {
+            skipPoint = SkipPoint.NONE;
+        }
+    }
+
+    /** Continues after {@code point} without a checkpoint. Nothing is synced while {@link #isSkipPending}. */
+    void skip(SkipPoint point) {
+        reset(point.index(), point.term(), point.logTime());
+        skipPoint = point;
+        gapEnd = point;
+    }
+
+    boolean isSkipPending() {
+        return hasGap() && (isResetPending || syncedSequence < skipSequence);
+    }
+
+    boolean hasGap() {
+        return gapEnd.index() > 0;
+    }
+
+    long getGapIndex() {
+        return gapEnd.index();
+    }
+
+    void onCheckpointSynced(long checkpointIndex) {
+        if (checkpointIndex >= gapEnd.index()) {
+            gapEnd = SkipPoint.NONE;
+        }
+    }
+
+    SkipPoint getSkipPoint() {
+        return skipPoint;
+    }
+
+    /** Commits through {@code point} and remembers it, if this log holds it. Returns whether it does. */
+    boolean acceptSkipPoint(SkipPoint point) {
+        if (point.index() > commitIndex && !contains(point.index(), point.term())) {
+            return false;
+        }
+        commitThrough(point.index());
+        if (point.index() > skipPoint.index()) {
+            skipPoint = point;
+        }
+        return true;
+    }
+
+    /** Makes the entry at {@code index} the skip point, unless it is evicted or a higher one is known. */
+    void advanceSkipPoint(long index) {
+        if (index > Math.max(skipPoint.index(), baseIndex)) {
+            LogEntry entry = getEntry(index);
+            acceptSkipPoint(new SkipPoint(index, entry.term(), entry.logTime()));
+        }
     }
 
     void commitThrough(long index) {
@@ -192,10 +260,16 @@ final class LogTail {
     }
 
     void flush() {
-        if (isResetPending) {
-            isResetPending = false;
+        if (isResetPending && hasGap()) {
+            skipSequence = ++writeSequence;
+            output.skipLog(skipSequence, gapEnd);
+        } else if (isResetPending) {
             output.resetLog(++writeSequence, baseIndex, baseTerm);
+        } else if (isGapMarked && !hasGap()) {
+            output.closeLogGap();
         }
+        isResetPending = false;
+        isGapMarked = hasGap();
         if (writtenIndex < lastIndex) {
             List<LogEntry> unwritten = getEntries(writtenIndex + 1, Long.MAX_VALUE);
             writtenIndex = lastIndex;
@@ -206,6 +280,7 @@ final class LogTail {
     }
 
     void onSynced(long sequence) {
+        syncedSequence = sequence;
         while (!pendingWrites.isEmpty() && pendingWrites.getFirst().sequence <= sequence) {
             syncedIndex = Math.max(syncedIndex, pendingWrites.removeFirst().lastIndex);
         }

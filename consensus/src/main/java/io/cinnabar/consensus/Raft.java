@@ -13,6 +13,7 @@ import io.cinnabar.consensus.RaftMessage.VoteResponse;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.SkipPoint;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -200,7 +201,7 @@ public final class Raft {
             return true;
         }
         if (entries.getFirst().index() > getCommitIndex() + 1) {
-            throw new IllegalArgumentException("first index=%d leaves a gap after commitIndex=%d"
+            throw new IllegalArgumentException("first index=%d is more than one above commitIndex=%d"
                     .formatted(entries.getFirst().index(), getCommitIndex()));
         }
         if (!canAppendCommitted()) {
@@ -231,12 +232,48 @@ public final class Raft {
         boolean isInLog = point.index() <= getCommitIndex() || log.contains(point.index(), point.term());
         if (isInLog && !guard.isAwaitingRepair()) {
             log.commitThrough(point.index());
+            log.onCheckpointSynced(point.index());
             return;
         }
         log.reset(point.index(), point.term(), point.logTime());
         appliedIndex = point.index();
         guard.onLogReplaced();
         context.becomeFollower();
+    }
+
+    /**
+     * Continues the log after the leader's skip point, if this follower is behind the leader's tail, lacks the point
+     * and is neither a copy, forced nor awaiting a repair. Returns whether it did. The replica then has a gap, the
+     * entries from its checkpoint through {@link #getGapIndex}, and unless it is stale it counts in quorums without
+     * them. Call it just before {@link #flush}, when the point is newest.
+     */
+    public boolean trySkip() {
+        return guard.maySkip() && context.getRole() instanceof Follower follower && follower.trySkip();
+    }
+
+    /** Returns whether the stored log starts above the checkpoint. Such a replica must not serve its state. */
+    public boolean hasGap() {
+        return log.hasGap();
+    }
+
+    /** Returns the index that a checkpoint must reach to close the gap, or 0 if there is no gap. */
+    public long getGapIndex() {
+        return log.getGapIndex();
+    }
+
+    /** Returns whether the last skip is not durable yet, so that this replica acknowledges nothing. */
+    public boolean isSkipPending() {
+        return log.isSkipPending();
+    }
+
+    /** Returns the highest skip point that this replica knows and has committed. */
+    public SkipPoint getSkipPoint() {
+        return log.getSkipPoint();
+    }
+
+    /** Reports a durable checkpoint, which closes a gap that ends at or below {@code checkpointIndex}. */
+    public void onCheckpointSynced(long checkpointIndex) {
+        log.onCheckpointSynced(checkpointIndex);
     }
 
     /**

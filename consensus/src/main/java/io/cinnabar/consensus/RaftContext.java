@@ -239,7 +239,6 @@ final class RaftContext {
         LOGGER.info(
                 "replicaId={} is the leader, term={} lastIndex={}", replicaId, metadata.getTerm(), log.getLastIndex());
         leaderlessElectionCount = 0;
-        guard.confirm();
         role = new Leader(this, clock);
     }
 }

@@ -1,6 +1,7 @@
 package io.cinnabar.consensus;
 
 import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.SkipPoint;
 import java.util.List;
 
 /** An immutable message between replicas. {@link RaftMessageCodec} defines the encoding. */
@@ -15,6 +16,7 @@ public sealed interface RaftMessage {
      * @param baseIndex the leader can send only entries above this index
      * @param joinIncarnation the follower incarnation to which {@code joinIndex} applies
      * @param joinIndex a committed index that covers all that earlier incarnations acknowledged, or 0
+     * @param skipPoint the highest that the leader knows
      */
     record AppendRequest(
             long term,
@@ -25,6 +27,7 @@ public sealed interface RaftMessage {
             long baseIndex,
             long joinIncarnation,
             long joinIndex,
+            SkipPoint skipPoint,
             List<LogEntry> entries)
             implements RaftMessage {
         public AppendRequest withEntries(List<LogEntry> newEntries) {
@@ -37,6 +40,7 @@ public sealed interface RaftMessage {
                     baseIndex,
                     joinIncarnation,
                     joinIndex,
+                    skipPoint,
                     newEntries);
         }
     }
@@ -47,6 +51,7 @@ public sealed interface RaftMessage {
      * @param round the highest round received
      * @param matchIndex the follower's log is durable and equal to the leader's through this index
      * @param resumeIndex the index after which the leader should continue, or {@link #NOT_REJECTED}
+     * @param hasGap whether the follower has skipped entries that its checkpoint does not cover yet
      */
     record AppendResponse(
             long term,
@@ -55,6 +60,7 @@ public sealed interface RaftMessage {
             long matchIndex,
             long resumeIndex,
             VotingState votingState,
+            boolean hasGap,
             boolean isCatchingUp,
             long wallMillis)
             implements RaftMessage {

@@ -16,11 +16,12 @@ import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.SkipPoint;
 import java.util.List;
 
 /** Encodes a {@link RaftMessage} as {@code u8 version, u8 type}, then the record's components in order. */
 public final class RaftMessageCodec {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     private static final Type[] TYPES = Type.values();
     private static final VotePhase[] VOTE_PHASES = VotePhase.values();
@@ -63,7 +64,7 @@ public final class RaftMessageCodec {
 
     private static void encodeFields(RaftMessage message, ByteWriter writer) {
         switch (message) {
-            case AppendRequest request ->
+            case AppendRequest request -> {
                 writeHeader(writer, Type.APPEND_REQUEST, message)
                         .writeLong(request.round())
                         .writeLong(request.previousIndex())
@@ -71,9 +72,9 @@ public final class RaftMessageCodec {
                         .writeLong(request.commitIndex())
                         .writeLong(request.baseIndex())
                         .writeLong(request.joinIncarnation())
-                        .writeLong(request.joinIndex())
-                        .writeInt(request.entries().size());
-
+                        .writeLong(request.joinIndex());
+                request.skipPoint().encode(writer).writeInt(request.entries().size());
+            }
             case AppendResponse response ->
                 writeHeader(writer, Type.APPEND_RESPONSE, message)
                         .writeLong(response.incarnation())
@@ -81,6 +82,7 @@ public final class RaftMessageCodec {
                         .writeLong(response.matchIndex())
                         .writeLong(response.resumeIndex())
                         .writeEnum(response.votingState())
+                        .writeBoolean(response.hasGap())
                         .writeBoolean(response.isCatchingUp())
                         .writeLong(response.wallMillis());
             case VoteRequest request ->
@@ -144,6 +146,7 @@ public final class RaftMessageCodec {
                         reader.readLong(),
                         reader.readEnum(VOTING_STATES),
                         reader.readBoolean(),
+                        reader.readBoolean(),
                         reader.readLong());
             case VOTE_REQUEST ->
                 new VoteRequest(
@@ -176,6 +179,7 @@ public final class RaftMessageCodec {
         long baseIndex = reader.readLong();
         long joinIncarnation = reader.readLong();
         long joinIndex = reader.readLong();
+        SkipPoint skipPoint = SkipPoint.decode(reader);
         LogEntry[] entries = new LogEntry[reader.readCount(LogEntry.HEADER_BYTES)];
         for (int offset = 0; offset < entries.length; offset++) {
             LogEntry entry = LogEntry.decode(reader);
@@ -194,6 +198,7 @@ public final class RaftMessageCodec {
                 baseIndex,
                 joinIncarnation,
                 joinIndex,
+                skipPoint,
                 List.of(entries));
     }
 }

@@ -69,7 +69,7 @@ final class RestartGuard {
         if (!isProbeComplete) {
             return VotingState.PROBING;
         }
-        return isConfirmed ? VotingState.CONFIRMED : VotingState.UNCONFIRMED;
+        return isConfirmed && !context.log.hasGap() ? VotingState.CONFIRMED : VotingState.UNCONFIRMED;
     }
 
     /** Returns the id under which this replica acknowledges. It changes whenever earlier acknowledgements are void. */
@@ -83,6 +83,14 @@ final class RestartGuard {
 
     boolean isAwaitingRepair() {
         return metadata.getDiskState() == DiskState.DAMAGED;
+    }
+
+    /**
+     * A stale replica may skip, since it counts nowhere before its gap has closed. A copy may not: it could vote with its
+     * gap although it has lost a prefix. A repair replaces the log anyway, and a forced disk must not lose more.
+     */
+    boolean maySkip() {
+        return metadata.getDiskState() == DiskState.INTACT || metadata.getDiskState() == DiskState.STALE;
     }
 
     void tick() {
@@ -157,7 +165,8 @@ final class RestartGuard {
     void onCaughtUp() {
         // A log can be complete while the checkpoint that it continues is still being replaced.
         boolean isRepairing = isAwaitingRepair() || (getVotingState() == VotingState.STALE && context.isCatchingUp());
-        if (isProbeComplete && !isRepairing) {
+        // A rolled-back disk may have been one of the majority behind a skip point, so it needs the state as well.
+        if (isProbeComplete && !isRepairing && !context.log.hasGap()) {
             confirm();
         }
     }

@@ -1,6 +1,7 @@
 package io.cinnabar.consensus;
 
 import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.SkipPoint;
 import java.util.List;
 
 /**
@@ -11,6 +12,7 @@ import java.util.List;
  * @param isDamaged whether synced data is corrupt or missing
  * @param baseIndex the last entry known to be committed: the checkpoint's or the one that the log records, if higher
  * @param tail the log's entries above {@code baseIndex}
+ * @param gapEnd the last skipped entry if the checkpoint is below it, or {@link SkipPoint#NONE}
  */
 public record RestartState(
         byte[] metadata,
@@ -19,5 +21,5 @@ public record RestartState(
         long baseIndex,
         long baseTerm,
         long baseLogTime,
-
-        List<LogEntry> tail) {}
+        List<LogEntry> tail,
+        SkipPoint gapEnd) {}

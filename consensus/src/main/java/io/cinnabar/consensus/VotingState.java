@@ -8,7 +8,7 @@ public enum VotingState {
     STALE,
     /** Counts in quorums, but its vote decides an election only if no reachable peer refuses the candidate. */
     UNCONFIRMED,
-    /** Has caught up with a leader since it started. */
+    /** Has caught up with a leader since it started, and has no gap. */
     CONFIRMED,
     /** Like {@link #UNCONFIRMED}, for a copied disk: its vote decides an election only if every replica answers. */
     UNCONFIRMED_COPY;

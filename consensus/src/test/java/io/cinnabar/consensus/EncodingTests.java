@@ -8,6 +8,7 @@ import io.cinnabar.consensus.RaftMessage.AppendRequest;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.SkipPoint;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -19,8 +20,8 @@ class EncodingTests {
     static List<RaftMessage> listMessages() {
         LogEntry entry = new LogEntry(4, 9, 77, EntryType.COMMANDS, new byte[] {1, 2, 3});
         return List.of(
-                new AppendRequest(9, 2, 3, 8, 1, 5, 6, 7, List.of(entry)),
-                new RaftMessage.AppendResponse(1, 2, 3, 4, 5, VotingState.STALE, true, 6),
+                new AppendRequest(9, 2, 3, 8, 1, 5, 6, 7, new SkipPoint(10, 11, 12), List.of(entry)),
+                new RaftMessage.AppendResponse(1, 2, 3, 4, 5, VotingState.STALE, true, false, 6),
                 new RaftMessage.VoteRequest(1, RaftMessage.VotePhase.VOTE, 2, 3, 4),
                 new RaftMessage.VoteResponse(1, 2, true, VotingState.CONFIRMED, 3, 4),
                 new RaftMessage.TimeoutNow(1),
@@ -61,9 +62,9 @@ class EncodingTests {
     @Test
     void refusesAnUnknownVersion() {
         byte[] bytes = RaftMessageCodec.encode(new RaftMessage.TimeoutNow(1));
-        bytes[0] = 2;
+        bytes[0] = 1;
 
-        assertThatThrownBy(() -> RaftMessageCodec.decode(bytes)).hasMessageContaining("version=2");
+        assertThatThrownBy(() -> RaftMessageCodec.decode(bytes)).hasMessageContaining("version=1");
     }
 
     @Test

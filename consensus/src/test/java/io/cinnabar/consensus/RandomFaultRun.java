@@ -18,6 +18,7 @@ final class RandomFaultRun {
     }
 
     private final Profile profile;
+    private final boolean isSkipEnabled;
     private final TestCluster cluster;
     private final SplittableRandom random;
     private final int minoritySize;
@@ -25,7 +26,8 @@ final class RandomFaultRun {
     /** The replicas that have lost data and are not confirmed yet. */
     private final List<TestReplica> unrepaired = new ArrayList<>();
 
-    RandomFaultRun(Profile profile, long seed) {
+    RandomFaultRun(Profile profile, boolean isSkipEnabled, long seed) {
+        this.isSkipEnabled = isSkipEnabled;
         this.profile = profile;
         random = new SplittableRandom(seed);
         int replicaCount = List.of(1, 3, 3, 3, 5, 5, 5, 7).get(random.nextInt(8));
@@ -40,12 +42,16 @@ final class RandomFaultRun {
         }
         for (TestReplica replica : cluster.replicas) {
             replica.syncMillis = 1 + random.nextInt(20);
+            replica.isSkipEnabled = isSkipEnabled;
             images.add(new ArrayList<>(List.of(replica.disk.createImage())));
         }
     }
 
     TestCluster run() {
         for (int faultIndex = 0; faultIndex < FAULT_COUNT; faultIndex++) {
+            if (isSkipEnabled) {
+                cluster.gapCloseRate = random.nextBoolean() ? 0 : 0.005;
+            }
             runLoad(1 + random.nextInt(random.nextBoolean() ? 60 : 1_200));
             unrepaired.removeIf(TestReplica::isConfirmed);
             TestReplica leader = cluster.getLeader();
@@ -73,12 +79,18 @@ final class RandomFaultRun {
                 }
             }
             cluster.step();
+            if (isSkipEnabled) {
+                unrepaired.removeIf(TestReplica::isConfirmed);
+                cluster.history.checkPrefixHolders(cluster.getOthers(unrepaired));
+            }
         }
     }
 
     /** A checkpoint may be ahead of the synced log and of the durable term. */
     private void writeCheckpoint(TestReplica replica) {
-        if (replica.appliedIndex > replica.disk.checkpoint.index() && random.nextInt(10) == 0) {
+        if (replica.appliedIndex > replica.disk.checkpoint.index()
+                && random.nextInt(10) == 0
+                && !replica.raft.hasGap()) {
             replica.disk.checkpoint = TestDisk.toPoint(cluster.history.getEntry(replica.appliedIndex));
         }
     }
@@ -149,6 +161,7 @@ final class RandomFaultRun {
 
     private void checkProgress() {
         repairAll();
+        cluster.gapCloseRate = 0.05;
         cluster.lossRate = 0;
         cluster.longDelayRate = 0;
         cluster.run(3_000);

@@ -14,41 +14,61 @@ class RandomFaultTests {
     @ParameterizedTest
     @EnumSource
     void staysSafeAndRecovers(Profile profile) {
-        runSeeds(profile, 0, 100);
+        runSeeds(profile, false, 0, 100);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void staysSafeAndRecoversWithSkips(Profile profile) {
+        runSeeds(profile, true, 0, 100);
     }
 
     @Tag("full")
     @ParameterizedTest
     @EnumSource
     void staysSafeAndRecoversOnMoreSeeds(Profile profile) {
-        runSeeds(profile, 100, Integer.getInteger("cinnabar.consensus.seeds", 1_000));
+        int endSeed = Integer.getInteger("cinnabar.consensus.seeds", 1_000);
+        runSeeds(profile, false, 100, endSeed);
+        runSeeds(profile, true, 100, endSeed);
     }
 
     @Test
     void replaysASeedExactly() {
-        TestCluster first = new RandomFaultRun(Profile.VISIBLE_DISK_FAULTS, 7).run();
-        TestCluster second = new RandomFaultRun(Profile.VISIBLE_DISK_FAULTS, 7).run();
+        TestCluster first = new RandomFaultRun(Profile.VISIBLE_DISK_FAULTS, true, 7).run();
+        TestCluster second = new RandomFaultRun(Profile.VISIBLE_DISK_FAULTS, true, 7).run();
 
         assertThat(second.nowMillis).isEqualTo(first.nowMillis);
         assertThat(second.random.nextLong()).isEqualTo(first.random.nextLong());
     }
 
-    private static void runSeeds(Profile profile, int firstSeed, int endSeed) {
+    private static void runSeeds(Profile profile, boolean isSkipEnabled, int firstSeed, int endSeed) {
         LongAdder electionCount = new LongAdder();
         LongAdder pullCount = new LongAdder();
         LongAdder snapshotCount = new LongAdder();
+        LongAdder repeatedSkipCount = new LongAdder();
+        LongAdder concurrentGapCount = new LongAdder();
+        LongAdder leaderWithGapCount = new LongAdder();
         IntStream.range(firstSeed, endSeed).parallel().forEach(seed -> {
             try {
-                TestCluster cluster = new RandomFaultRun(profile, seed).run();
+                TestCluster cluster = new RandomFaultRun(profile, isSkipEnabled, seed).run();
                 electionCount.add(cluster.history.getElectionCount());
+                repeatedSkipCount.add(cluster.history.repeatedSkipCount);
+                concurrentGapCount.add(cluster.history.concurrentGapCount);
+                leaderWithGapCount.add(cluster.history.leaderWithGapCount);
                 pullCount.add(cluster.pullCount);
                 snapshotCount.add(cluster.snapshotCount);
             } catch (AssertionError | RuntimeException failure) {
-                throw new AssertionError("profile=%s seed=%d".formatted(profile, seed), failure);
+                throw new AssertionError(
+                        "profile=%s isSkipEnabled=%b seed=%d".formatted(profile, isSkipEnabled, seed), failure);
             }
         });
         assertThat(electionCount.sum()).isGreaterThan(2L * (endSeed - firstSeed));
         assertThat(pullCount.sum()).isPositive();
         assertThat(snapshotCount.sum()).isPositive();
+        if (isSkipEnabled) {
+            assertThat(repeatedSkipCount.sum()).isPositive();
+            assertThat(concurrentGapCount.sum()).isPositive();
+            assertThat(leaderWithGapCount.sum()).isPositive();
+        }
     }
 }

@@ -6,6 +6,7 @@ import io.cinnabar.consensus.RaftMessage.AppendRequest;
 import io.cinnabar.consensus.RaftMessage.AppendResponse;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.SkipPoint;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,7 @@ class ReplicationTests {
                             matchIndex,
                             AppendResponse.NOT_REJECTED,
                             VotingState.CONFIRMED,
+                            false,
                             false,
                             0));
             raft.flush();
@@ -268,7 +270,7 @@ class ReplicationTests {
         List<LogEntry> entries =
                 List.of(new LogEntry(2, 3, 0, EntryType.TIME, PAYLOAD), new LogEntry(3, 3, 0, EntryType.TIME, PAYLOAD));
 
-        raft.receive(5, new AppendRequest(3, 1, 1, 1, 1, 0, 0, 0, entries));
+        raft.receive(5, new AppendRequest(3, 1, 1, 1, 1, 0, 0, 0, SkipPoint.NONE, entries));
 
         assertThat(raft.getLastIndex()).isEqualTo(2);
     }

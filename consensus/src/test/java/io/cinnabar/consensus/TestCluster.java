@@ -36,6 +36,9 @@ final class TestCluster {
     /** The share of packets that are delayed by up to 3 s. */
     double longDelayRate;
 
+    /** The chance per step that a replica with a gap receives a snapshot. */
+    double gapCloseRate;
+
     int pullCount;
     int snapshotCount;
 
@@ -217,6 +220,9 @@ final class TestCluster {
             if (replica.isRunning()) {
                 replica.flushAndApply();
                 pullIfBehind(replica);
+                if (replica.raft.hasGap() && random.nextDouble() < gapCloseRate) {
+                    closeGap(replica);
+                }
             }
         }
     }
@@ -230,12 +236,13 @@ final class TestCluster {
         }
         List<TestReplica> sources = getReachablePeers(replica).stream()
                 .filter(peer -> peer.appliedIndex > raft.getCommitIndex())
+                .filter(peer -> peer.raft.getGapIndex() <= raft.getCommitIndex())
                 .toList();
         if (sources.isEmpty()) {
             return;
         }
         TestReplica source = sources.get(random.nextInt(sources.size()));
-        if (random.nextInt(8) == 0 && raft.isMetadataDurable()) {
+        if (random.nextInt(8) == 0 && raft.isMetadataDurable() && !source.raft.hasGap()) {
             installSnapshot(replica, source);
         } else {
             pullCount++;
@@ -243,6 +250,13 @@ final class TestCluster {
             raft.appendCommitted(source.raft.getTerm(), history.getEntries(raft.getCommitIndex(), throughIndex));
             replica.flushAndApply();
         }
+    }
+
+    private void closeGap(TestReplica replica) {
+        getReachablePeers(replica).stream()
+                .filter(peer -> !peer.raft.hasGap() && peer.appliedIndex >= replica.raft.getGapIndex())
+                .findFirst()
+                .ifPresent(source -> installSnapshot(replica, source));
     }
 
     void installSnapshot(TestReplica replica, TestReplica source) {
@@ -258,11 +272,12 @@ final class TestCluster {
                 .map(replica -> replica.raft)
                 .map(raft -> raft == null
                         ? "down"
-                        : "%s %s term=%d commitIndex=%d lastIndex=%d"
+                        : "%s %s term=%d gapIndex=%d commitIndex=%d lastIndex=%d"
                                 .formatted(
                                         raft.getRole(),
                                         raft.getVotingState(),
                                         raft.getTerm(),
+                                        raft.getGapIndex(),
                                         raft.getCommitIndex(),
                                         raft.getLastIndex()))
                 .toList();

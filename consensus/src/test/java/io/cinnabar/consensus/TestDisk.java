@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.SkipPoint;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,6 +19,7 @@ final class TestDisk {
     private long logBaseIndex;
     private long logBaseTerm;
     private long recordedCommitIndex;
+    private SkipPoint gapMarker = SkipPoint.NONE;
 
     /** Returns a block-level image, which a replica cannot tell from the original. */
     TestDisk createImage() {
@@ -30,6 +32,7 @@ final class TestDisk {
         image.logBaseIndex = logBaseIndex;
         image.logBaseTerm = logBaseTerm;
         image.recordedCommitIndex = recordedCommitIndex;
+        image.gapMarker = gapMarker;
         return image;
     }
 
@@ -59,6 +62,35 @@ final class TestDisk {
         logBaseIndex = index;
         logBaseTerm = term;
         recordedCommitIndex = 0;
+        gapMarker = SkipPoint.NONE;
+    }
+
+    void skipLog(SkipPoint point) {
+        resetLog(point.index(), point.term());
+        gapMarker = point;
+    }
+
+    void closeGap() {
+        assertThat(hasGap()).as("a gap is open at its close").isFalse();
+        gapMarker = SkipPoint.NONE;
+    }
+
+    boolean hasGap() {
+        return gapMarker.index() > checkpoint.index();
+    }
+
+    /** Returns whether the checkpoint and the log together hold everything through {@code point}. */
+    boolean holdsPrefix(SkipPoint point) {
+        return checkpoint.index() >= point.index() || (!hasGap() && contains(point.index(), point.term()));
+    }
+
+    private boolean contains(long index, long term) {
+        return index >= logBaseIndex
+                && index <= getLastIndex()
+                && term
+                        == (index == logBaseIndex
+                                ? logBaseTerm
+                                : getEntry(index).term());
     }
 
     /** Drops the second half of the log, as corruption of synced data does. */
@@ -77,21 +109,16 @@ final class TestDisk {
     }
 
     RestartState createRestartState() {
-        LogPoint base = checkpoint;
-        if (recordedCommitIndex > checkpoint.index()) {
+        SkipPoint gapEnd = hasGap() ? gapMarker : SkipPoint.NONE;
+        LogPoint base = hasGap() ? new LogPoint(gapEnd.index(), gapEnd.term(), gapEnd.logTime(), 0) : checkpoint;
+        if (recordedCommitIndex > base.index()) {
             base = toPoint(getEntry(recordedCommitIndex));
         }
-        boolean isBaseInLog = base.index() >= logBaseIndex
-                && base.index() <= getLastIndex()
-                && base.term()
-                        == (base.index() == logBaseIndex
-                                ? logBaseTerm
-                                : getEntry(base.index()).term());
-        if (!isBaseInLog) {
+        if (!contains(base.index(), base.term())) {
             resetLog(base.index(), base.term()); // As storage does.
         }
         List<LogEntry> tail = List.copyOf(entries.subList((int) (base.index() - logBaseIndex), entries.size()));
-        return new RestartState(metadata, isCopy, isDamaged, base.index(), base.term(), base.logTime(), tail);
+        return new RestartState(metadata, isCopy, isDamaged, base.index(), base.term(), base.logTime(), tail, gapEnd);
     }
 
     static LogPoint toPoint(LogEntry entry) {

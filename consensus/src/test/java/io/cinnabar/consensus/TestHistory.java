@@ -3,6 +3,7 @@ package io.cinnabar.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.SkipPoint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -18,6 +19,11 @@ final class TestHistory {
     private final Map<Long, Raft> leaderByTerm = new HashMap<>();
     private final Map<EntryId, Integer> syncedReplicaMasks = new HashMap<>();
     private long commitTerm;
+    private SkipPoint highestSkipPoint = SkipPoint.NONE;
+
+    int repeatedSkipCount;
+    int concurrentGapCount;
+    int leaderWithGapCount;
 
     TestHistory(int replicaCount) {
         quorumSize = replicaCount / 2 + 1;
@@ -52,7 +58,12 @@ final class TestHistory {
         assertThat(leaderByTerm.put(raft.getTerm(), raft))
                 .as("another leader of term=%d", raft.getTerm())
                 .isNull();
-        assertThat(raft.getVotingState()).isEqualTo(VotingState.CONFIRMED);
+        if (raft.hasGap()) {
+            leaderWithGapCount++;
+            assertThat(raft.getVotingState()).isIn(VotingState.UNCONFIRMED, VotingState.UNCONFIRMED_COPY);
+        } else if (raft.getSyncedIndex() >= raft.getLastIndex() - 1) {
+            assertThat(raft.getVotingState()).isEqualTo(VotingState.CONFIRMED);
+        }
         if (raft.getTerm() > commitTerm && getCommitIndex() >= raft.getFirstCachedIndex()) {
             assertThat(isSameEntry(raft.getEntry(getCommitIndex()), committed.getLast()))
                     .as("leader %d holds the committed index=%d", replica.id, getCommitIndex())
@@ -74,6 +85,32 @@ final class TestHistory {
                 .isGreaterThanOrEqualTo(quorumSize);
         committed.add(entry);
         commitTerm = Math.max(commitTerm, currentTerm);
+    }
+
+    void recordSkip(TestReplica replica, List<TestReplica> replicas) {
+        assertThat(replica.raft.getVotingState()).isIn(VotingState.PROBING, VotingState.STALE, VotingState.UNCONFIRMED);
+        repeatedSkipCount += replica.disk.hasGap() ? 1 : 0;
+        concurrentGapCount += replicas.stream().anyMatch(peer -> peer != replica && peer.disk.hasGap()) ? 1 : 0;
+    }
+
+    /** Checks that a skip point is a committed entry. */
+    void checkSkipPoint(SkipPoint point) {
+        if (point.index() > highestSkipPoint.index()) {
+            LogEntry entry = getEntry(point.index());
+            assertThat(point).isEqualTo(new SkipPoint(entry.index(), entry.term(), entry.logTime()));
+            highestSkipPoint = point;
+        }
+    }
+
+    /** Checks that every majority of {@code intactReplicas} has one that holds all through the highest skip point. */
+    void checkPrefixHolders(List<TestReplica> intactReplicas) {
+        List<Integer> lackingIds = intactReplicas.stream()
+                .filter(replica -> !replica.disk.holdsPrefix(highestSkipPoint))
+                .map(replica -> replica.id)
+                .toList();
+        if (lackingIds.size() >= quorumSize) {
+            throw new AssertionError("the majority %s lacks the prefix of %s".formatted(lackingIds, highestSkipPoint));
+        }
     }
 
     private static boolean isSameEntry(LogEntry actual, LogEntry expected) {

@@ -2,7 +2,9 @@ package io.cinnabar.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.consensus.RaftMessage.AppendResponse;
 import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.SkipPoint;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -18,12 +20,16 @@ final class TestReplica implements RaftOutput {
     final Map<Long, Long> readResults = new HashMap<>();
     TestDisk disk = new TestDisk();
     Raft raft;
+    /** With a gap, the entries through this index are only checked: there is no state to apply them to. */
     long appliedIndex;
+
     long wallOffsetMillis;
     int syncMillis = 1;
     boolean isPaused;
     boolean isCatchingUp;
     boolean isPullEnabled = true;
+    boolean isSkipEnabled;
+    boolean isLogStalled;
 
     private final TestCluster cluster;
     private final ArrayDeque<Write> logWrites = new ArrayDeque<>();
@@ -74,7 +80,7 @@ final class TestReplica implements RaftOutput {
     }
 
     void completeWrites() {
-        for (ArrayDeque<Write> writes : List.of(logWrites, metadataWrites)) {
+        for (ArrayDeque<Write> writes : isLogStalled ? List.of(metadataWrites) : List.of(logWrites, metadataWrites)) {
             while (!writes.isEmpty() && writes.getFirst().dueMillis() <= cluster.nowMillis) {
                 writes.removeFirst().action().run();
             }
@@ -82,12 +88,17 @@ final class TestReplica implements RaftOutput {
     }
 
     void flushAndApply() {
+        if (isSkipEnabled && raft.trySkip()) {
+            cluster.history.recordSkip(this, cluster.replicas);
+            appliedIndex = raft.getGapIndex();
+        }
         raft.flush();
         cluster.history.checkLeader(this);
         for (; appliedIndex < raft.getCommitIndex(); appliedIndex++) {
             LogEntry cached = raft.getEntry(appliedIndex + 1);
             cluster.history.checkCommitted(cached != null ? cached : disk.getEntry(appliedIndex + 1), raft.getTerm());
         }
+        cluster.history.checkSkipPoint(raft.getSkipPoint());
         raft.releaseEntries(appliedIndex);
     }
 
@@ -100,6 +111,11 @@ final class TestReplica implements RaftOutput {
         assertThat(message.term() <= RaftMetadata.decode(disk.metadata, cluster.replicas.size()).term)
                 .as("the term of a message is durable")
                 .isTrue();
+        if (message instanceof AppendResponse response && response.term() == raft.getTerm()) {
+            assertThat(response.matchIndex() <= Math.max(disk.getLastIndex(), disk.checkpoint.index()))
+                    .as("an acknowledged index is durable")
+                    .isTrue();
+        }
         cluster.send(id, to, message);
     }
 
@@ -120,6 +136,22 @@ final class TestReplica implements RaftOutput {
             disk.resetLog(index, term);
             raft.onLogSynced(sequence);
         });
+    }
+
+    @Override
+    public void skipLog(long sequence, SkipPoint point) {
+        assertThat(RaftMetadata.decode(disk.metadata, cluster.replicas.size()).term)
+                .as("the leader's term is durable before a skip")
+                .isEqualTo(raft.getTerm());
+        scheduleWrite(logWrites, () -> {
+            disk.skipLog(point);
+            raft.onLogSynced(sequence);
+        });
+    }
+
+    @Override
+    public void closeLogGap() {
+        scheduleWrite(logWrites, () -> disk.closeGap());
     }
 
     @Override

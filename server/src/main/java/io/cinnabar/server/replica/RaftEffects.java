@@ -7,6 +7,7 @@ import io.cinnabar.consensus.RaftMessageCodec;
 import io.cinnabar.consensus.RaftOutput;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.SkipPoint;
 import java.util.List;
 import java.util.concurrent.Executor;
 
@@ -79,6 +80,9 @@ final class RaftEffects implements RaftOutput {
     }
 
     void flush() {
+        if (raft.hasGap()) {
+            raft.onCheckpointSynced(storage.checkpoints().getPoint().index());
+        }
         raft.flush();
         // Starting the log removes a damaged tail, which is the evidence for the stale flag until that is durable.
         if (!isLogStarted && raft.isMetadataDurable()) {
@@ -119,6 +123,16 @@ final class RaftEffects implements RaftOutput {
     @Override
     public void resetLog(long sequence, long index, long term) {
         storage.log().reset(sequence, index, term);
+    }
+
+    @Override
+    public void skipLog(long sequence, SkipPoint point) {
+        storage.log().skip(sequence, point);
+    }
+
+    @Override
+    public void closeLogGap() {
+        storage.log().closeGap();
     }
 
     @Override

@@ -74,7 +74,8 @@ public record ReplicaStorage(DataDirectory directory, CheckpointStore checkpoint
                 log.committedIndex(),
                 log.committedTerm(),
                 log.committedLogTime(),
-                log.tail());
+                log.tail(),
+                log.gapEnd());
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.SkipPoint;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -161,7 +162,7 @@ class PayloadResolverTests implements PeerTransport {
 
     private static AppendRequest createRequest(int index) {
         LogEntry entry = new LogEntry(index, 1, 0, EntryType.COMMANDS, createPayload(index));
-        return new AppendRequest(1, 1, index - 1L, 1, 0, 0, 0, 0, List.of(entry));
+        return new AppendRequest(1, 1, index - 1L, 1, 0, 0, 0, 0, SkipPoint.NONE, List.of(entry));
     }
 
     private static byte[] createPayload(int sequence) {

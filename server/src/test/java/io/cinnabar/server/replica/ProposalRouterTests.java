@@ -12,6 +12,7 @@ import io.cinnabar.consensus.RestartState;
 import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.SkipPoint;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -74,7 +75,7 @@ class ProposalRouterTests implements PeerTransport {
 
     private static Raft createFollower() {
         Raft raft = createRaft(ORIGIN_ID, REPLICA_COUNT, new MetadataRecorder());
-        raft.receive(LEADER_ID, new AppendRequest(1, 1, 0, 0, 0, 0, 0, 0, List.of()));
+        raft.receive(LEADER_ID, new AppendRequest(1, 1, 0, 0, 0, 0, 0, 0, SkipPoint.NONE, List.of()));
         return raft;
     }
 
@@ -91,8 +92,8 @@ class ProposalRouterTests implements PeerTransport {
     }
 
     private static Raft createRaft(int replicaId, int replicaCount, RaftOutput output) {
-        RestartState state =
-                new RestartState(RaftMetadata.createFormatted(replicaCount), false, false, 0, 0, 0, List.of());
+        RestartState state = new RestartState(
+                RaftMetadata.createFormatted(replicaCount), false, false, 0, 0, 0, List.of(), SkipPoint.NONE);
         return new Raft(RaftSettings.DEFAULT, replicaId, replicaCount, 1, state, output, 1);
     }
 
@@ -112,6 +113,12 @@ class ProposalRouterTests implements PeerTransport {
 
         @Override
         public void resetLog(long sequence, long index, long term) {}
+
+        @Override
+        public void skipLog(long sequence, SkipPoint point) {}
+
+        @Override
+        public void closeLogGap() {}
 
         @Override
         public void onReadIndex(long id, long index) {}
