@@ -44,7 +44,7 @@ class EndToEndTests {
 
     private static InProcessCluster cluster;
 
-    private final LocalDate date = LocalDate.of(2026, 2, 1).plusDays(DAY_COUNTER.getAndIncrement());
+    private final LocalDate date = LocalDate.of(2096, 2, 1).plusDays(DAY_COUNTER.getAndIncrement());
 
     @BeforeAll
     static void startCluster() throws IOException {
@@ -158,8 +158,29 @@ class EndToEndTests {
         succeed("open-sales 10@");
         assertThat(run("departure 10@").out()).contains("sales are open", "Bêta");
         succeed("close-sales 10@");
-        assertThat(succeed("retire 10@").getText("/change")).isEqualTo("REMOVED");
+        assertThat(run("retire 10@").assertExitCode(ExitCodes.REJECTED).err())
+                .contains("BOOKINGS_NOT_CONFIRMED", "bookingCount=1", "--delete-bookings 1");
+        assertRejected("retire 10@ --delete-bookings 2", "BOOKINGS_NOT_CONFIRMED");
+        assertThat(succeed("retire 10@ --delete-bookings 1").getText("/change")).isEqualTo("REMOVED");
         assertRejected("departure 10@", "DEPARTURE_NOT_FOUND");
+    }
+
+    @Test
+    void departuresAreListedByDateAndTrain() {
+        succeed("buy 20@");
+        succeed("close-sales 10@");
+        succeed("delay 20@ 45");
+        String list = "departures --from %s --to %s".formatted(date, date);
+
+        assertThat(run(list).assertExitCode(0).out().lines().skip(1))
+                .satisfiesExactly(
+                        row -> assertThat(row).matches("10@%s +closed +no .*".formatted(date)),
+                        row -> assertThat(row).matches("20@%s +open +yes .* 45 min *".formatted(date)));
+        assertThat(succeed(list + " --train 20").getText("/delay_minutes")).isEqualTo("45");
+        assertThat(run("departures --from 2096-01-02 --to 2096-01-01")
+                        .assertExitCode(2)
+                        .err())
+                .contains("firstDate=2096-01-02 is after lastDate=2096-01-01");
     }
 
     @Test

@@ -11,7 +11,7 @@ public interface BatchResults {
 
     /**
      * Appends each result of the range as {@code [i32 length][bytes]}. A read has length 0 if it was skipped because the
-     * batch had reached {@link EngineSettings#maxReadResultBytes}, which a batch's only read never is.
+     * batch had reached {@link EngineSettings#maxReadResultBytes} or had an earlier scan. A batch's only read never is.
      */
     void copyTo(int firstIndex, int count, ByteWriter target);
 

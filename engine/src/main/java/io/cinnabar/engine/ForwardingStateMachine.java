@@ -41,6 +41,11 @@ public abstract class ForwardingStateMachine implements StateMachine {
     }
 
     @Override
+    public boolean isScan(byte[] array, int offset) {
+        return delegate.isScan(array, offset);
+    }
+
+    @Override
     public void listAccesses(byte[] array, int offset, int keyIndex, boolean isCommand, AccessHints hints) {
         delegate.listAccesses(array, offset, keyIndex, isCommand, hints);
     }

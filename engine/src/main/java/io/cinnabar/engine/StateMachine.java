@@ -39,6 +39,15 @@ public interface StateMachine {
         return true;
     }
 
+    /**
+     * Returns whether a valid read is a scan: it has one key, and is executed once for each segment of a page that
+     * starts at that key, all at one log position. Replicas differ in which empty segments they keep, so its result for
+     * one must mean nothing. {@link io.cinnabar.engine.segment.SegmentScan} defines the order and the combined result.
+     */
+    default boolean isScan(byte[] array, int offset) {
+        return false;
+    }
+
     /** Reports what a valid request will probably access in the segment of its key at {@code keyIndex}. */
     default void listAccesses(byte[] array, int offset, int keyIndex, boolean isCommand, AccessHints hints) {
         hints.addParts(Envelope.ALL_PARTS, 1);

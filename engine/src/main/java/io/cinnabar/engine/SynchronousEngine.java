@@ -10,6 +10,7 @@ import io.cinnabar.engine.segment.SegmentHead;
 import io.cinnabar.engine.segment.SegmentInstallation;
 import io.cinnabar.engine.segment.SegmentInstaller;
 import io.cinnabar.engine.segment.SegmentMemory;
+import io.cinnabar.engine.segment.SegmentScan;
 import io.cinnabar.engine.segment.SegmentTable;
 import io.cinnabar.engine.snapshot.HashMode;
 import io.cinnabar.engine.snapshot.Snapshot;
@@ -97,6 +98,22 @@ public final class SynchronousEngine implements AutoCloseable {
     /** Executes a valid read, and appends its result. */
     public void executeRead(byte[] array, int offset, long logTime, ByteWriter result) {
         requireOpen();
+        if (!stateMachine.isScan(array, offset)) {
+            executeKeyedRead(array, offset, logTime, result);
+            return;
+        }
+        SegmentScan scan = new SegmentScan(table, array, offset, SegmentScan.MAX_SEGMENT_COUNT);
+        scan.writeResultHeader(scan.getSegmentCount(), result);
+        for (int index = 0; index < scan.getSegmentCount(); index++) {
+            ByteWriter read = new ByteWriter();
+            scan.writeRead(index, read);
+            ByteWriter segmentResult = new ByteWriter();
+            executeKeyedRead(read.getArray(), 0, logTime, segmentResult);
+            result.writeSizedBytes(segmentResult.finish());
+        }
+    }
+
+    private void executeKeyedRead(byte[] array, int offset, long logTime, ByteWriter result) {
         context.begin(table.getSegmentsById(), logTime, 0, false);
         for (int keyIndex = 0; keyIndex < Envelope.getKeyCount(array, offset); keyIndex++) {
             long key = Envelope.getSegmentKey(array, offset, keyIndex);

@@ -7,6 +7,7 @@ import io.cinnabar.inventory.state.DepartureHeader;
 import io.cinnabar.inventory.state.Line;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Seat;
 import java.util.ArrayList;
@@ -62,9 +63,9 @@ final class DefinitionReplacement {
         return false;
     }
 
-    void apply() {
+    void apply(DepartureState state) {
         List<Character> blockedSeats = findBlockedSeats();
-        departures.writeDefinition(newDefinition, departures.select(0).getSalesSwitch());
+        departures.writeDefinition(newDefinition, state);
         for (char seat : blockedSeats) {
             departures.getCoachForWrite(Line.getCoachIndex(seat)).setBlocked(Line.getSeatIndex(seat), true);
         }

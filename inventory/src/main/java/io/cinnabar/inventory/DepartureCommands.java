@@ -6,11 +6,16 @@ import io.cinnabar.inventory.state.DepartureHeader;
 import io.cinnabar.inventory.state.Line;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.inventory.Change;
+import io.cinnabar.protocol.inventory.DefinitionCodec;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureState;
+import io.cinnabar.protocol.inventory.DepartureState.Origin;
+import io.cinnabar.protocol.inventory.DepartureState.Status;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Load, open or close, block or unblock, and retire. Each writes its own result, or returns why it is rejected. */
+/** The commands on a whole departure. Each writes its own result, or returns why it is rejected. */
 final class DepartureCommands {
     private final Workspace workspace;
     private final Request request;
@@ -28,25 +33,61 @@ final class DepartureCommands {
         if (header.exists() && hasRequestedDefinition(header)) {
             return accept(result, Change.UNCHANGED);
         }
-        DepartureDefinition definition = request.decodeDefinition();
-        if (departures.getLogTime() >= DepartureHeader.toLogTime(definition.retireTime())) {
-            return Cause.RETIRE_TIME_PASSED;
+        int hash = computeRequestedHash();
+        DepartureState old = header.isListed() ? header.decodeState() : new DepartureState(Status.OPEN, hash);
+        return storeDefinition(
+                new DepartureState(
+                        header.exists() ? old.status() : Status.OPEN,
+                        hash,
+                        hash == old.importedHash() ? Origin.IMPORT : Origin.OPERATOR,
+                        old.importSource(),
+                        old.importedHash(),
+                        old.removedFromTimetable(),
+                        old.delayMinutes()),
+                result);
+    }
+
+    @Nullable
+    Cause importDeparture(ByteWriter result) {
+        DepartureHeader header = departures.select(0);
+        DepartureState old = header.isListed() ? header.decodeState() : null;
+        if (!Objects.equals(old, request.expectedState)) {
+            return Cause.DEPARTURE_CHANGED;
+        }
+        int hash = computeRequestedHash();
+        DepartureState state = new DepartureState(
+                old != null && old.status() == Status.CLOSED ? Status.CLOSED : Status.OPEN,
+                hash,
+                Origin.IMPORT,
+                request.importSource,
+                hash,
+                false,
+                old == null ? 0 : old.delayMinutes());
+        return header.exists() && hasRequestedDefinition(header)
+                ? storeStatus(state, result)
+                : storeDefinition(state, result);
+    }
+
+    @Nullable
+    Cause withdrawDeparture(ByteWriter result) {
+        DepartureHeader header = departures.select(0);
+        DepartureState old = header.isListed() ? header.decodeState() : null;
+        if (old == null || !old.equals(request.expectedState)) {
+            return Cause.DEPARTURE_CHANGED;
         }
         if (!header.exists()) {
-            departures.clear();
-            departures.writeDefinition(definition, true);
-            return accept(result, Change.CREATED);
+            return Cause.DEPARTURE_NOT_FOUND;
         }
-        DepartureDefinition oldDefinition = header.decodeDefinition();
-        if (!oldDefinition.id().equals(definition.id())) {
-            return Cause.KEY_COLLISION;
-        }
-        DefinitionReplacement replacement = new DefinitionReplacement(workspace, oldDefinition, definition);
-        if (replacement.readAffectedBooking()) {
-            return Cause.BOOKED_SEAT_AFFECTED;
-        }
-        replacement.apply();
-        return accept(result, Change.UPDATED);
+        return storeStatus(
+                new DepartureState(
+                        old.status() == Status.CLOSED ? Status.CLOSED : Status.WITHDRAWN,
+                        old.definitionHash(),
+                        old.origin(),
+                        old.importSource(),
+                        old.importedHash(),
+                        true,
+                        old.delayMinutes()),
+                result);
     }
 
     @Nullable
@@ -59,10 +100,20 @@ final class DepartureCommands {
         if (open && header.isPastCloseTime()) {
             return Cause.SALES_CLOSED;
         }
-        if (header.getSalesSwitch() == open) {
+        return storeStatus(header.decodeState().withStatus(open ? Status.OPEN : Status.CLOSED), result);
+    }
+
+    @Nullable
+    Cause setDelay(ByteWriter result) {
+        DepartureHeader header = departures.select(0);
+        if (!header.exists()) {
+            return Cause.DEPARTURE_NOT_FOUND;
+        }
+        DepartureState old = header.decodeState();
+        if (old.delayMinutes() == request.delayMinutes) {
             return accept(result, Change.UNCHANGED);
         }
-        departures.setSalesSwitch(open);
+        departures.setState(old.withDelay(request.delayMinutes));
         return accept(result, Change.UPDATED);
     }
 
@@ -102,8 +153,62 @@ final class DepartureCommands {
         if (header.isSalesOpen()) {
             return Cause.SALES_OPEN;
         }
-        departures.clear();
+        if (header.isBeforeArrival()) {
+            int bookingCount = countPurchasedBookings();
+            if (bookingCount > 0 && bookingCount != request.confirmedBookingCount) {
+                workspace.rejectedBookingCount = bookingCount;
+                return Cause.BOOKINGS_NOT_CONFIRMED;
+            }
+        }
+        departures.retire();
         return accept(result, Change.REMOVED);
+    }
+
+    /** Creates the departure with the request's definition, or replaces a different one. */
+    private @Nullable Cause storeDefinition(DepartureState state, ByteWriter result) {
+        DepartureHeader header = departures.select(0);
+        DepartureDefinition definition = request.decodeDefinition();
+        if (header.hasInvalidRetireTime(definition, state.delayMinutes())) {
+            return Cause.RETIRE_TIME_PASSED;
+        }
+        if (!header.exists()) {
+            departures.clear();
+            departures.writeDefinition(definition, state);
+            return accept(result, Change.CREATED);
+        }
+        DepartureDefinition oldDefinition = header.decodeDefinition();
+        if (!oldDefinition.id().equals(definition.id())) {
+            return Cause.KEY_COLLISION;
+        }
+        DefinitionReplacement replacement = new DefinitionReplacement(workspace, oldDefinition, definition);
+        if (replacement.readAffectedBooking()) {
+            return Cause.BOOKED_SEAT_AFFECTED;
+        }
+        replacement.apply(state);
+        return accept(result, Change.UPDATED);
+    }
+
+    /** Stores the state, and reports whether that changed the status. */
+    private @Nullable Cause storeStatus(DepartureState state, ByteWriter result) {
+        DepartureState old = departures.select(0).decodeState();
+        if (!state.equals(old)) {
+            departures.setState(state);
+        }
+        return accept(result, state.status() == old.status() ? Change.UNCHANGED : Change.UPDATED);
+    }
+
+    private int countPurchasedBookings() {
+        int[] count = {0};
+        workspace.forEachLiveShare((records, part, record) -> {
+            if (departures.getBookings(part).isPurchased(record)) {
+                count[0]++;
+            }
+        });
+        return count[0];
+    }
+
+    private int computeRequestedHash() {
+        return DefinitionCodec.computeHash(request.array, request.tailOffset, request.tailLength);
     }
 
     private boolean hasRequestedDefinition(DepartureHeader header) {

@@ -68,6 +68,12 @@ public final class InventoryStateMachine implements StateMachine {
     }
 
     @Override
+    @SuppressWarnings("EnumOrdinal") // The ordinal is the encoding.
+    public boolean isScan(byte[] array, int offset) {
+        return array[Envelope.getReadBodyOffset(array, offset)] == Opcode.LIST_DEPARTURES.ordinal();
+    }
+
+    @Override
     public void listAccesses(byte[] array, int offset, int keyIndex, boolean isCommand, AccessHints hints) {
         RequestAccesses.listAccesses(array, offset, isCommand, hints);
     }
@@ -107,11 +113,15 @@ public final class InventoryStateMachine implements StateMachine {
             case LOAD_DEPARTURE -> operate.loadDeparture(result);
             case SET_SALES_OPEN -> operate.setSalesOpen(result);
             case SET_SEATS_BLOCKED -> operate.setSeatsBlocked(result);
-            case RETIRE_DEPARTURE -> operate.retireDeparture(result);
+            case IMPORT_DEPARTURE -> operate.importDeparture(result);
+            case WITHDRAW_DEPARTURE -> operate.withdrawDeparture(result);
+            case SET_DELAY -> operate.setDelay(result);
+            case RETIRE_DEPARTURE, RETIRE_WITH_BOOKINGS -> operate.retireDeparture(result);
             case GET_BOOKING -> queries.readBooking(result);
             case GET_AVAILABILITY -> queries.readAvailability(result);
             case GET_SEAT_MAP -> queries.readSeatMap(result);
             case GET_MANIFEST -> queries.readManifest(result);
+            case LIST_DEPARTURES -> queries.readSummary(result);
             case GET_DEPARTURE -> queries.readDeparture(result);
         };
         if (cause != null) {

@@ -89,7 +89,7 @@ final class LineAllocator {
         if (!header.matchesHash(requested.definitionHash)) {
             return Cause.DEFINITION_CHANGED;
         }
-        if (!header.isSalesOpen()) {
+        if (!header.isOnSaleFrom(line.fromStop)) {
             return Cause.SALES_CLOSED;
         }
         Cause cause = header.checkStops(line.fromStop, line.toStop);

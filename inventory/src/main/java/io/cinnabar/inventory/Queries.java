@@ -1,11 +1,14 @@
 package io.cinnabar.inventory;
 
+import io.cinnabar.engine.table.RecordTable;
+import io.cinnabar.inventory.state.BookingTable;
 import io.cinnabar.inventory.state.CoachOccupancy;
 import io.cinnabar.inventory.state.DepartureCursor;
 import io.cinnabar.inventory.state.DepartureHeader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.Parts;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.SeatMap;
 import java.util.Arrays;
@@ -99,8 +102,40 @@ final class Queries {
         if (!header.exists()) {
             return Cause.DEPARTURE_NOT_FOUND;
         }
-        header.writeDefinition(writeDepartureStatus(result, header));
+        header.writeDefinition(writeDepartureStatus(result, header, header.isSalesOpen()));
         return null;
+    }
+
+    /** Writes one segment's part of the list of departures: whether it has a row, and the row. */
+    @Nullable
+    Cause readSummary(ByteWriter result) {
+        DepartureHeader header = departures.select(0);
+        boolean hasRow = header.isListed() && request.filter.matches(header.decodeId());
+        result.writeBoolean(hasRow);
+        if (!hasRow) {
+            return null;
+        }
+        header.decodeState().write(result);
+        if (header.exists()) {
+            header.writeId(result);
+            result.writeBoolean(header.isSalesOpen()).writeBoolean(hasLiveBooking());
+        } else {
+            header.writeDefinition(result);
+        }
+        return null;
+    }
+
+    private boolean hasLiveBooking() {
+        for (int part = Parts.FIRST_BOOKING_PART; part < Parts.FIRST_COACH_PART; part++) {
+            BookingTable table = departures.getBookings(part);
+            RecordTable records = table.getRecords();
+            for (int record = records.findFirst(); record != RecordTable.NOT_FOUND; record = records.findNext(record)) {
+                if (table.isLive(record, departures.getLogTime())) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private void writeFreeSeatCounts(ByteWriter result, DepartureHeader header, int fromStop, int toStop) {
@@ -110,14 +145,14 @@ final class Queries {
             freeSeatCounts[header.getClassIndex(coachIndex)] +=
                     departures.getCoachForRead(coachIndex).countFreeSeats(fromStop, toStop);
         }
-        writeDepartureStatus(result, header).writeByte(classCount);
+        writeDepartureStatus(result, header, header.isOnSaleFrom(fromStop)).writeByte(classCount);
         for (int classIndex = 0; classIndex < classCount; classIndex++) {
             result.writeShort(freeSeatCounts[classIndex]);
         }
     }
 
-    private static ByteWriter writeDepartureStatus(ByteWriter result, DepartureHeader header) {
-        return result.writeBoolean(true).writeInt(header.getDefinitionHash()).writeBoolean(header.isSalesOpen());
+    private static ByteWriter writeDepartureStatus(ByteWriter result, DepartureHeader header, boolean isOnSale) {
+        return result.writeBoolean(true).writeInt(header.getDefinitionHash()).writeBoolean(isOnSale);
     }
 
     private static void writeSeatStates(

@@ -9,10 +9,13 @@ import io.cinnabar.protocol.Varints;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DefinitionCodec;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureFilter;
+import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Opcode;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reusable, parsed form of one command or read. Validation and execution share this parser, so they cannot disagree
@@ -67,6 +70,15 @@ final class Request {
     int definitionHash;
     int maxBookingCount;
 
+    /** What an import expects; null if it expects no departure. */
+    @Nullable
+    DepartureState expectedState;
+
+    String importSource = "";
+    int delayMinutes;
+    int confirmedBookingCount;
+    DepartureFilter filter = DepartureFilter.ALL;
+
     /** The end of the envelope: details, a definition, seats to block or leg ranges. */
     int tailOffset;
 
@@ -106,7 +118,18 @@ final class Request {
                 checkStops(getTailByte(0), getTailByte(1));
             }
             case GET_MANIFEST -> parseManifest();
-            case RETIRE_DEPARTURE, GET_DEPARTURE -> {}
+            case IMPORT_DEPARTURE -> {
+                importSource = DepartureState.readImportSource(reader);
+                expectedState = reader.readBoolean() ? DepartureState.read(reader) : null;
+                readTail(reader.getRemaining());
+            }
+            case WITHDRAW_DEPARTURE -> expectedState = DepartureState.read(reader);
+            case SET_DELAY -> delayMinutes = Varints.readInRange(reader, "delayMinutes", 0, Limits.MAX_DELAY_MINUTES);
+            case RETIRE_DEPARTURE -> confirmedBookingCount = 0;
+            case RETIRE_WITH_BOOKINGS ->
+                confirmedBookingCount = Varints.readInRange(reader, "confirmedBookingCount", 0, Integer.MAX_VALUE);
+            case LIST_DEPARTURES -> filter = DepartureFilter.read(reader);
+            case GET_DEPARTURE -> {}
         }
         reader.requireEnd();
     }

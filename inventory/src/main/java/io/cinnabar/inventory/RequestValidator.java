@@ -25,11 +25,12 @@ final class RequestValidator {
                 requireInEveryKey(1L << Parts.getBookingPart(request.idHigh, request.idLow));
                 validateLines();
             }
-            case LOAD_DEPARTURE -> {
+            case LOAD_DEPARTURE, IMPORT_DEPARTURE -> {
                 requireInOnlyKey(Envelope.ALL_PARTS);
                 validateDefinition();
             }
-            case SET_SALES_OPEN, RETIRE_DEPARTURE -> requireInOnlyKey(Envelope.ALL_PARTS);
+            case SET_SALES_OPEN, WITHDRAW_DEPARTURE, SET_DELAY, RETIRE_DEPARTURE, RETIRE_WITH_BOOKINGS ->
+                requireInOnlyKey(Envelope.ALL_PARTS);
             case SET_SEATS_BLOCKED -> {
                 int coachMask = 0;
                 for (int index = 0; index < request.elementCount; index++) {
@@ -39,7 +40,7 @@ final class RequestValidator {
             }
             case GET_AVAILABILITY -> requireInEveryKey(ALL_COACH_PARTS);
             case GET_SEAT_MAP -> requireInOnlyKey(ALL_COACH_PARTS);
-            case GET_MANIFEST -> requireInOnlyKey(Parts.BOOKING_PARTS_MASK);
+            case GET_MANIFEST, LIST_DEPARTURES -> requireInOnlyKey(Parts.BOOKING_PARTS_MASK);
             case GET_DEPARTURE -> requireInOnlyKey(Parts.HEADER_MASK);
         }
     }

@@ -32,6 +32,9 @@ final class ResultEncoder {
         if (cause != cause.getBaseCause()) {
             result.writeEnum(cause);
         }
+        if (cause == Cause.BOOKINGS_NOT_CONFIRMED) {
+            Varints.write(result, workspace.rejectedBookingCount);
+        }
     }
 
     void writeReceipt(ByteWriter result) {

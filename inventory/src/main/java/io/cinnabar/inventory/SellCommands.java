@@ -3,6 +3,7 @@ package io.cinnabar.inventory;
 import io.cinnabar.inventory.state.BookingDraft;
 import io.cinnabar.inventory.state.CoachOccupancy;
 import io.cinnabar.inventory.state.DepartureCursor;
+import io.cinnabar.inventory.state.Line;
 import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
@@ -84,10 +85,22 @@ final class SellCommands {
         return cause;
     }
 
-    /** A hold is atomic, so one that has lost a departure can only be released. */
+    /** A hold is atomic, so one that has lost a departure, or whose train has left, can only be released. */
     private @Nullable Cause readCompleteHold() {
         Cause cause = workspace.readBookingForUpdate(BookingStatus.HELD);
-        return cause == null && booking.hasRetiredDeparture() ? Cause.DEPARTURE_NOT_FOUND : cause;
+        if (cause != null) {
+            return cause;
+        }
+        if (booking.hasRetiredDeparture()) {
+            return Cause.DEPARTURE_NOT_FOUND;
+        }
+        for (int remaining = booking.getLineMask(); remaining != 0; remaining &= remaining - 1) {
+            Line line = booking.getFirstLine(remaining);
+            if (departures.select(line.keyIndex).hasLeft(line.fromStop)) {
+                return Cause.SALES_CLOSED;
+            }
+        }
+        return null;
     }
 
     private long computeExpiryTime() {

@@ -32,6 +32,9 @@ final class Workspace {
     /** The index of the requested line that caused the rejection. */
     int rejectedLineIndex;
 
+    /** The count that {@link Cause#BOOKINGS_NOT_CONFIRMED} reports. */
+    int rejectedBookingCount;
+
     void begin(byte[] array, int offset, boolean isCommand, ExecutionContext context) {
         request.parse(array, offset, isCommand);
         departures.reset(context);

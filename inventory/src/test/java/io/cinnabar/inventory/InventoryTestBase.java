@@ -6,6 +6,7 @@ import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.inventory.Booking;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.Change;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
@@ -21,6 +22,7 @@ import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.Stop;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -58,6 +60,14 @@ abstract class InventoryTestBase {
 
     static DepartureId createDepartureId(String train) {
         return new DepartureId(train, LocalDate.of(2027, 1, 15));
+    }
+
+    /** Returns five stops that the train leaves at {@code firstTime} and then every {@code intervalMillis}. */
+    static List<Stop> createTimedStops(long firstTime, long intervalMillis) {
+        return IntStream.range(0, STOPS.size())
+                .mapToObj(index -> new Stop(
+                        "S" + index, "", null, Instant.ofEpochMilli(firstTime + index * intervalMillis), true, true))
+                .toList();
     }
 
     static List<Stop> createStops(int stopCount) {
@@ -100,7 +110,10 @@ abstract class InventoryTestBase {
 
     void retire(DepartureId departure) {
         accept(new Command.SetSalesOpen(departure, false));
-        assertThat(accept(new Command.RetireDeparture(departure))).isEqualTo(Change.REMOVED);
+        int bookingCount = (int) inventory.readManifest(departure).stream()
+                .filter(booking -> booking.status() == BookingStatus.PURCHASED)
+                .count();
+        assertThat(accept(new Command.RetireDeparture(departure, bookingCount))).isEqualTo(Change.REMOVED);
     }
 
     Command.Hold createHold(LineRequest... lines) {

@@ -21,6 +21,7 @@ import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatMap;
 import io.cinnabar.protocol.inventory.Stop;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -167,7 +168,11 @@ class OperateTests extends InventoryTestBase {
     void departureClosesAndRetiresOnSchedule() {
         long start = inventory.now;
         DepartureDefinition definition = new DepartureDefinition(
-                TRAIN_A, STOPS, COACHES, Instant.ofEpochMilli(start + 10), Instant.ofEpochMilli(start + 20));
+                TRAIN_A,
+                createTimedStops(start + 11, 1),
+                COACHES,
+                Instant.ofEpochMilli(start + 10),
+                Instant.ofEpochMilli(start + 20));
         load(definition);
         inventory.now = start + 9;
         BookingReference reference = buy(requestBest(TRAIN_A, 1)).reference();
@@ -188,7 +193,8 @@ class OperateTests extends InventoryTestBase {
     @Test
     void sweepFreesExpiredHoldsAndRetiredDepartures() {
         long retireTime = inventory.now + 100_000;
-        load(new DepartureDefinition(TRAIN_A, STOPS, COACHES, null, Instant.ofEpochMilli(retireTime)));
+        load(new DepartureDefinition(
+                TRAIN_A, createTimedStops(retireTime, 0), COACHES, null, Instant.ofEpochMilli(retireTime)));
         buy(requestBest(TRAIN_A, 1), requestBest(TRAIN_B, 1));
         inventory.engine.sweepAll(inventory.now += 20_000);
         long digest = inventory.engine.computeDigest();
@@ -199,6 +205,8 @@ class OperateTests extends InventoryTestBase {
         retire(TRAIN_B);
         retire(TRAIN_C);
         inventory.engine.sweepAll(retireTime);
+        assertThat(inventory.engine.getSegmentCount()).isEqualTo(2);
+        inventory.engine.sweepAll(retireTime + Duration.ofDays(32).toMillis());
         assertThat(inventory.engine.getSegmentCount()).isZero();
     }
 

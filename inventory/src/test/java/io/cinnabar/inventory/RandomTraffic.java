@@ -5,7 +5,10 @@ import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureFilter;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.DeparturePage;
+import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Query;
@@ -14,9 +17,12 @@ import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.Stop;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -29,14 +35,23 @@ final class RandomTraffic {
 
     private final SplittableRandom random;
     private final List<BookingReference> references = new ArrayList<>();
+    private final Map<DepartureId, DepartureState> states = new HashMap<>();
+    private final ArrayDeque<Command<?>> plannedCommands = new ArrayDeque<>();
+    private DepartureId lastRetiredDeparture;
+    private int unconfirmedBookingCount;
 
     RandomTraffic(long seed) {
         random = new SplittableRandom(seed);
         references.add(new BookingReference(createId(), DEPARTURES.getFirst()));
     }
 
-    /** Keeps the reference of a receipt for later operations. */
+    /** Keeps the reference of a receipt, or the states of a list, for later operations. */
     void recordResult(Result<?> result) {
+        unconfirmedBookingCount =
+                result.isAccepted() ? 0 : result.getRejection().bookingCount();
+        if (result.isAccepted() && result.getValue() instanceof DeparturePage page) {
+            page.departures().forEach(summary -> states.put(summary.id(), summary.state()));
+        }
         if (result.isAccepted() && result.getValue() instanceof Receipt receipt) {
             references.add(receipt.reference());
             if (references.size() > 40) {
@@ -47,7 +62,38 @@ final class RandomTraffic {
 
     /** Creates a command of any kind. Draw a new kind here, not in {@link #createFirstReleaseCommand}. */
     Command<?> createCommand(long now) {
-        return createFirstReleaseCommand(now);
+        if (unconfirmedBookingCount > 0) {
+            return new Command.RetireDeparture(lastRetiredDeparture, unconfirmedBookingCount);
+        }
+        if (!plannedCommands.isEmpty()) {
+            return plannedCommands.remove();
+        }
+        if (random.nextInt(50) > 0) {
+            Command<?> command = createFirstReleaseCommand(now);
+            if (command instanceof Command.RetireDeparture retire) {
+                lastRetiredDeparture = retire.departure();
+            }
+            return command instanceof Command.LoadDeparture load
+                    ? new Command.LoadDeparture(addArrival(load.definition()))
+                    : command;
+        }
+        DepartureDefinition definition = addArrival(createDefinition(now));
+        DepartureState state = states.get(definition.id());
+        return switch (random.nextInt(4)) {
+            case 0 -> new Command.SetDelay(definition.id(), random.nextInt(2));
+            case 2 -> {
+                lastRetiredDeparture = definition.id();
+                plannedCommands.add(new Command.SetSalesOpen(definition.id(), false));
+                plannedCommands.add(new Command.RetireDeparture(definition.id()));
+                plannedCommands.add(new Command.LoadDeparture(definition));
+                yield new Command.LoadDeparture(definition);
+            }
+            case 1 ->
+                state == null
+                        ? new Command.LoadDeparture(definition)
+                        : new Command.WithdrawDeparture(definition.id(), state);
+            default -> new Command.ImportDeparture(definition, "feed", state);
+        };
     }
 
     /** The sequence for a seed must not change: {@link FormatMigrationTests} has its checksums from release 0.1.0. */
@@ -71,7 +117,8 @@ final class RandomTraffic {
     }
 
     Query<?> createQuery() {
-        return switch (random.nextInt(5)) {
+        return switch (random.nextInt(6)) {
+            case 5 -> new Query.ListDepartures(DepartureFilter.ALL, DeparturePage.FIRST_CURSOR);
             case 0 -> new Query.GetBooking(chooseReference());
             case 1 -> new Query.GetAvailability(List.of(createRange(), createRange()));
             case 2 -> new Query.GetSeatMap(createRange());
@@ -105,6 +152,13 @@ final class RandomTraffic {
         }
         return new DepartureDefinition(
                 chooseDeparture(), stops, coaches, null, Instant.ofEpochMilli(now + random.nextInt(60_000)));
+    }
+
+    /** Lets the train arrive at its retire time, since it does not retire before it has arrived. */
+    private static DepartureDefinition addArrival(DepartureDefinition definition) {
+        List<Stop> stops = new ArrayList<>(definition.stops());
+        stops.add(new Stop("end", "", definition.retireTime(), null, false, true));
+        return new DepartureDefinition(definition.id(), stops, definition.coaches(), null, definition.retireTime());
     }
 
     private List<LineRequest> createLines() {

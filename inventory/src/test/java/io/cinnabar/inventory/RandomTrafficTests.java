@@ -41,7 +41,9 @@ class RandomTrafficTests {
                 Result<?> result = swept.execute(command);
                 assertThat(unswept.execute(command)).isEqualTo(result);
                 Query<?> query = traffic.createQuery();
-                assertThat(unswept.execute(query)).isEqualTo(swept.execute(query));
+                Result<?> queryResult = swept.execute(query);
+                assertThat(unswept.execute(query)).isEqualTo(queryResult);
+                traffic.recordResult(queryResult);
                 traffic.recordResult(result);
                 if (result.isAccepted()) {
                     acceptedOpcodes.add(command.getOpcode());

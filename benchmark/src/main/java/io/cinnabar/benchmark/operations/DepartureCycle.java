@@ -51,7 +51,7 @@ record DepartureCycle(DepartureDefinition definition, int rangeCount, int detail
         timer.timeOperation("close sales", input, new Command.SetSalesOpen(id, false));
         timer.timeOperation("open sales", input, new Command.SetSalesOpen(id, true));
         timer.execute(new Command.SetSalesOpen(id, false));
-        timer.timeOperation("retire", input, new Command.RetireDeparture(id));
+        timer.timeOperation("retire", input, new Command.RetireDeparture(id, bookingCount));
     }
 
     private List<Seat> listSeats() {

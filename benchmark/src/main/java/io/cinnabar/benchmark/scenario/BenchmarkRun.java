@@ -13,9 +13,14 @@ import io.cinnabar.benchmark.system.SystemUnderTests;
 import io.cinnabar.benchmark.workload.Workload;
 import io.cinnabar.localcluster.ReplicaProcess;
 import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Result;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 
@@ -161,6 +166,20 @@ public final class BenchmarkRun implements AutoCloseable {
         return window;
     }
 
+    /** Retires closed departures, and confirms the deletion of the bookings that an earlier run left on them. */
+    private static void retireDepartures(Session session, List<DepartureId> departures) {
+        List<Command.RetireDeparture> confirmations = new ArrayList<>();
+        Iterator<DepartureId> answeredDepartures = departures.iterator();
+        BulkRequests.submitAll(session, departures.stream().map(Command.RetireDeparture::new), result -> {
+            DepartureId departure = answeredDepartures.next();
+            if (!result.isAccepted() && result.getRejection().bookingCount() > 0) {
+                confirmations.add(new Command.RetireDeparture(
+                        departure, result.getRejection().bookingCount()));
+            }
+        });
+        BulkRequests.submitAll(session, confirmations.stream(), Result::getValue);
+    }
+
     /** Loads the workload's departures. On a cluster that was already running, retires those of an earlier run. */
     void loadDepartures(Workload target) {
         try (Session session = system.openSession(0)) {
@@ -170,10 +189,11 @@ public final class BenchmarkRun implements AutoCloseable {
                         target.getDepartures().stream()
                                 .map(definition -> new Command.SetSalesOpen(definition.id(), false)),
                         _ -> {});
-                BulkRequests.submitAll(
+                retireDepartures(
                         session,
-                        target.getDepartures().stream().map(definition -> new Command.RetireDeparture(definition.id())),
-                        _ -> {});
+                        target.getDepartures().stream()
+                                .map(DepartureDefinition::id)
+                                .toList());
             }
             BulkRequests.submitAll(
                     session, target.getDepartures().stream().map(Command.LoadDeparture::new), Result::getValue);

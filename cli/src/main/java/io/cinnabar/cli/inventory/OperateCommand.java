@@ -28,7 +28,14 @@ public abstract class OperateCommand extends InventoryCommand.Write {
     final int run(NamedInventory inventory) {
         NamedResult<Change> result = submit(inventory).join();
         if (result.rejection() != null) {
-            return reportRejection(result.rejection());
+            int exitCode = reportRejection(result.rejection());
+            Integer bookingCount = result.rejection().bookingCount();
+            if (bookingCount != null && !isJson) {
+                getErr().printf(
+                                "Save them with `cinnabar manifest %s --csv --details`. To delete them, add --delete-bookings %d.%n",
+                                departure, bookingCount);
+            }
+            return exitCode;
         }
         Change change = result.requireValue();
         printValue(Map.of("change", change), (_, out) -> out.println(departure + ": " + Table.formatConstant(change)));
@@ -53,14 +60,36 @@ public abstract class OperateCommand extends InventoryCommand.Write {
         }
     }
 
+    /** {@code cinnabar delay}. */
+    @CommandLine.Command(name = "delay", description = "Keeps each stop of a late train on sale for longer.")
+    public static final class Delay extends OperateCommand {
+        @Parameters(
+                index = "1",
+                paramLabel = "MINUTES",
+                description = "The whole delay, which replaces an earlier one.")
+        int delayMinutes;
+
+        @Override
+        CompletableFuture<NamedResult<Change>> submit(NamedInventory inventory) {
+            return inventory.operate(new Command.SetDelay(departure, delayMinutes), getRequestId());
+        }
+    }
+
     /** {@code cinnabar retire}. */
     @CommandLine.Command(
             name = "retire",
             description = "Removes a departure whose sales are closed, with its bookings.")
     public static final class Retire extends OperateCommand {
+        @CommandLine.Option(
+                names = "--delete-bookings",
+                paramLabel = "COUNT",
+                description =
+                        "Confirms that exactly this many purchased bookings are deleted. Required if the train has not arrived.")
+        int confirmedBookingCount;
+
         @Override
         CompletableFuture<NamedResult<Change>> submit(NamedInventory inventory) {
-            return inventory.operate(new Command.RetireDeparture(departure), getRequestId());
+            return inventory.operate(new Command.RetireDeparture(departure, confirmedBookingCount), getRequestId());
         }
     }
 

@@ -9,29 +9,33 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lineIndex the zero-based index of the request's line that caused it, if one did
  * @param currentReference of the booking that caused it, if {@link Rejection.Cause#hasCurrentBooking}
+ * @param bookingCount the purchased bookings whose deletion a retirement must confirm
  */
 public record NamedRejection(
         Rejection.Cause cause,
         String message,
         @Nullable Integer lineIndex,
         @Nullable String currentReference,
-        @Nullable Integer currentVersion) {
+        @Nullable Integer currentVersion,
+        @Nullable Integer bookingCount) {
 
     NamedRejection(Rejection.Cause cause, String message) {
-        this(cause, message, null, null, null);
+        this(cause, message, null, null, null, null);
     }
 
     public static NamedRejection from(Rejection rejection) {
         BookingReference reference = rejection.currentReference();
+        boolean hasCount = rejection.cause() == Rejection.Cause.BOOKINGS_NOT_CONFIRMED;
         return new NamedRejection(
                 rejection.cause(),
-                rejection.cause().getDescription(),
+                rejection.cause().getDescription() + (hasCount ? "; bookingCount=" + rejection.bookingCount() : ""),
                 rejection.lineIndex() == Rejection.NO_LINE ? null : rejection.lineIndex(),
                 reference == null ? null : reference.toString(),
-                reference == null ? null : rejection.currentVersion());
+                reference == null ? null : rejection.currentVersion(),
+                hasCount ? rejection.bookingCount() : null);
     }
 
     NamedRejection withLineIndex(int index) {
-        return new NamedRejection(cause, message, index, currentReference, currentVersion);
+        return new NamedRejection(cause, message, index, currentReference, currentVersion, bookingCount);
     }
 }

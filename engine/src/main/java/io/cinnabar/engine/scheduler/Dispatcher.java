@@ -40,6 +40,7 @@ public final class Dispatcher {
     private final SegmentInstaller installer;
     private final SnapshotRegistry snapshots;
     private final SegmentSource source;
+    private final StateMachine classifier;
     private final EngineSettings settings;
     private final Runnable progressListener;
     private final BatchWindow window;
@@ -66,6 +67,7 @@ public final class Dispatcher {
         this.installer = state.installer();
         this.snapshots = state.snapshots();
         this.source = source;
+        this.classifier = stateMachines.get();
         this.settings = settings;
         this.progressListener = progressListener;
         this.window = new BatchWindow(settings.maxBatchCount());
@@ -117,6 +119,22 @@ public final class Dispatcher {
 
     /** If a read needs details that have not arrived, {@code repeater} runs once they have, instead of the callback. */
     public void dispatchReads(
+            byte[] array, int offset, int count, long logTime, Consumer<BatchResults> callback, Runnable repeater) {
+        if (!ScanExpansion.hasScan(classifier, array, offset, count)) {
+            dispatchKeyedReads(array, offset, count, logTime, callback, repeater);
+            return;
+        }
+        ScanExpansion expansion = new ScanExpansion(classifier, table, array, offset, count);
+        dispatchKeyedReads(
+                expansion.getReads(),
+                0,
+                expansion.getReadCount(),
+                logTime,
+                results -> expansion.deliverResults(results, callback),
+                repeater);
+    }
+
+    private void dispatchKeyedReads(
             byte[] array, int offset, int count, long logTime, Consumer<BatchResults> callback, Runnable repeater) {
         ResultCollector results =
                 new ResultCollector(count, settings.workerCount(), settings.maxReadResultBytes(), callback);

@@ -60,6 +60,11 @@ public final class BookingTable {
         return !isHeld(state) || logTime < getExpiryTime(state);
     }
 
+    /** Returns whether a live record is a purchased booking. */
+    public boolean isPurchased(int record) {
+        return !isHeld(getState(record));
+    }
+
     long getState(int record) {
         return records.getBuffer().getLong(record);
     }

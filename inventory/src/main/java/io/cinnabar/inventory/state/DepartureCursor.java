@@ -5,6 +5,7 @@ import io.cinnabar.engine.PartBuffer;
 import io.cinnabar.engine.SegmentAccess;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.Parts;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -105,14 +106,24 @@ public final class DepartureCursor {
         }
     }
 
-    public void setSalesSwitch(boolean open) {
-        header.setSalesSwitch(getSegment(), open);
+    /** Replaces the state of the selected departure, and keeps all else. */
+    public void setState(DepartureState state) {
+        header.write(getSegment(), header.decodeDefinition(), state);
+    }
+
+    /** Removes the selected departure, but for the record that an operator retired it. */
+    public void retire() {
+        DepartureHeader.RetiredRecord retired = header.createRetiredRecord();
+        clear();
+        if (retired != null) {
+            header.write(getSegment(), retired);
+        }
     }
 
     /** Replaces the header, and all coaches by free ones. The booking parts stay as they are. */
-    public void writeDefinition(DepartureDefinition definition, boolean salesOpen) {
+    public void writeDefinition(DepartureDefinition definition, DepartureState state) {
         clearCoaches();
-        header.write(getSegment(), definition, salesOpen);
+        header.write(getSegment(), definition, state);
         for (int coachIndex = 0; coachIndex < header.getCoachCount(); coachIndex++) {
             coach.create(getSegment(), header, coachIndex);
         }
@@ -134,8 +145,13 @@ public final class DepartureCursor {
     /** Reclaims the space of whatever has expired or retired in the selected segment. */
     public void sweep() {
         if (!header.exists()) {
-            clear();
+            if (!header.isListed()) {
+                clear();
+            }
             return;
+        }
+        if (header.needsConversion()) {
+            setState(header.decodeState());
         }
         writableCoachIndex = NONE;
         for (int coachIndex = 0; coachIndex < header.getCoachCount(); coachIndex++) {

@@ -56,7 +56,7 @@ class ModelAgreementTests {
         private final ModelResultStore resultStore = new ModelResultStore();
         private final OperationGenerator generator;
         private final List<Request> requests = new ArrayList<>();
-        private long now = 1_900_000_000_000L;
+        private long now = OperationGenerator.START_TIME;
 
         Comparison(int seed, SynchronousEngine engine) {
             this.seed = seed;

@@ -7,11 +7,16 @@ import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureState;
+import io.cinnabar.protocol.inventory.DepartureState.Origin;
+import io.cinnabar.protocol.inventory.DepartureState.Status;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatMap;
+import io.cinnabar.protocol.inventory.Stop;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -24,13 +29,19 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A departure of the naive model. It derives the state of a seat from the bookings, every time. */
 final class ModelDeparture {
     final SortedMap<BookingId, ModelBooking> bookings = new TreeMap<>();
     Set<Seat> blockedSeats = new HashSet<>();
     DepartureDefinition definition;
-    boolean isSalesSettingOpen = true;
+    Status status = Status.OPEN;
+    Origin origin = Origin.OPERATOR;
+    String importSource = "";
+    int importedHash;
+    boolean isRemovedFromTimetable;
+    int delayMinutes;
 
     ModelDeparture(DepartureDefinition definition) {
         this.definition = definition;
@@ -45,7 +56,60 @@ final class ModelDeparture {
     }
 
     boolean isSalesOpen(long now) {
-        return isSalesSettingOpen && !hasPassed(definition.salesCloseTime(), now);
+        return status == Status.OPEN && !isPastCloseTime(now);
+    }
+
+    boolean isPastCloseTime(long now) {
+        return hasPassed(definition.salesCloseTime(), now)
+                || IntStream.range(0, definition.stops().size() - 1).allMatch(stop -> hasLeft(stop, now));
+    }
+
+    boolean hasArrived(long now) {
+        return IntStream.range(0, definition.stops().size()).allMatch(stop -> hasLeft(stop, now));
+    }
+
+    boolean isPastRetireTime(long now) {
+        return hasPassed(definition.retireTime(), now) && hasArrived(now);
+    }
+
+    boolean hasLeft(int stopIndex, long now) {
+        List<Stop> stops = definition.stops();
+        if (stopIndex >= stops.size()) {
+            return false;
+        }
+        long scheduledNow = now - delayMinutes * 60_000L;
+        Stop stop = stops.get(stopIndex);
+        return Stream.concat(
+                        Stream.of(stop.departureTime(), stop.arrivalTime()),
+                        stops.stream()
+                                .skip(stopIndex + 1L)
+                                .flatMap(later -> Stream.of(later.arrivalTime(), later.departureTime())))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .map(time -> hasPassed(time, scheduledNow))
+                .orElseGet(() -> hasPassed(getServiceDateEnd(), scheduledNow)
+                        && listStopTimes().allMatch(time -> hasPassed(time, scheduledNow)));
+    }
+
+    Instant getServiceDateEnd() {
+        return definition.id().getServiceDate().plusDays(1).atStartOfDay().toInstant(ZoneOffset.ofHours(-12));
+    }
+
+    Stream<Instant> listStopTimes() {
+        return definition.stops().stream()
+                .map(stop -> stop.departureTime() == null ? stop.arrivalTime() : stop.departureTime())
+                .filter(Objects::nonNull);
+    }
+
+    DepartureState getState() {
+        return new DepartureState(
+                status,
+                definition.computeHash(),
+                origin,
+                importSource,
+                importedHash,
+                isRemovedFromTimetable,
+                delayMinutes);
     }
 
     void checkDefinitionHash(int hash) {
@@ -106,9 +170,15 @@ final class ModelDeparture {
         return bookings.values().stream().filter(booking -> booking.isLive(now)).toList();
     }
 
+    int countPurchasedBookings(long now) {
+        return (int) listLiveBookings(now).stream()
+                .filter(booking -> booking.status == BookingStatus.PURCHASED)
+                .count();
+    }
+
     List<Seat> chooseSeats(LineRequest request, long now) {
         checkDefinitionHash(request.definitionHash());
-        rejectIf(!isSalesOpen(now), Cause.SALES_CLOSED);
+        rejectIf(!isSalesOpen(now) || hasLeft(request.fromStop(), now), Cause.SALES_CLOSED);
         checkRange(request.fromStop(), request.toStop());
         if (request instanceof LineRequest.NamedSeats named) {
             checkSeatsExist(named.seats());

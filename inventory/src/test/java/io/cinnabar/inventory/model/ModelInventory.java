@@ -14,6 +14,11 @@ import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.Departure;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.DeparturePage;
+import io.cinnabar.protocol.inventory.DepartureState;
+import io.cinnabar.protocol.inventory.DepartureState.Origin;
+import io.cinnabar.protocol.inventory.DepartureState.Status;
+import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.ManifestPage;
@@ -24,8 +29,10 @@ import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatMap;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +43,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The inventory as docs/inventory.md describes it, in plain collections and without regard to speed. It shares no logic
@@ -43,13 +51,18 @@ import java.util.stream.IntStream;
  */
 final class ModelInventory {
     private final Map<Long, ModelDeparture> departures = new HashMap<>();
+    private final Map<Long, ModelDeparture> retiredDepartures = new HashMap<>();
     private long now;
 
     void advanceTime(long logTime) {
         now = logTime;
+        retiredDepartures
+                .values()
+                .removeIf(departure ->
+                        departure.hasArrived(now - Duration.ofDays(30).toMillis()));
         for (ModelDeparture departure : List.copyOf(departures.values())) {
             departure.bookings.values().removeIf(booking -> booking.isForgotten(now));
-            if (ModelDeparture.hasPassed(departure.definition.retireTime(), now)) {
+            if (departure.isPastRetireTime(now)) {
                 removeDeparture(departure);
             }
         }
@@ -57,6 +70,11 @@ final class ModelInventory {
 
     Optional<ModelDeparture> findDeparture(DepartureId id) {
         return Optional.ofNullable(departures.get(id.getSegmentKey()));
+    }
+
+    /** Returns the state that the list of departures shows. */
+    Optional<DepartureState> findState(DepartureId id) {
+        return findListedDeparture(id).map(ModelInventory::getListedState);
     }
 
     Result<?> executeCommand(Command<?> command) {
@@ -67,7 +85,11 @@ final class ModelInventory {
             case Command.LoadDeparture load -> loadDeparture(load.definition());
             case Command.SetSalesOpen setting -> setSalesOpen(getDeparture(setting.departure()), setting.open());
             case Command.SetSeatsBlocked block -> setSeatsBlocked(getDeparture(block.departure()), block);
-            case Command.RetireDeparture retire -> retireDeparture(getDeparture(retire.departure()));
+            case Command.ImportDeparture load -> importDeparture(load);
+            case Command.WithdrawDeparture withdrawal -> withdrawDeparture(withdrawal);
+            case Command.SetDelay delay -> setDelay(getDeparture(delay.departure()), delay.delayMinutes());
+            case Command.RetireDeparture retire ->
+                retireDeparture(getDeparture(retire.departure()), retire.confirmedBookingCount());
         });
     }
 
@@ -80,6 +102,7 @@ final class ModelInventory {
                         .toList();
             case Query.GetSeatMap get -> readSeatMap(get.range());
             case Query.GetManifest get -> readManifest(get);
+            case Query.ListDepartures list -> listDepartures(list);
             case Query.GetDeparture get -> readDeparture(getDeparture(get.departure()));
         });
     }
@@ -110,15 +133,19 @@ final class ModelInventory {
         rejectIf(needsHold && booking.status != BookingStatus.HELD, Cause.ALREADY_PURCHASED);
         rejectIf(!needsHold && booking.status == BookingStatus.HELD, Cause.NOT_PURCHASED);
         boolean hasRetiredDeparture = booking.computeCoachMasks().size() < booking.coachMasks.size();
+        boolean hasDepartedLine = booking.lines.values().stream()
+                .anyMatch(line -> line.departure().hasLeft(line.fromStop(), now));
 
         List<BookedLine> addedLines = List.of();
         switch (update) {
             case Command.Purchase purchase -> {
                 rejectIf(hasRetiredDeparture, Cause.DEPARTURE_NOT_FOUND);
+                rejectIf(hasDepartedLine, Cause.SALES_CLOSED);
                 booking.purchase(purchase.details());
             }
             case Command.Extend extend -> {
                 rejectIf(hasRetiredDeparture, Cause.DEPARTURE_NOT_FOUND);
+                rejectIf(hasDepartedLine, Cause.SALES_CLOSED);
                 if (now + extend.holdMillis() > booking.expiryTime) {
                     booking.setExpiry(now, extend.holdMillis());
                 }
@@ -251,24 +278,76 @@ final class ModelInventory {
         return departures.get(id.getSegmentKey());
     }
 
+    private Optional<ModelDeparture> findListedDeparture(DepartureId id) {
+        return findDeparture(id).or(() -> Optional.ofNullable(retiredDepartures.get(id.getSegmentKey())));
+    }
+
+    private static DepartureState getListedState(ModelDeparture departure) {
+        return departure.status == Status.RETIRED ? departure.getState().withDelay(0) : departure.getState();
+    }
+
     private Change loadDeparture(DepartureDefinition definition) {
         ModelDeparture departure = findDeparture(definition.id()).orElse(null);
         if (departure != null && departure.definition.equals(definition)) {
             return Change.UNCHANGED;
         }
-        rejectIf(ModelDeparture.hasPassed(definition.retireTime(), now), Cause.RETIRE_TIME_PASSED);
+        ModelDeparture loaded = new ModelDeparture(definition);
+        loaded.delayMinutes = departure == null ? 0 : departure.delayMinutes;
+        rejectIf(loaded.isPastRetireTime(now), Cause.RETIRE_TIME_PASSED);
+        rejectIf(
+                definition.retireTime() != null && loaded.listStopTimes().anyMatch(definition.retireTime()::isBefore),
+                Cause.RETIRE_TIME_PASSED);
         if (departure == null) {
-            departures.put(definition.id().getSegmentKey(), new ModelDeparture(definition));
-            return Change.CREATED;
+            ModelDeparture retired = retiredDepartures.remove(loaded.getKey());
+            if (retired != null) {
+                loaded.importSource = retired.importSource;
+                loaded.importedHash = retired.importedHash;
+                loaded.isRemovedFromTimetable = retired.isRemovedFromTimetable;
+            }
+            departures.put(loaded.getKey(), loaded);
+        } else {
+            departure.replaceDefinition(definition, now);
+            loaded = departure;
         }
-        departure.replaceDefinition(definition, now);
-        return Change.UPDATED;
+        loaded.origin = loaded.importedHash == definition.computeHash() ? Origin.IMPORT : Origin.OPERATOR;
+        return departure == null ? Change.CREATED : Change.UPDATED;
+    }
+
+    private Change importDeparture(Command.ImportDeparture command) {
+        rejectIf(
+                !findState(command.departure()).equals(Optional.ofNullable(command.expectedState())),
+                Cause.DEPARTURE_CHANGED);
+        Change change = loadDeparture(command.definition());
+        ModelDeparture departure = getDeparture(command.departure());
+        departure.origin = Origin.IMPORT;
+        departure.importSource = command.source();
+        departure.importedHash = command.definition().computeHash();
+        departure.isRemovedFromTimetable = false;
+        return departure.status == Status.WITHDRAWN ? setStatus(departure, Status.OPEN) : change;
+    }
+
+    private Change withdrawDeparture(Command.WithdrawDeparture command) {
+        rejectIf(!findState(command.departure()).equals(Optional.of(command.expectedState())), Cause.DEPARTURE_CHANGED);
+        ModelDeparture departure = getDeparture(command.departure());
+        departure.isRemovedFromTimetable = true;
+        return departure.status == Status.OPEN ? setStatus(departure, Status.WITHDRAWN) : Change.UNCHANGED;
     }
 
     private Change setSalesOpen(ModelDeparture departure, boolean isOpen) {
-        rejectIf(isOpen && ModelDeparture.hasPassed(departure.definition.salesCloseTime(), now), Cause.SALES_CLOSED);
-        Change change = departure.isSalesSettingOpen == isOpen ? Change.UNCHANGED : Change.UPDATED;
-        departure.isSalesSettingOpen = isOpen;
+        rejectIf(isOpen && departure.isPastCloseTime(now), Cause.SALES_CLOSED);
+        return setStatus(departure, isOpen ? Status.OPEN : Status.CLOSED);
+    }
+
+    private static Change setStatus(ModelDeparture departure, Status status) {
+        Change change = departure.status == status ? Change.UNCHANGED : Change.UPDATED;
+        departure.status = status;
+        return change;
+    }
+
+    private Change setDelay(ModelDeparture departure, int delayMinutes) {
+        Change change = departure.delayMinutes == delayMinutes ? Change.UNCHANGED : Change.UPDATED;
+        departure.delayMinutes = delayMinutes;
+        advanceTime(now);
         return change;
     }
 
@@ -281,8 +360,17 @@ final class ModelInventory {
         return isChanged ? Change.UPDATED : Change.UNCHANGED;
     }
 
-    private Change retireDeparture(ModelDeparture departure) {
+    private Change retireDeparture(ModelDeparture departure, int confirmedBookingCount) {
         rejectIf(departure.isSalesOpen(now), Cause.SALES_OPEN);
+        int bookingCount = departure.countPurchasedBookings(now);
+        if (!departure.hasArrived(now) && bookingCount > 0 && bookingCount != confirmedBookingCount) {
+            throw new RejectedException(
+                    new Rejection(Cause.BOOKINGS_NOT_CONFIRMED, Rejection.NO_LINE, null, 0, bookingCount));
+        }
+        departure.status = Status.RETIRED;
+        if (!departure.hasArrived(now - Duration.ofDays(30).toMillis())) {
+            retiredDepartures.put(departure.getKey(), departure);
+        }
         removeDeparture(departure);
         return Change.REMOVED;
     }
@@ -309,7 +397,10 @@ final class ModelInventory {
                         .listFreeSeats(range.fromStop(), range.toStop(), travelClass, now)
                         .size())
                 .toList();
-        return new Availability(departure.definition.computeHash(), departure.isSalesOpen(now), freeSeatCounts);
+        return new Availability(
+                departure.definition.computeHash(),
+                departure.isSalesOpen(now) && !departure.hasLeft(range.fromStop(), now),
+                freeSeatCounts);
     }
 
     private SeatMap readSeatMap(LegRange range) {
@@ -335,6 +426,28 @@ final class ModelInventory {
         }
         List<Booking> page = bookings.subList(0, query.maxBookingCount());
         return new ManifestPage(page, page.getLast().reference().id());
+    }
+
+    private DeparturePage listDepartures(Query.ListDepartures query) {
+        Comparator<Long> keyOrder = Comparator.comparing(key -> Long.rotateRight(key, 8), Long::compareUnsigned);
+        return new DeparturePage(
+                Stream.concat(departures.values().stream(), retiredDepartures.values().stream())
+                        .filter(departure -> keyOrder.compare(departure.getKey(), query.cursor()) >= 0)
+                        .filter(departure -> query.filter().matches(departure.definition.id()))
+                        .sorted(Comparator.comparing(ModelDeparture::getKey, keyOrder))
+                        .map(this::summarizeDeparture)
+                        .toList(),
+                null);
+    }
+
+    private DepartureSummary summarizeDeparture(ModelDeparture departure) {
+        boolean isRetired = departure.status == Status.RETIRED;
+        return new DepartureSummary(
+                departure.definition.id(),
+                getListedState(departure),
+                departure.isSalesOpen(now),
+                !isRetired && !departure.listLiveBookings(now).isEmpty(),
+                isRetired ? departure.definition : null);
     }
 
     private Departure readDeparture(ModelDeparture departure) {

@@ -5,7 +5,10 @@ import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureFilter;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.DeparturePage;
+import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.LineRequest;
@@ -16,7 +19,9 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
@@ -27,11 +32,17 @@ import java.util.stream.Stream;
 
 /** Draws operations that are mostly valid for the model's current state, with few ids so that they collide. */
 final class OperationGenerator {
+    /** It ends in every time zone a minute after {@link #START_TIME}. */
+    private static final LocalDate FIRST_DATE = LocalDate.of(2030, 1, 1);
+
+    static final long START_TIME = Instant.parse("2030-01-02T11:59:00Z").toEpochMilli();
+
     private final Random random;
     private final ModelInventory model;
     private final List<DepartureId> departures;
     private final List<BookingId> bookingIds;
     private final List<BookingReference> earlierReferences = new ArrayList<>();
+    private final Map<DepartureId, Optional<DepartureState>> earlierStates = new HashMap<>();
     private final boolean hasLargeDepartures;
     private long now;
 
@@ -40,7 +51,7 @@ final class OperationGenerator {
         this.model = model;
         hasLargeDepartures = random.nextInt(4) == 0;
         departures = IntStream.range(0, chooseOne(List.of(2, 3, 10)))
-                .mapToObj(index -> new DepartureId("T" + index, LocalDate.of(2030, 1, 1)))
+                .mapToObj(index -> new DepartureId("T" + index, FIRST_DATE.plusDays(chooseOne(List.of(0, 1, 1, 1)))))
                 .toList();
         bookingIds = createList(
                 chooseOne(List.of(3, 12, 80)), () -> new BookingId(random.nextInt(3) - 1, random.nextLong()));
@@ -55,7 +66,9 @@ final class OperationGenerator {
                     .ifPresent(booking -> boundaries.addAll(
                             List.of(booking.expiryTime, booking.expiryTime + booking.retentionMillis)));
             DepartureDefinition definition = getDefinition(chooseOne(departures));
-            Stream.of(definition.salesCloseTime(), definition.retireTime())
+            Stream.concat(
+                            Stream.of(definition.salesCloseTime(), definition.retireTime()),
+                            new ModelDeparture(definition).listStopTimes().limit(2))
                     .filter(Objects::nonNull)
                     .forEach(time -> boundaries.add(time.toEpochMilli()));
             now = Math.max(now, chooseOne(boundaries) - random.nextInt(2));
@@ -85,7 +98,16 @@ final class OperationGenerator {
     }
 
     Query<?> createQuery() {
-        return switch (random.nextInt(6)) {
+        return switch (random.nextInt(7)) {
+            case 6 ->
+                new Query.ListDepartures(
+                        new DepartureFilter(
+                                createDate(1),
+                                isChosen(80) ? null : FIRST_DATE.plusDays(1),
+                                isChosen(80) ? null : chooseOne(departures).getTrain()),
+                        isChosen(70)
+                                ? DeparturePage.FIRST_CURSOR
+                                : chooseOne(departures).getSegmentKey());
             case 0 -> new Query.GetAvailability(createList(1 + random.nextInt(3), this::createRange));
             case 1 -> new Query.GetSeatMap(createRange());
             case 2 ->
@@ -101,14 +123,41 @@ final class OperationGenerator {
 
     private Command<?> createDepartureCommand(DepartureId departure) {
         DepartureDefinition definition = getDefinition(departure);
-        return switch (random.nextInt(8)) {
+        return switch (random.nextInt(12)) {
             case 0, 1 -> new Command.SetSalesOpen(departure, isChosen(70));
             case 2 ->
                 new Command.SetSeatsBlocked(
                         departure, createSeats(definition, 3), isChosen(40), createHash(definition));
-            case 3 -> new Command.RetireDeparture(departure);
+            case 3 ->
+                new Command.RetireDeparture(
+                        departure,
+                        isChosen(50)
+                                ? random.nextInt(2)
+                                : model.findDeparture(departure)
+                                        .map(found -> found.countPurchasedBookings(now))
+                                        .orElse(0));
+            case 4, 5 ->
+                new Command.ImportDeparture(
+                        isChosen(40) ? definition : mutateDefinition(definition),
+                        "feed " + random.nextInt(2),
+                        chooseState(departure).orElse(null));
+            case 6 ->
+                new Command.WithdrawDeparture(
+                        departure, chooseState(departure).orElse(new DepartureState(DepartureState.Status.OPEN, 1)));
+            case 7 -> new Command.SetDelay(departure, random.nextInt(3));
             default -> new Command.LoadDeparture(isChosen(10) ? definition : mutateDefinition(definition));
         };
+    }
+
+    /** Returns the departure's current state, or sometimes an earlier one. */
+    private Optional<DepartureState> chooseState(DepartureId departure) {
+        Optional<DepartureState> earlier = earlierStates.getOrDefault(departure, Optional.empty());
+        earlierStates.put(departure, model.findState(departure));
+        return isChosen(25) ? earlier : model.findState(departure);
+    }
+
+    private LocalDate createDate(int maxDayCount) {
+        return isChosen(70) ? null : FIRST_DATE.plusDays(random.nextInt(maxDayCount + 1));
     }
 
     private DepartureDefinition getDefinition(DepartureId id) {
@@ -137,7 +186,15 @@ final class OperationGenerator {
                 coaches.set(coachIndex, new Coach(coach.label(), coach.travelClass(), coach.kind(), labels));
             }
         }
+        if (isChosen(40)) {
+            stops.replaceAll(stop -> new Stop(
+                    stop.code(), "", createStopTime(), createStopTime(), stop.pickupAllowed(), stop.dropOffAllowed()));
+        }
         return new DepartureDefinition(definition.id(), stops, coaches, createTime(), createTime());
+    }
+
+    private Instant createStopTime() {
+        return isChosen(50) ? null : Instant.ofEpochMilli(now + random.nextInt(-2000, 25_000));
     }
 
     private <T> void mutateList(List<T> list, int minSize, int maxSize, T newElement) {

@@ -3,7 +3,7 @@ package io.cinnabar.protocol.inventory;
 import io.cinnabar.protocol.ByteReader;
 import java.util.List;
 
-/** The seats that are free on every leg of a range; {@code freeSeatCounts} is by class index. */
+/** The seats that are free on every leg of a range; {@code freeSeatCounts} is by class index. {@code salesOpen} is also false once the train has left the first stop of the range. */
 public record Availability(int definitionHash, boolean salesOpen, List<Integer> freeSeatCounts) {
     static Availability read(ByteReader reader) {
         int definitionHash = reader.readInt();

@@ -231,6 +231,52 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         }
     }
 
+    /**
+     * Is {@link LoadDeparture} on behalf of an import, which it records as the origin. It reopens sales that an import
+     * withdrew, but not those that an operator closed.
+     *
+     * @param source names the timetable, so that an import can tell its departures from those of another
+     * @param expectedState the state that the departure must have, or null if it must not be listed
+     */
+    record ImportDeparture(
+            DepartureDefinition definition,
+            String source,
+            @Nullable DepartureState expectedState) implements DepartureCommand {
+        public ImportDeparture {
+            Limits.checkText("source", source, 0, Limits.MAX_NAME_BYTES);
+        }
+
+        @Override
+        public DepartureId departure() {
+            return definition.id();
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.IMPORT_DEPARTURE;
+        }
+    }
+
+    /** Closes sales of a departure that has left an import's timetable, if it has {@code expectedState}. */
+    record WithdrawDeparture(DepartureId departure, DepartureState expectedState) implements DepartureCommand {
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.WITHDRAW_DEPARTURE;
+        }
+    }
+
+    /** Sets how late the train runs. Each stop stays on sale, and the departure exists, for that much longer. */
+    record SetDelay(DepartureId departure, int delayMinutes) implements DepartureCommand {
+        public SetDelay {
+            Limits.checkRange("delayMinutes", delayMinutes, 0, Limits.MAX_DELAY_MINUTES);
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.SET_DELAY;
+        }
+    }
+
     /** Opens or closes sales. */
     record SetSalesOpen(DepartureId departure, boolean open) implements DepartureCommand {
         @Override
@@ -257,11 +303,24 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         }
     }
 
-    /** Removes a departure whose sales are closed, and every booking's lines on it. */
-    record RetireDeparture(DepartureId departure) implements DepartureCommand {
+    /**
+     * Removes a departure whose sales are closed, and every booking's lines on it.
+     *
+     * @param confirmedBookingCount until the train has arrived, this must be the number of its purchased bookings, if
+     *     it has any. The rejection reports that number.
+     */
+    record RetireDeparture(DepartureId departure, int confirmedBookingCount) implements DepartureCommand {
+        public RetireDeparture {
+            Limits.checkRange("confirmedBookingCount", confirmedBookingCount, 0, Integer.MAX_VALUE);
+        }
+
+        public RetireDeparture(DepartureId departure) {
+            this(departure, 0);
+        }
+
         @Override
         public Opcode getOpcode() {
-            return Opcode.RETIRE_DEPARTURE;
+            return confirmedBookingCount == 0 ? Opcode.RETIRE_DEPARTURE : Opcode.RETIRE_WITH_BOOKINGS;
         }
     }
 

@@ -38,6 +38,11 @@ public final class DefinitionCodec {
         }
     }
 
+    /** Decodes only the stops of a valid definition. {@code reader} is positioned after the id. */
+    public static List<Stop> decodeStops(ByteReader reader) {
+        return new DefinitionCodec().readStops(reader);
+    }
+
     public static int computeHash(byte[] encoded, int offset, int length) {
         CRC32C checksum = new CRC32C();
         checksum.update(encoded, offset, length);
@@ -94,16 +99,7 @@ public final class DefinitionCodec {
 
     private DepartureDefinition readDefinition(ByteReader reader) {
         DepartureId id = DepartureId.read(reader);
-        List<Stop> stops = new ArrayList<>();
-        for (int remaining = reader.readUnsignedByte(); remaining > 0; remaining--) {
-            String code = readText(reader);
-            String name = readText(reader);
-            Instant arrivalTime = readTime(reader);
-            Instant departureTime = readTime(reader);
-            int flags = reader.readUnsignedByte();
-            stops.add(new Stop(
-                    code, name, arrivalTime, departureTime, (flags & PICKUP_FLAG) != 0, (flags & DROP_OFF_FLAG) != 0));
-        }
+        List<Stop> stops = readStops(reader);
         Instant salesCloseTime = readTime(reader);
         Instant retireTime = readTime(reader);
         List<Coach> coaches = new ArrayList<>();
@@ -117,6 +113,20 @@ public final class DefinitionCodec {
             }
         }
         return new DepartureDefinition(id, stops, coaches, salesCloseTime, retireTime);
+    }
+
+    private List<Stop> readStops(ByteReader reader) {
+        List<Stop> stops = new ArrayList<>();
+        for (int remaining = reader.readUnsignedByte(); remaining > 0; remaining--) {
+            String code = readText(reader);
+            String name = readText(reader);
+            Instant arrivalTime = readTime(reader);
+            Instant departureTime = readTime(reader);
+            int flags = reader.readUnsignedByte();
+            stops.add(new Stop(
+                    code, name, arrivalTime, departureTime, (flags & PICKUP_FLAG) != 0, (flags & DROP_OFF_FLAG) != 0));
+        }
+        return stops;
     }
 
     /** Writes 0 for null, and otherwise an odd number that holds the difference. */

@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stops and coaches of a departure.
  *
- * @param salesCloseTime the log time from which no seat is sold, or null for never
- * @param retireTime the log time from which the departure and its bookings no longer exist, or null for never
+ * @param salesCloseTime the log time from which no seat is sold; null to sell each stop until the train leaves it
+ * @param retireTime the log time from which the departure and its bookings no longer exist, but not before the train
+ *     has arrived; null for never
  */
 public record DepartureDefinition(
         DepartureId id,

@@ -18,7 +18,7 @@ public final class DepartureId {
 
     public DepartureId(String train, LocalDate serviceDate) {
         Limits.checkLabel("train", train);
-        Limits.checkRange("epoch day of serviceDate", serviceDate.toEpochDay(), MIN_EPOCH_DAY, MAX_EPOCH_DAY);
+        checkDate("epoch day of serviceDate", serviceDate);
         this.train = train;
         this.serviceDate = serviceDate;
         long hash = serviceDate.toEpochDay();
@@ -40,11 +40,15 @@ public final class DepartureId {
         return segmentKey;
     }
 
+    static void checkDate(String name, LocalDate date) {
+        Limits.checkRange(name, date.toEpochDay(), MIN_EPOCH_DAY, MAX_EPOCH_DAY);
+    }
+
     void write(ByteWriter writer) {
         writer.writeString(train).writeInt((int) serviceDate.toEpochDay());
     }
 
-    static DepartureId read(ByteReader reader) {
+    public static DepartureId read(ByteReader reader) {
         return new DepartureId(reader.readString(), LocalDate.ofEpochDay(reader.readInt()));
     }
 

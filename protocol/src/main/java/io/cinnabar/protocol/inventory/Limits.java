@@ -12,7 +12,7 @@ public final class Limits {
     /** UTF-8 bytes of a train number, stop code, coach label, class or seat label. */
     public static final int MAX_LABEL_BYTES = 48;
 
-    /** UTF-8 bytes of a stop name. */
+    /** UTF-8 bytes of a stop name or an import source. */
     public static final int MAX_NAME_BYTES = 255;
 
     public static final int MAX_DEPARTURES_PER_BOOKING = 8;
@@ -31,6 +31,11 @@ public final class Limits {
 
     /** An expired hold is remembered for its last duration, rounded up to whole seconds, and at least this long. */
     public static final int MIN_EXPIRED_HOLD_RETENTION_MILLIS = 10_000;
+
+    public static final int MAX_DELAY_MINUTES = 7 * 24 * 60;
+
+    /** A departure that an operator retired stays in the list of departures for this long after its arrival. */
+    public static final long RETIRED_DEPARTURE_RETENTION_MILLIS = 30L * 24 * 60 * 60 * 1000;
 
     public static final int MAX_AVAILABILITY_RANGES = 64;
     public static final int MAX_MANIFEST_PAGE_BOOKINGS = MAX_SEATS_PER_DEPARTURE;

@@ -20,7 +20,12 @@ public enum Opcode {
     GET_AVAILABILITY(Kind.QUERY),
     GET_SEAT_MAP(Kind.QUERY),
     GET_MANIFEST(Kind.QUERY),
-    GET_DEPARTURE(Kind.QUERY);
+    GET_DEPARTURE(Kind.QUERY),
+    LIST_DEPARTURES(Kind.QUERY),
+    IMPORT_DEPARTURE(Kind.ADMIN_COMMAND),
+    WITHDRAW_DEPARTURE(Kind.ADMIN_COMMAND),
+    SET_DELAY(Kind.ADMIN_COMMAND),
+    RETIRE_WITH_BOOKINGS(Kind.ADMIN_COMMAND);
 
     private enum Kind {
         SELL_COMMAND,
@@ -47,7 +52,7 @@ public enum Opcode {
     /** Returns whether the command can add a booking, a line, details or a departure. */
     public boolean canGrowState() {
         return switch (this) {
-            case HOLD, BUY, PURCHASE, EXCHANGE, LOAD_DEPARTURE -> true;
+            case HOLD, BUY, PURCHASE, EXCHANGE, LOAD_DEPARTURE, IMPORT_DEPARTURE -> true;
             default -> false;
         };
     }

@@ -133,6 +133,27 @@ public sealed interface Query<T> extends Operation<Result<T>> {
         }
     }
 
+    /**
+     * Reads one page of the departures that match {@code filter}, at one log position. The order is arbitrary but
+     * fixed, so a departure that exists throughout is on exactly one page, whichever replicas answer.
+     *
+     * @param cursor {@link DeparturePage#FIRST_CURSOR}, or that of the previous page
+     */
+    record ListDepartures(DepartureFilter filter, long cursor) implements Query<DeparturePage> {
+        @Override
+        public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
+            int offset = Envelope.begin(writer, 1);
+            Envelope.writeKey(writer, cursor, Parts.BOOKING_PARTS_MASK);
+            filter.write(writer.writeEnum(Opcode.LIST_DEPARTURES));
+            Envelope.end(writer, offset);
+        }
+
+        @Override
+        public Result<DeparturePage> decodeResult(ByteReader reader) {
+            return new Result.Accepted<>(DeparturePage.read(reader));
+        }
+    }
+
     private static int beginEnvelope(ByteWriter writer, DepartureId departure, long partMask, Opcode opcode) {
         int offset = Envelope.begin(writer, 1);
         Envelope.writeKey(writer, departure.getSegmentKey(), partMask);

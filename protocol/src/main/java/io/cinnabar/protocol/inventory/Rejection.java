@@ -10,16 +10,21 @@ import org.jspecify.annotations.Nullable;
  * @param lineIndex the index, in the request's lines, of the line that caused it; otherwise {@link #NO_LINE}
  * @param currentReference present if {@link Cause#hasCurrentBooking}
  * @param currentVersion the booking's version if {@link Cause#hasCurrentBooking}, otherwise 0
+ * @param bookingCount the departure's purchased bookings for {@link Cause#BOOKINGS_NOT_CONFIRMED}, otherwise 0
  */
 public record Rejection(
-        Cause cause, int lineIndex, @Nullable BookingReference currentReference, int currentVersion) {
+        Cause cause, int lineIndex, @Nullable BookingReference currentReference, int currentVersion, int bookingCount) {
     public static final int NO_LINE = -1;
+
+    public Rejection(Cause cause, int lineIndex, @Nullable BookingReference currentReference, int currentVersion) {
+        this(cause, lineIndex, currentReference, currentVersion, 0);
+    }
 
     /** Serialized by ordinal, so constants may only be appended. */
     public enum Cause {
         DEPARTURE_NOT_FOUND("the departure is not loaded, or is retired"),
         DEFINITION_CHANGED("the departure's definition has been replaced"),
-        SALES_CLOSED("sales of the departure are closed"),
+        SALES_CLOSED("sales of the departure are closed, or the train has left the stop"),
         STOP_NOT_FOUND("the departure has no such stop"),
         PICKUP_NOT_ALLOWED("passengers cannot board at the first stop of the range"),
         DROP_OFF_NOT_ALLOWED("passengers cannot alight at the last stop of the range"),
@@ -38,9 +43,12 @@ public record Rejection(
         BOOKING_TOO_LARGE("the booking would have too many lines, departures or seats"),
         STORAGE_FULL("the departure cannot store more bookings or details"),
         KEY_COLLISION("another departure has the same segment key"),
-        RETIRE_TIME_PASSED("the definition's retire time has passed"),
+        RETIRE_TIME_PASSED("the definition's retire time has passed, or precedes the train's arrival"),
         BOOKED_SEAT_AFFECTED("the new definition would drop or move a sold or held seat"),
         SALES_OPEN("sales must be closed before the departure is retired"),
+        DEPARTURE_CHANGED("the departure has changed since it was listed"),
+        BOOKINGS_NOT_CONFIRMED(
+                "the train has not arrived, and the deletion of its purchased bookings is not confirmed"),
         BOOKING_ENDED("the booking with this id was cancelled, was released or has expired"),
         BOOKING_MOVED("the booking with this id has moved to other departures");
 
@@ -65,12 +73,13 @@ public record Rejection(
 
         /**
          * Returns the cause that a client of release 0.1.x decodes instead, which has the same fields. If that is another
-         * cause, this one follows as the last byte of a command's result, where such a client ignores it.
+         * cause, this one follows at the end of a command's result, where such a client ignores it.
          */
         public Cause getBaseCause() {
             return switch (this) {
                 case BOOKING_ENDED -> BOOKING_NOT_FOUND;
                 case BOOKING_MOVED -> DUPLICATE_BOOKING;
+                case BOOKINGS_NOT_CONFIRMED -> SALES_OPEN;
                 default -> this;
             };
         }
@@ -81,9 +90,12 @@ public record Rejection(
     /** Reads the rejection of a command, which extends to the end of {@code reader}. */
     static Rejection readToEnd(ByteReader reader) {
         Rejection base = read(reader);
-        return reader.getRemaining() == 0
-                ? base
-                : new Rejection(reader.readEnum(CAUSES), base.lineIndex, base.currentReference, base.currentVersion);
+        if (reader.getRemaining() == 0) {
+            return base;
+        }
+        Cause cause = reader.readEnum(CAUSES);
+        int bookingCount = cause == Cause.BOOKINGS_NOT_CONFIRMED ? (int) Varints.read(reader) : 0;
+        return new Rejection(cause, base.lineIndex, base.currentReference, base.currentVersion, bookingCount);
     }
 
     static Rejection read(ByteReader reader) {

@@ -22,6 +22,10 @@ import java.util.Set;
  * SET_SALES_OPEN     bool open
  * SET_SEATS_BLOCKED  i32 definitionHash, bool blocked, varint count, u16 seats
  * RETIRE_DEPARTURE
+ * IMPORT_DEPARTURE   source, bool, expected state if true, definition
+ * WITHDRAW_DEPARTURE expected state
+ * SET_DELAY          varint delayMinutes
+ * RETIRE_WITH_BOOKINGS  varint confirmedBookingCount
  *
  * lines    u8 count; each: u8 flags and key index, i32 definitionHash if flagged, u8 fromStop, u8 toStop,
  *          u8 seatCount, then u8 classIndex or u16 seats
@@ -56,6 +60,12 @@ final class RequestCodec {
                 writer.writeBytes(DefinitionCodec.encode(((Command.LoadDeparture) command).definition()));
             case SET_SALES_OPEN -> writer.writeBoolean(((Command.SetSalesOpen) command).open());
             case SET_SEATS_BLOCKED -> writeBlockedSeats(writer, (Command.SetSeatsBlocked) command);
+            case IMPORT_DEPARTURE -> writeImport(writer, (Command.ImportDeparture) command);
+            case WITHDRAW_DEPARTURE ->
+                ((Command.WithdrawDeparture) command).expectedState().write(writer);
+            case SET_DELAY -> Varints.write(writer, ((Command.SetDelay) command).delayMinutes());
+            case RETIRE_WITH_BOOKINGS ->
+                Varints.write(writer, ((Command.RetireDeparture) command).confirmedBookingCount());
             default -> {} // The other commands have no further fields.
         }
         Envelope.end(writer, offset);
@@ -89,6 +99,16 @@ final class RequestCodec {
         if (details != null) {
             writer.writeBytes(details);
         }
+    }
+
+    private static void writeImport(ByteWriter writer, Command.ImportDeparture command) {
+        DefinitionCodec.writeText(writer, command.source());
+        DepartureState expectedState = command.expectedState();
+        writer.writeBoolean(expectedState != null);
+        if (expectedState != null) {
+            expectedState.write(writer);
+        }
+        writer.writeBytes(DefinitionCodec.encode(command.definition()));
     }
 
     private static void writeBlockedSeats(ByteWriter writer, Command.SetSeatsBlocked block) {

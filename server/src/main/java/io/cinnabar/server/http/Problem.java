@@ -15,7 +15,8 @@ public record Problem(
         Outcome outcome,
         @Nullable Integer lineIndex,
         @Nullable String currentReference,
-        @Nullable Integer currentVersion) {
+        @Nullable Integer currentVersion,
+        @Nullable Integer bookingCount) {
     /** A detail may quote the request, and must not make the response as large. */
     private static final int MAX_DETAIL_LENGTH = 1000;
 
@@ -32,7 +33,7 @@ public record Problem(
     static Problem create(ProblemType type, String detail) {
         Outcome outcome = type.isOutcomeUnknown() ? Outcome.UNKNOWN : Outcome.NOT_APPLIED;
         return new Problem(
-                formatType(type), type.getTitle(), type.getStatus(), detail, null, outcome, null, null, null);
+                formatType(type), type.getTitle(), type.getStatus(), detail, null, outcome, null, null, null, null);
     }
 
     public static Problem from(NamedRejection rejection) {
@@ -45,7 +46,8 @@ public record Problem(
                 Outcome.NOT_APPLIED,
                 rejection.lineIndex(),
                 rejection.currentReference(),
-                rejection.currentVersion());
+                rejection.currentVersion(),
+                rejection.bookingCount());
     }
 
     static String formatType(Enum<?> cause) {
@@ -53,7 +55,8 @@ public record Problem(
     }
 
     Problem withInstance(String path) {
-        return new Problem(type, title, status, detail, path, outcome, lineIndex, currentReference, currentVersion);
+        return new Problem(
+                type, title, status, detail, path, outcome, lineIndex, currentReference, currentVersion, bookingCount);
     }
 
     static int getStatus(Rejection.Cause cause) {

@@ -33,10 +33,10 @@ final class DepartureEndpoints {
     private static final int MAX_ADMIN_BODY_BYTES = 1024 * 1024;
 
     private static final int MAX_LOADED_DEPARTURE_COUNT = 100;
-    private static final int DEFAULT_MANIFEST_LIMIT = 100;
+    private static final int DEFAULT_PAGE_LIMIT = 100;
 
     /** Lower than the inventory's limit, because a page is converted to JSON on an event loop. */
-    private static final int MAX_MANIFEST_LIMIT = 1000;
+    private static final int MAX_PAGE_LIMIT = 1000;
 
     record LoadBody(List<DepartureBody> departures) {
         LoadBody {
@@ -51,6 +51,12 @@ final class DepartureEndpoints {
     record SalesBody(Boolean open) {
         SalesBody {
             requireField("open", open);
+        }
+    }
+
+    record DelayBody(Integer minutes) {
+        DelayBody {
+            requireField("minutes", minutes);
         }
     }
 
@@ -93,7 +99,8 @@ final class DepartureEndpoints {
                 new Route("POST", "/v1/departures", Role.ADMIN, this::loadDepartures)
                         .withMaxBodyBytes(MAX_ADMIN_BODY_BYTES),
                 createCommandRoute("PUT", "", this::loadDeparture).withMaxBodyBytes(MAX_ADMIN_BODY_BYTES),
-                createCommandRoute("DELETE", "", this::retireDeparture),
+                createCommandRoute("DELETE", "", this::retireDeparture).withQueryParameters("delete_bookings"),
+                createCommandRoute("PUT", "/delay", this::setDelay),
                 createCommandRoute("PUT", "/sales", this::setSalesOpen),
                 createBlockRoute("/block-seats", true),
                 createBlockRoute("/unblock-seats", false));
@@ -128,8 +135,17 @@ final class DepartureEndpoints {
     }
 
     private CompletableFuture<NamedResult<Change>> retireDeparture(
-            Request unused, DepartureId departure, @Nullable UUID requestId) {
-        return inventory.operate(new Command.RetireDeparture(departure), requestId);
+            Request request, DepartureId departure, @Nullable UUID requestId) {
+        int bookingCount = parseCount(request, "delete_bookings", 0, 0, Integer.MAX_VALUE);
+        return inventory.operate(new Command.RetireDeparture(departure, bookingCount), requestId);
+    }
+
+    private CompletableFuture<NamedResult<Change>> setDelay(
+            Request request, DepartureId departure, @Nullable UUID requestId) {
+        return inventory.operate(
+                new Command.SetDelay(
+                        departure, request.parseBody(DelayBody.class).minutes()),
+                requestId);
     }
 
     private CompletableFuture<NamedResult<Change>> setSalesOpen(
@@ -189,12 +205,7 @@ final class DepartureEndpoints {
 
     private CompletableFuture<Response> getManifest(Request request) {
         String cursor = request.findQueryParameter("cursor");
-        String limit = request.findQueryParameter("limit");
         String details = request.findQueryParameter("details");
-        if (limit != null && (!limit.matches("[0-9]{1,9}") || Integer.parseInt(limit) > MAX_MANIFEST_LIMIT)) {
-            throw new IllegalArgumentException(
-                    "limit=%s is not an integer in 1..%d".formatted(limit, MAX_MANIFEST_LIMIT));
-        }
         if (details != null && !details.equals("true") && !details.equals("false")) {
             throw new IllegalArgumentException("details=%s is neither true nor false".formatted(details));
         }
@@ -204,7 +215,7 @@ final class DepartureEndpoints {
         return toResponse(inventory.getManifest(new Query.GetManifest(
                 parseDeparture(request),
                 cursor == null ? null : BookingId.parse(cursor),
-                limit == null ? DEFAULT_MANIFEST_LIMIT : Integer.parseInt(limit),
+                parseLimit(request),
                 "true".equals(details))));
     }
 
@@ -227,11 +238,29 @@ final class DepartureEndpoints {
     }
 
     private static LocalDate parseDate(Request request) {
-        String date = request.pathParameters().get(1);
+        return parseDate("date", request.pathParameters().get(1));
+    }
+
+    static int parseLimit(Request request) {
+        return parseCount(request, "limit", DEFAULT_PAGE_LIMIT, 1, MAX_PAGE_LIMIT);
+    }
+
+    private static int parseCount(Request request, String name, int defaultValue, int min, int max) {
+        String text = request.findQueryParameter(name);
+        if (text == null) {
+            return defaultValue;
+        }
+        if (!text.matches("[0-9]{1,9}") || Integer.parseInt(text) < min || Integer.parseInt(text) > max) {
+            throw new IllegalArgumentException("%s=%s is not an integer in %d..%d".formatted(name, text, min, max));
+        }
+        return Integer.parseInt(text);
+    }
+
+    static LocalDate parseDate(String name, String date) {
         try {
             return LocalDate.parse(date);
         } catch (DateTimeParseException e) {
-            throw new IllegalArgumentException("date=%s is not a date of the form YYYY-MM-DD".formatted(date), e);
+            throw new IllegalArgumentException("%s=%s is not a date of the form YYYY-MM-DD".formatted(name, date), e);
         }
     }
 }

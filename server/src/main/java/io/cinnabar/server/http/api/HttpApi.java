@@ -1,5 +1,6 @@
 package io.cinnabar.server.http.api;
 
+import io.cinnabar.client.named.DepartureLister;
 import io.cinnabar.client.named.NamedInventory;
 import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.inventory.InventoryStateMachine;
@@ -52,6 +53,7 @@ public final class HttpApi implements AutoCloseable {
             metrics.registerGauge(
                     "http_buffered_bytes", "Memory of large HTTP bodies.", () -> (double) server.getBufferedBytes());
             routes.addAll(new DepartureEndpoints(inventory, keys).listRoutes());
+            routes.add(new DepartureListEndpoint(new DepartureLister(submitter)).createRoute());
             routes.addAll(new BookingEndpoints(inventory, keys).listRoutes());
             routes.addAll(new OperatorEndpoints(monitor, metrics, cluster.getReplicaCount()).listRoutes());
             routes.add(new ClusterEndpoint(cluster, replicaId, addresses, monitor, submitter).createRoute());

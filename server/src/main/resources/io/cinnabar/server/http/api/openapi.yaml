@@ -155,6 +155,22 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/AvailabilityResults'}}}
         default: {$ref: '#/components/responses/Problem'}
   /v1/departures:
+    get:
+      operationId: listDepartures
+      summary: List the departures
+      description: The order is arbitrary but fixed, so a departure that exists throughout is on exactly one page.
+      security: [{token: [read]}]
+      parameters:
+        - {name: first_date, in: query, schema: {$ref: '#/components/schemas/Date'}}
+        - {name: last_date, in: query, schema: {$ref: '#/components/schemas/Date'}}
+        - {name: train, in: query, schema: {$ref: '#/components/schemas/Label'}}
+        - {name: cursor, in: query, schema: {type: string}, description: The `next_cursor` of the previous page.}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        '200':
+          description: One page.
+          content: {application/json: {schema: {$ref: '#/components/schemas/DeparturePage'}}}
+        default: {$ref: '#/components/responses/Problem'}
     post:
       operationId: loadDepartures
       summary: Load several departures
@@ -202,6 +218,10 @@ paths:
       summary: Retire a departure whose sales are closed, with all lines on it
       security: [{token: [admin]}]
       parameters:
+        - name: delete_bookings
+          in: query
+          description: Until the train has arrived, this must be the number of its purchased bookings, if it has any. `bookings-not-confirmed` reports that number.
+          schema: {type: integer, minimum: 0, default: 0}
         - {$ref: '#/components/parameters/OptionalKey'}
       responses:
         '200': {$ref: '#/components/responses/Change'}
@@ -281,6 +301,22 @@ paths:
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/SalesRequest'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Change'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/departures/{train}/{date}/delay:
+    parameters:
+      - {$ref: '#/components/parameters/Train'}
+      - {$ref: '#/components/parameters/Date'}
+    put:
+      operationId: setDelay
+      summary: Keep each stop of a late train on sale for longer
+      security: [{token: [admin]}]
+      parameters:
+        - {$ref: '#/components/parameters/OptionalKey'}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/DelayRequest'}}}
       responses:
         '200': {$ref: '#/components/responses/Change'}
         default: {$ref: '#/components/responses/Problem'}
@@ -657,6 +693,40 @@ components:
         retire_time: {$ref: '#/components/schemas/Time'}
         stops: {type: array, items: {$ref: '#/components/schemas/Stop'}}
         coaches: {type: array, items: {$ref: '#/components/schemas/Coach'}}
+    DeparturePage:
+      type: object
+      additionalProperties: false
+      required: [departures]
+      properties:
+        departures: {type: array, items: {$ref: '#/components/schemas/DepartureSummary'}}
+        next_cursor: {type: string, description: Absent on the last page.}
+    DepartureSummary:
+      type: object
+      additionalProperties: false
+      required: [train, date, status, sales_open, has_bookings, delay_minutes, definition_hash, origin, removed_from_timetable]
+      properties:
+        train: {$ref: '#/components/schemas/Label'}
+        date: {$ref: '#/components/schemas/Date'}
+        status:
+          type: string
+          enum: [CLOSED, OPEN, WITHDRAWN, RETIRED]
+          description: What commands have set. An operator closes and retires; an import withdraws.
+        sales_open: {type: boolean, description: Whether any stop is on sale now.}
+        has_bookings: {type: boolean, description: Purchased ones or unexpired holds.}
+        delay_minutes: {type: integer}
+        definition_hash: {type: integer, description: Changes with the definition.}
+        origin:
+          type: string
+          enum: [UNKNOWN, OPERATOR, IMPORT]
+          description: Who loaded the current definition; unknown if that was before release 0.2.0.
+        import_source: {type: string, description: What the last import recorded.}
+        removed_from_timetable: {type: boolean, description: Whether the last import found it gone from its timetable.}
+    DelayRequest:
+      type: object
+      additionalProperties: false
+      required: [minutes]
+      properties:
+        minutes: {type: integer, minimum: 0, maximum: 10080}
     Change:
       type: object
       additionalProperties: false
@@ -724,7 +794,7 @@ components:
         date: {$ref: '#/components/schemas/Date'}
         from: {$ref: '#/components/schemas/Call'}
         to: {$ref: '#/components/schemas/Call'}
-        sales_open: {type: boolean}
+        sales_open: {type: boolean, description: Also false once the train has left `from`.}
         classes: {type: array, items: {$ref: '#/components/schemas/ClassCount'}}
     ClassCount:
       type: object
@@ -942,6 +1012,7 @@ components:
         line_index: {type: integer, description: The line of the request that was rejected.}
         current_reference: {type: string, description: Of the booking that caused the rejection.}
         current_version: {$ref: '#/components/schemas/Version'}
+        booking_count: {type: integer, description: The purchased bookings that a retirement would delete.}
     ProblemType:
       type: string
       oneOf:
@@ -968,7 +1039,7 @@ components:
         - const: urn:cinnabar:problem:definition-changed
           description: "409: the departure's definition has been replaced"
         - const: urn:cinnabar:problem:sales-closed
-          description: "409: sales of the departure are closed"
+          description: "409: sales of the departure are closed, or the train has left the stop"
         - const: urn:cinnabar:problem:seat-unavailable
           description: "409: a named seat is sold, held or blocked"
         - const: urn:cinnabar:problem:sold-out
@@ -991,6 +1062,10 @@ components:
           description: "409: the new definition would drop or move a sold or held seat"
         - const: urn:cinnabar:problem:sales-open
           description: "409: sales must be closed before the departure is retired"
+        - const: urn:cinnabar:problem:departure-changed
+          description: "409: the departure has changed since it was listed"
+        - const: urn:cinnabar:problem:bookings-not-confirmed
+          description: "409: the train has not arrived, and the deletion of its purchased bookings is not confirmed"
         - const: urn:cinnabar:problem:booking-moved
           description: "409: the booking with this id has moved to other departures"
         - const: urn:cinnabar:problem:booking-ended
@@ -1018,7 +1093,7 @@ components:
         - const: urn:cinnabar:problem:booking-too-large
           description: "422: the booking would have too many lines, departures or seats"
         - const: urn:cinnabar:problem:retire-time-passed
-          description: "422: the definition's retire time has passed"
+          description: "422: the definition's retire time has passed, or precedes the train's arrival"
         - const: urn:cinnabar:problem:header-too-large
           description: "431: the request line or the header exceeds its limit"
         - const: urn:cinnabar:problem:internal-error

@@ -112,7 +112,13 @@ class CapacityLimitTests {
                 .isEqualTo("MEMORY_FULL");
 
         client.submit(new Command.SetSalesOpen(pastTrain, false)).join().getValue();
-        client.submit(new Command.RetireDeparture(pastTrain)).join().getValue();
+        int bookingCount = client.submit(new Command.RetireDeparture(pastTrain))
+                .join()
+                .getRejection()
+                .bookingCount();
+        client.submit(new Command.RetireDeparture(pastTrain, bookingCount))
+                .join()
+                .getValue();
         waitForPressure(MemoryPressure.NONE);
         assertThat(client.submit(refused).join().isAccepted()).isTrue();
     }

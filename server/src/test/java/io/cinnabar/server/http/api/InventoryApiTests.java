@@ -176,7 +176,23 @@ class InventoryApiTests {
 
         client.send("DELETE", departure, null, null).expectProblem(409, "sales-open");
         client.send("PUT", departure + "/sales", "{'open': false}", null).expectStatus(200);
-        client.send("DELETE", departure, null, null).expectStatus(200);
+        client.send("PUT", departure + "/delay", "{'minutes': 20}", null).expectStatus(200);
+        JsonNode listed =
+                client.get("/v1/departures?train=IC1").expectStatus(200).at("/departures/0");
+        assertThat(listed.get("status").asString()).isEqualTo("CLOSED");
+        assertThat(listed.get("delay_minutes").asInt()).isEqualTo(20);
+        int bookingCount = client.send("DELETE", departure, null, null)
+                .expectProblem(409, "bookings-not-confirmed")
+                .get("booking_count")
+                .asInt();
+        assertThat(client.get(departure + "/manifest")
+                        .expectStatus(200)
+                        .get("bookings")
+                        .findValuesAsString("status"))
+                .filteredOn("PURCHASED"::equals)
+                .hasSize(bookingCount);
+        client.send("DELETE", departure + "?delete_bookings=" + bookingCount, null, null)
+                .expectStatus(200);
         client.get(departure + "/availability").expectProblem(404, "departure-not-found");
     }
 

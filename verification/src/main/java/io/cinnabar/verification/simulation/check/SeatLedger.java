@@ -26,7 +26,7 @@ final class SeatLedger {
 
     /** Records an accepted command. Simulated clients cancel and exchange only whole bookings. */
     void recordCommand(Command<?> command, Object value, long logTime) {
-        if (command instanceof Command.RetireDeparture(DepartureId departure)) {
+        if (command instanceof Command.RetireDeparture(DepartureId departure, int _)) {
             claimsByDeparture.remove(departure);
         } else if (value instanceof Receipt receipt) {
             BookingId id = receipt.reference().id();

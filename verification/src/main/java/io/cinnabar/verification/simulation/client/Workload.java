@@ -47,6 +47,7 @@ public final class Workload {
     private final ArrayDeque<Command<?>> plannedCommands = new ArrayDeque<>();
     private final List<Receipt> receipts = new ArrayList<>();
     private final int maxDetailsBytes;
+    private DepartureId lastRetiredDeparture;
 
     public Workload(SimulationContext context, int departureCount, int maxDetailsBytes) {
         this.context = context;
@@ -58,6 +59,7 @@ public final class Workload {
                 .filter(departure -> SegmentTable.getSweepBucket(departure.getSegmentKey()) < SWEPT_BUCKET_COUNT)
                 .limit(departureCount)
                 .toList();
+        lastRetiredDeparture = departures.getFirst();
         departures.forEach(departure -> plannedCommands.add(createLoadCommand(departure)));
     }
 
@@ -95,8 +97,12 @@ public final class Workload {
         };
     }
 
-    /** Makes the booking of an accepted command a candidate for later commands and reads. */
+    /** Makes the booking of an accepted command a candidate for later commands and reads, and confirms a retirement. */
     void recordResult(Result<?> result) {
+        if (!result.isAccepted() && result.getRejection().bookingCount() > 0) {
+            plannedCommands.add(new Command.RetireDeparture(
+                    lastRetiredDeparture, result.getRejection().bookingCount()));
+        }
         if (result.isAccepted()
                 && result.getValue() instanceof Receipt receipt
                 && (receipt.status() == BookingStatus.HELD || receipt.status() == BookingStatus.PURCHASED)) {
@@ -108,6 +114,7 @@ public final class Workload {
         DepartureId departure = context.drawElement(departures);
         return switch (random.nextInt(4)) {
             case 0 -> {
+                lastRetiredDeparture = departure;
                 plannedCommands.add(new Command.RetireDeparture(departure));
                 yield new Command.SetSalesOpen(departure, false);
             }

@@ -1,0 +1,59 @@
+package io.cinnabar.server.http.api;
+
+import io.cinnabar.client.named.DepartureLister;
+import io.cinnabar.client.named.NamedDepartureSummary;
+import io.cinnabar.protocol.inventory.DepartureFilter;
+import io.cinnabar.protocol.inventory.DeparturePage;
+import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.server.http.Request;
+import io.cinnabar.server.http.Response;
+import io.cinnabar.server.http.Route;
+import java.time.LocalDate;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the cluster's departures. */
+final class DepartureListEndpoint {
+    record PageBody(
+            List<NamedDepartureSummary> departures,
+            @Nullable String nextCursor) {}
+
+    private final DepartureLister lister;
+
+    DepartureListEndpoint(DepartureLister lister) {
+        this.lister = lister;
+    }
+
+    Route createRoute() {
+        return new Route("GET", "/v1/departures", Role.READ, this::listDepartures)
+                .withQueryParameters("first_date", "last_date", "train", "cursor", "limit");
+    }
+
+    private CompletableFuture<Response> listDepartures(Request request) {
+        DepartureFilter filter = new DepartureFilter(
+                findDate(request, "first_date"), findDate(request, "last_date"), request.findQueryParameter("train"));
+        return lister.listPage(filter, parseCursor(request), DepartureEndpoints.parseLimit(request))
+                .thenApply(page -> Response.createJson(new PageBody(
+                        page.departures().stream()
+                                .map(NamedDepartureSummary::from)
+                                .toList(),
+                        page.nextCursor() == null
+                                ? null
+                                : HexFormat.of().toHexDigits(page.nextCursor().longValue()))));
+    }
+
+    private static @Nullable LocalDate findDate(Request request, String name) {
+        String date = request.findQueryParameter(name);
+        return date == null ? null : DepartureEndpoints.parseDate(name, date);
+    }
+
+    private static long parseCursor(Request request) {
+        String cursor = request.findQueryParameter("cursor");
+        if (cursor != null && !cursor.matches("[0-9a-f]{16}")) {
+            throw new IllegalArgumentException("cursor=%s is not the next_cursor of a page".formatted(cursor));
+        }
+        return cursor == null ? DeparturePage.FIRST_CURSOR : HexFormat.fromHexDigitsToLong(cursor);
+    }
+}
