@@ -52,7 +52,7 @@ final class SoldSeats {
                 .join();
     }
 
-    private static DepartureId getDeparture(int number) {
+    static DepartureId getDeparture(int number) {
         return new DepartureId("T" + number % TRAIN_COUNT, LocalDate.of(2030, 6, 1));
     }
 

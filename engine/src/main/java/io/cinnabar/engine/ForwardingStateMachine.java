@@ -21,6 +21,11 @@ public abstract class ForwardingStateMachine implements StateMachine {
     }
 
     @Override
+    public long addImpliedParts(long partMask) {
+        return delegate.addImpliedParts(partMask);
+    }
+
+    @Override
     public void validate(byte[] array, int offset, boolean isCommand) {
         delegate.validate(array, offset, isCommand);
     }
@@ -56,6 +61,11 @@ public abstract class ForwardingStateMachine implements StateMachine {
     }
 
     @Override
+    public boolean answerWithoutGrowth(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
+        return delegate.answerWithoutGrowth(array, offset, context, result);
+    }
+
+    @Override
     public void executeRead(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
         delegate.executeRead(array, offset, context, result);
     }
@@ -63,5 +73,10 @@ public abstract class ForwardingStateMachine implements StateMachine {
     @Override
     public void sweep(ExecutionContext context) {
         delegate.sweep(context);
+    }
+
+    @Override
+    public void purgeDetails(ExecutionContext context) {
+        delegate.purgeDetails(context);
     }
 }

@@ -9,8 +9,8 @@ import io.cinnabar.protocol.ByteWriter;
  * instead of copying, and that commands need not have in memory. A segment with only empty parts does not exist.
  */
 public interface SegmentAccess {
-    /** The parts from 1 to this one may have an index. */
-    int LAST_INDEXED_PART = 8;
+    /** The parts that may have an index: 1 to 8, and 41 to 48. */
+    long INDEXED_PART_MASK = 0xFFL << 1 | 0xFFL << 41;
 
     long getKey();
 

@@ -19,6 +19,14 @@ public interface StateMachine {
     long getDetailsPartMask();
 
     /**
+     * Returns the parts that a request may access if it declares {@code partMask}. Scheduling sees only the declared
+     * parts, so each added part must belong to one declared part, and {@link #validate} must refuse to declare it.
+     */
+    default long addImpliedParts(long partMask) {
+        return partMask;
+    }
+
+    /**
      * Checks a request with a valid header before it enters the log. Whatever passes must execute without an exception
      * in every state, and touch only what it declares.
      *
@@ -56,9 +64,23 @@ public interface StateMachine {
     /** Executes a command and appends its result. */
     void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result);
 
+    /**
+     * For a command with the deadline {@link Envelope#LOOKUP_ONLY}: appends its result and returns true if the state shows
+     * that it may have been applied before, so that executing it would change nothing. Must not write to a segment.
+     */
+    default boolean answerWithoutGrowth(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
+        return false;
+    }
+
     /** Executes a read and appends its result. Writing to a segment throws. */
     void executeRead(byte[] array, int offset, ExecutionContext context, ByteWriter result);
 
     /** Reclaims expired data in segment 0 of {@code context}, which is declared whole. An empty segment stays empty. */
     void sweep(ExecutionContext context);
+
+    /**
+     * Removes the details that no reply can contain any longer from segment 0 of {@code context}, which is declared whole
+     * and must not become empty. It runs on the copy of the state that a backup writes.
+     */
+    default void purgeDetails(ExecutionContext context) {}
 }

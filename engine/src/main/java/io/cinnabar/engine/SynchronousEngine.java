@@ -21,6 +21,7 @@ import io.cinnabar.storage.LogPoint;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.function.Consumer;
 
 /**
  * Runs a state machine on the calling thread, one request at a time, on the same segments as {@link Engine}. It is for
@@ -73,7 +74,7 @@ public final class SynchronousEngine implements AutoCloseable {
             } else if (epoch != SnapshotRegistry.NO_EPOCH) {
                 snapshots.preserve(id, table.getSegment(id), epoch);
             }
-            context.declare(key, id, Envelope.getPartMask(array, offset, keyIndex));
+            context.declare(key, id, stateMachine.addImpliedParts(Envelope.getPartMask(array, offset, keyIndex)));
         }
         stateMachine.executeCommand(array, offset, context, result);
     }
@@ -117,7 +118,10 @@ public final class SynchronousEngine implements AutoCloseable {
         context.begin(table.getSegmentsById(), logTime, 0, false);
         for (int keyIndex = 0; keyIndex < Envelope.getKeyCount(array, offset); keyIndex++) {
             long key = Envelope.getSegmentKey(array, offset, keyIndex);
-            context.declare(key, table.findId(key), Envelope.getPartMask(array, offset, keyIndex));
+            context.declare(
+                    key,
+                    table.findId(key),
+                    stateMachine.addImpliedParts(Envelope.getPartMask(array, offset, keyIndex)));
         }
         stateMachine.executeRead(array, offset, context, result);
     }
@@ -137,6 +141,17 @@ public final class SynchronousEngine implements AutoCloseable {
 
     /** Sweeps one bucket as the entry at {@code index}. */
     public void sweep(int bucket, long logTime, long index) {
+        visitBucket(bucket, logTime, index, stateMachine::sweep);
+    }
+
+    /** Runs {@link StateMachine#purgeDetails} on every segment, as part of the last entry. */
+    public void purgeDetails(long logTime) {
+        for (int bucket = 0; bucket < SweepEntry.BUCKET_COUNT; bucket++) {
+            visitBucket(bucket, logTime, entryIndex, stateMachine::purgeDetails);
+        }
+    }
+
+    private void visitBucket(int bucket, long logTime, long index, Consumer<ExecutionContext> action) {
         requireOpen();
         entryIndex = index;
         long epoch = snapshots.getEpoch();
@@ -145,7 +160,7 @@ public final class SynchronousEngine implements AutoCloseable {
             context.declare(table.getKey(id), id, Envelope.ALL_PARTS);
             context.setFirstWriteListener(() -> snapshots.preserve(id, table.getSegment(id), epoch));
             if (!table.getSegment(id).isEmpty()) {
-                stateMachine.sweep(context);
+                action.accept(context);
             }
             if (table.getSegment(id).isEmpty()) {
                 table.remove(id);
@@ -213,11 +228,18 @@ public final class SynchronousEngine implements AutoCloseable {
         if (version != STREAM_VERSION) {
             throw new DamagedSegmentException("stream version=%d, expected %d".formatted(version, STREAM_VERSION));
         }
-        entryIndex = input.readLong();
+        long lastIndex = input.readLong();
         long[] keys = new long[input.readInt()];
         for (int index = 0; index < keys.length; index++) {
             keys[index] = input.readLong();
         }
+        restoreSegments(lastIndex, keys, input);
+    }
+
+    /** Is {@link #restore} for what follows the keys: per key, a big-endian head length, the head and its details. */
+    public void restoreSegments(long lastIndex, long[] keys, DataInput input) throws IOException {
+        requireOpen();
+        entryIndex = lastIndex;
         SegmentInstaller installer = new SegmentInstaller(table, memory, keys, DetailsLoader.NONE, () -> {});
         ByteWriter buffer = new ByteWriter();
         try {

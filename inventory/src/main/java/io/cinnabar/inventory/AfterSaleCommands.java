@@ -1,6 +1,7 @@
 package io.cinnabar.inventory;
 
 import io.cinnabar.inventory.state.BookingDraft;
+import io.cinnabar.inventory.state.BookingHistory;
 import io.cinnabar.inventory.state.CoachOccupancy;
 import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
@@ -61,10 +62,15 @@ final class AfterSaleCommands {
         if (cause == null) {
             workspace.writer.writeWithDetails(request.array, 0, 0);
         }
+        if (cause == Cause.BOOKING_NOT_FOUND && workspace.findOutcome() == BookingHistory.Outcome.ENDED) {
+            // The receipt of a draft without lines says CANCELLED.
+            booking.reset(request.idHigh, request.idLow);
+            cause = null;
+        }
         // Also after a rejection: the details of a cancelled or exchanged booking may remain as garbage.
         for (int keyIndex = 0; keyIndex < request.keyCount; keyIndex++) {
             workspace.departures.select(keyIndex);
-            workspace.departures.getBookings(booking.getPart()).compactDetails();
+            workspace.departures.purgeDetails(booking.getPart());
         }
         return cause;
     }

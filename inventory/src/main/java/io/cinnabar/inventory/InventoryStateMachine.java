@@ -8,6 +8,7 @@ import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.ResultCode;
+import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Parts;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
@@ -42,6 +43,11 @@ public final class InventoryStateMachine implements StateMachine {
     @Override
     public long getDetailsPartMask() {
         return Parts.BOOKING_PARTS_MASK;
+    }
+
+    @Override
+    public long addImpliedParts(long partMask) {
+        return Parts.addHistoryParts(partMask);
     }
 
     @Override
@@ -85,6 +91,21 @@ public final class InventoryStateMachine implements StateMachine {
     }
 
     @Override
+    public boolean answerWithoutGrowth(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
+        workspace.begin(array, offset, true, context);
+        Cause cause = switch (workspace.request.opcode) {
+            case HOLD, BUY -> sell.checkIdUnused();
+            case PURCHASE, EXTEND, RELEASE -> workspace.readBookingForUpdate(BookingStatus.HELD);
+            case CANCEL, EXCHANGE -> workspace.readBookingForUpdate(BookingStatus.PURCHASED);
+            default -> null;
+        };
+        if (cause != null) {
+            encoder.writeRejection(result, cause);
+        }
+        return cause != null;
+    }
+
+    @Override
     public void executeRead(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
         workspace.begin(array, offset, false, context);
         execute(result);
@@ -95,6 +116,15 @@ public final class InventoryStateMachine implements StateMachine {
         workspace.departures.reset(context);
         workspace.departures.select(0);
         workspace.departures.sweep();
+    }
+
+    @Override
+    public void purgeDetails(ExecutionContext context) {
+        workspace.departures.reset(context);
+        workspace.departures.select(0);
+        for (int part = Parts.FIRST_BOOKING_PART; part < Parts.FIRST_COACH_PART; part++) {
+            workspace.departures.purgeDetails(part);
+        }
     }
 
     private static Opcode readCommandOpcode(byte[] array, int offset) {

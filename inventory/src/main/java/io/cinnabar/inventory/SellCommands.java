@@ -28,9 +28,9 @@ final class SellCommands {
     /** Executes a hold or a buy. */
     @Nullable
     Cause createBooking() {
-        booking.reset(request.idHigh, request.idLow);
-        if (allocator.readDuplicate()) {
-            return Cause.DUPLICATE_BOOKING;
+        Cause cause = checkIdUnused();
+        if (cause != null) {
+            return cause;
         }
         if (request.opcode == Opcode.HOLD) {
             if (departures.getLogTime() >= CoachOccupancy.MAX_EXPIRY_TIME) {
@@ -38,11 +38,26 @@ final class SellCommands {
             }
             booking.setHeld(computeExpiryTime(), request.holdMillis);
         }
-        Cause cause = allocator.addLines(request.tailLength);
+        cause = allocator.addLines(request.tailLength);
         if (cause == null) {
             workspace.writer.writeWithDetails(request.array, request.tailOffset, request.tailLength);
         }
         return cause;
+    }
+
+    /** Starts the draft of a hold or a buy, or returns what became of the booking that already has its id. */
+    @Nullable
+    Cause checkIdUnused() {
+        booking.reset(request.idHigh, request.idLow);
+        if (allocator.readDuplicate()) {
+            boolean isExpired = booking.isHeld() && departures.getLogTime() >= booking.getExpiryTime();
+            return isExpired && departures.getHistory().isEnabled() ? Cause.BOOKING_ENDED : Cause.DUPLICATE_BOOKING;
+        }
+        return switch (workspace.findOutcome()) {
+            case UNKNOWN -> null;
+            case ENDED, PARTLY_KNOWN -> Cause.BOOKING_ENDED;
+            case MOVED -> Cause.BOOKING_MOVED;
+        };
     }
 
     @Nullable

@@ -3,6 +3,7 @@ package io.cinnabar.inventory;
 import io.cinnabar.engine.ExecutionContext;
 import io.cinnabar.engine.table.RecordTable;
 import io.cinnabar.inventory.state.BookingDraft;
+import io.cinnabar.inventory.state.BookingHistory;
 import io.cinnabar.inventory.state.BookingReader;
 import io.cinnabar.inventory.state.BookingTable;
 import io.cinnabar.inventory.state.BookingWriter;
@@ -55,7 +56,12 @@ final class Workspace {
                 return reader.readOtherShares(request.array, request.offset) ? null : Cause.STALE_REFERENCE;
             }
         }
-        return Cause.BOOKING_NOT_FOUND;
+        return findOutcome() == BookingHistory.Outcome.MOVED ? Cause.STALE_REFERENCE : Cause.BOOKING_NOT_FOUND;
+    }
+
+    /** Returns what became of the draft's booking, which no departure of the request's reference or new booking has. */
+    BookingHistory.Outcome findOutcome() {
+        return departures.getHistory().findOutcome(booking, request.array, request.offset, request.referenceKeyCount);
     }
 
     /** Reads the booking for a command that needs it in {@code requiredStatus}, or returns why it cannot change it. */

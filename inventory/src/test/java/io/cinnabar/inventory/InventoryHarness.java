@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.SynchronousEngine;
+import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
@@ -15,6 +16,10 @@ import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.ManifestPage;
 import io.cinnabar.protocol.inventory.Query;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -74,6 +79,14 @@ final class InventoryHarness implements AutoCloseable {
             cursor = page.nextCursor();
         } while (cursor != null);
         return bookings;
+    }
+
+    String serializeState() throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (Snapshot snapshot = engine.openSnapshot()) {
+            SynchronousEngine.writeSnapshot(snapshot, new DataOutputStream(bytes));
+        }
+        return bytes.toString(StandardCharsets.ISO_8859_1);
     }
 
     @Override

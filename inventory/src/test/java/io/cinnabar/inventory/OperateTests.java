@@ -16,12 +16,13 @@ import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.Departure;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.LegRange;
+import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatMap;
 import io.cinnabar.protocol.inventory.Stop;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -153,7 +154,10 @@ class OperateTests extends InventoryTestBase {
         assertThat(readBooking(reference).details()).isEqualTo(DETAILS);
 
         load(new DepartureDefinition(TRAIN_A, STOPS, COACHES));
-        accept(new Command.Buy(reference.id(), List.of(requestBest(TRAIN_A, 3)), DETAILS));
+        assertRejected(new Command.Buy(reference.id(), List.of(requestBest(TRAIN_A, 3)), DETAILS), Cause.BOOKING_MOVED);
+        Receipt unrelated = accept(new Command.Buy(reference.id(), List.of(requestBest(TRAIN_C, 1)), DETAILS));
+        accept(new Command.Exchange(
+                unrelated.reference(), 0, Command.ALL_LINES, List.of(requestBest(TRAIN_A, 3)), null));
         Command.Exchange exchange = new Command.Exchange(
                 new BookingReference(reference.id(), TRAIN_B),
                 0,
@@ -197,16 +201,17 @@ class OperateTests extends InventoryTestBase {
                 TRAIN_A, createTimedStops(retireTime, 0), COACHES, null, Instant.ofEpochMilli(retireTime)));
         buy(requestBest(TRAIN_A, 1), requestBest(TRAIN_B, 1));
         inventory.engine.sweepAll(inventory.now += 20_000);
-        long digest = inventory.engine.computeDigest();
+        long mutableBytes = inventory.engine.getMemoryUsage().mutableBytes();
         hold(requestBest(TRAIN_C, 5));
         assertRejected(createHold(requestBest(UNKNOWN_TRAIN, 1)), Cause.DEPARTURE_NOT_FOUND);
         inventory.engine.sweepAll(inventory.now += 20_000);
-        assertThat(inventory.engine.computeDigest()).isEqualTo(digest);
+        // The hold's id stays, in a part with a header of 12 bytes.
+        assertThat(inventory.engine.getMemoryUsage().mutableBytes()).isEqualTo(mutableBytes + 12 + Long.BYTES);
         retire(TRAIN_B);
         retire(TRAIN_C);
         inventory.engine.sweepAll(retireTime);
-        assertThat(inventory.engine.getSegmentCount()).isEqualTo(2);
-        inventory.engine.sweepAll(retireTime + Duration.ofDays(32).toMillis());
+        assertThat(inventory.engine.getSegmentCount()).isEqualTo(3);
+        inventory.engine.sweepAll(retireTime + Limits.RETIRED_ID_RETENTION_MILLIS);
         assertThat(inventory.engine.getSegmentCount()).isZero();
     }
 

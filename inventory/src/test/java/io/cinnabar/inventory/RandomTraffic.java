@@ -40,6 +40,9 @@ final class RandomTraffic {
     private DepartureId lastRetiredDeparture;
     private int unconfirmedBookingCount;
 
+    /** A departure accepts an id only once, so {@link #createCommand} moves the range of ids. */
+    private int createdCommandCount;
+
     RandomTraffic(long seed) {
         random = new SplittableRandom(seed);
         references.add(new BookingReference(createId(), DEPARTURES.getFirst()));
@@ -62,6 +65,7 @@ final class RandomTraffic {
 
     /** Creates a command of any kind. Draw a new kind here, not in {@link #createFirstReleaseCommand}. */
     Command<?> createCommand(long now) {
+        createdCommandCount++;
         if (unconfirmedBookingCount > 0) {
             return new Command.RetireDeparture(lastRetiredDeparture, unconfirmedBookingCount);
         }
@@ -192,7 +196,7 @@ final class RandomTraffic {
     }
 
     private BookingId createId() {
-        return new BookingId(0, random.nextInt(500));
+        return new BookingId(0, createdCommandCount / 2 + random.nextInt(500));
     }
 
     private DepartureId chooseDeparture() {

@@ -138,10 +138,11 @@ class SellTests extends InventoryTestBase {
         inventory.now += Limits.MIN_EXPIRED_HOLD_RETENTION_MILLIS - 1;
         assertRejected(new Command.Purchase(reference, DETAILS), Cause.HOLD_EXPIRED);
         assertRejected(new Command.Release(reference), Cause.HOLD_EXPIRED);
-        assertRejected(command, Cause.DUPLICATE_BOOKING);
+        assertRejected(command, Cause.BOOKING_ENDED);
         inventory.now++;
         assertRejected(new Command.Purchase(reference, DETAILS), Cause.BOOKING_NOT_FOUND);
-        accept(new Command.Hold(command.id(), List.of(requestBest(TRAIN_A, 4))));
+        assertRejected(command, Cause.BOOKING_ENDED);
+        hold(requestBest(TRAIN_A, 4));
         assertThat(countFreeSeats(TRAIN_A)).isZero();
     }
 

@@ -21,6 +21,12 @@ public final class Envelope {
     /** The part mask that declares a whole segment. */
     public static final long ALL_PARTS = -1L;
 
+    /**
+     * The deadline of a command that must not take effect. It gets the result of an earlier attempt if there is one, and
+     * otherwise {@link ResultCode#DEADLINE_EXCEEDED}.
+     */
+    public static final long LOOKUP_ONLY = Long.MIN_VALUE;
+
     /** Readable under any mask; writable only under {@link #ALL_PARTS}. */
     public static final int HEADER_PART = 0;
 
@@ -64,6 +70,10 @@ public final class Envelope {
 
     public static long getDeadline(byte[] array, int offset) {
         return Bytes.getLong(array, getKeysEnd(array, offset) + REQUEST_ID_BYTES);
+    }
+
+    public static void setDeadline(byte[] array, int offset, long deadline) {
+        Bytes.putLong(array, getKeysEnd(array, offset) + REQUEST_ID_BYTES, deadline);
     }
 
     public static int getCommandBodyOffset(byte[] array, int offset) {

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.cinnabar.engine.AccessHints;
 import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.ForwardingStateMachine;
 import io.cinnabar.engine.PartBuffer;
 import io.cinnabar.engine.StateMachine;
@@ -24,6 +25,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     private static final int FINGERPRINT_OFFSET = 6;
     private static final int RESULT_OFFSET = 10;
     private static final long DEADLINE_MASK = (1L << 48) - 1;
+    private static final int RESERVE_DIVISOR = 16;
     private static final Hasher64 HASHER = Hashing.komihash5_0();
 
     public static final int MAX_RESULT_LENGTH = RecordTable.MAX_PAYLOAD_LENGTH - RESULT_OFFSET;
@@ -65,9 +67,15 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
         int record = results.find(idHigh, idLow);
         if (record != RecordTable.NOT_FOUND) {
             answerRetry(record, fingerprint, deadline, result);
+        } else if (deadline == Envelope.LOOKUP_ONLY) {
+            int codeOffset = result.getLength();
+            if (!delegate.answerWithoutGrowth(array, offset, context, result.writeEnum(ResultCode.EXECUTED))) {
+                result.truncate(codeOffset);
+                result.writeEnum(ResultCode.DEADLINE_EXCEEDED);
+            }
         } else if (deadline < logTime) {
             result.writeEnum(ResultCode.DEADLINE_EXCEEDED);
-        } else if (!results.makeRoom(partCapacityBytes)) {
+        } else if (!makeRoom(array, offset, context)) {
             result.writeEnum(ResultCode.RESULT_STORE_FULL);
         } else {
             int resultOffset = result.writeEnum(ResultCode.EXECUTED).getLength();
@@ -92,6 +100,15 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
             results.sweep();
         }
         delegate.sweep(context);
+    }
+
+    /** Keeps a share of the capacity for administrative commands, so that no load can prevent closing sales. */
+    private boolean makeRoom(byte[] array, int offset, ExecutionContext context) {
+        if (context.getSegment(0).getFormatVersion() < FormatVersion.THIRD) {
+            return results.makeRoom(partCapacityBytes);
+        }
+        return results.makeRoom(partCapacityBytes - partCapacityBytes / RESERVE_DIVISOR)
+                || (delegate.isAdministrative(array, offset) && results.makeRoom(partCapacityBytes));
     }
 
     private void answerRetry(int record, int fingerprint, long deadline, ByteWriter result) {

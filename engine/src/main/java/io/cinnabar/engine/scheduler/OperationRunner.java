@@ -133,7 +133,7 @@ final class OperationRunner {
             context.declare(
                     Envelope.getSegmentKey(array, offset, keyIndex),
                     batch.getSegmentId(access),
-                    Envelope.getPartMask(array, offset, keyIndex));
+                    stateMachine.addImpliedParts(Envelope.getPartMask(array, offset, keyIndex)));
         }
         result.truncate(0);
         if (isCommand) {

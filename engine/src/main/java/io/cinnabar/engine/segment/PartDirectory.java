@@ -15,7 +15,7 @@ import org.agrona.UnsafeApi;
  * </pre>
  */
 final class PartDirectory {
-    static final long INDEXED_PART_MASK = (2L << SegmentAccess.LAST_INDEXED_PART) - 2;
+    static final long INDEXED_PART_MASK = SegmentAccess.INDEXED_PART_MASK;
 
     private static final int ENTRY_BYTES = 16;
     private static final int LENGTH_OFFSET = 8;

@@ -215,6 +215,14 @@ public final class RecordTable {
         reclaimIfDue(isIdle ? IDLE_SWEEP_STEP_BYTES : SWEEP_STEP_BYTES);
     }
 
+    /** Makes the next sweep compact the table, after the owner has set earlier discard times. */
+    public void scheduleReclamation() {
+        if (!isEmpty()) {
+            prepareForWrite();
+            buffer.putLong(RECLAIM_TIME_OFFSET, logTime);
+        }
+    }
+
     /** Removes all records. */
     public void clear() {
         dropIndex();

@@ -90,7 +90,8 @@ class DeduplicatingStateMachineTests {
             reply = submit(requestId, now + 100, 0);
         } while (reply.code() == ResultCode.EXECUTED);
         assertThat(reply.code()).isEqualTo(ResultCode.RESULT_STORE_FULL);
-        assertThat(engine.getMemoryUsage().mutableBytes()).isBetween((long) CAPACITY_BYTES, CAPACITY_BYTES * 3L / 2);
+        assertThat(engine.getMemoryUsage().mutableBytes())
+                .isBetween(CAPACITY_BYTES * 15L / 16, CAPACITY_BYTES * 3L / 2);
         assertThat(submit(0, now + 100, 0)).isEqualTo(createExecuted(1));
         now += 1000;
         assertThat(submit(requestId, now + 100, 0).code()).isEqualTo(ResultCode.EXECUTED);

@@ -152,6 +152,14 @@ public final class BookingDraft {
         return seatCount;
     }
 
+    /** Takes the version and reference of {@code source}. */
+    void copyReference(BookingDraft source) {
+        version = source.version;
+        referenceKeyCount = source.referenceKeyCount;
+        System.arraycopy(source.referenceSegmentKeys, 0, referenceSegmentKeys, 0, referenceKeyCount);
+        System.arraycopy(source.referenceCoachMasks, 0, referenceCoachMasks, 0, referenceKeyCount);
+    }
+
     /** Writes the reference as it was read, in the encoding of {@link BookingReference}. */
     public void writeReference(ByteWriter target) {
         target.writeLong(idHigh).writeLong(idLow).writeByte(referenceKeyCount);

@@ -97,7 +97,7 @@ public final class BookingReader {
         return coachMask;
     }
 
-    private static int findKeyIndex(byte[] array, int offset, long segmentKey) {
+    static int findKeyIndex(byte[] array, int offset, long segmentKey) {
         for (int keyIndex = 0; keyIndex < Envelope.getKeyCount(array, offset); keyIndex++) {
             if (Envelope.getSegmentKey(array, offset, keyIndex) == segmentKey) {
                 return keyIndex;

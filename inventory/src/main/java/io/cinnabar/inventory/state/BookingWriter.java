@@ -102,6 +102,7 @@ public final class BookingWriter {
         for (int remaining = keyMask | booking.shareMask; remaining != 0; remaining &= remaining - 1) {
             writeShare(Integer.numberOfTrailingZeros(remaining), replacesDetails);
         }
+        departures.getHistory().recordChange(booking, keyMask);
     }
 
     private void writeShare(int keyIndex, boolean replacesDetails) {

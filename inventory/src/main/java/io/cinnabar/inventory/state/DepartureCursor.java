@@ -20,6 +20,7 @@ public final class DepartureCursor {
     private final DepartureHeader header = new DepartureHeader();
     private final CoachOccupancy coach = new CoachOccupancy();
     private final BookingTable bookings = new BookingTable();
+    private final BookingHistory history = new BookingHistory(this);
     private @Nullable ExecutionContext context;
     private @Nullable SegmentAccess segment;
     private long logTime;
@@ -76,6 +77,10 @@ public final class DepartureCursor {
         return bookings;
     }
 
+    public BookingHistory getHistory() {
+        return history;
+    }
+
     /** Marks the line's seats as held until {@code expiryTime}, or as {@link CoachOccupancy#SOLD}. */
     public void occupySeats(Line line, long expiryTime) {
         setOccupied(line, true);
@@ -127,23 +132,46 @@ public final class DepartureCursor {
         for (int coachIndex = 0; coachIndex < header.getCoachCount(); coachIndex++) {
             coach.create(getSegment(), header, coachIndex);
         }
+        for (int part = Parts.FIRST_BOOKING_PART; part < Parts.FIRST_COACH_PART; part++) {
+            history.recordLoad(selectedKeyIndex, part);
+        }
     }
 
-    /** Frees every part of the inventory in the selected segment. */
+    /** Frees every part of the inventory in the selected segment, except for its history. */
     public void clear() {
         if (!header.isStored()) {
             return;
         }
         clearCoaches();
         for (int part = Parts.FIRST_BOOKING_PART; part < Parts.FIRST_COACH_PART; part++) {
-            getBookings(part).clear();
+            retireBookings(part);
         }
         getSegment().resizePart(Envelope.HEADER_PART, 0, new PartBuffer());
         header.wrap(getSegment(), logTime);
     }
 
+    /** Removes the details that no read can return from a booking part of the selected segment. */
+    public void purgeDetails(int part) {
+        if (!header.exists() && history.isEnabled() && getSegment().getDetailsLength(part) != 0) {
+            retireBookings(part);
+        }
+        getBookings(part).compactDetails();
+    }
+
     /** Reclaims the space of whatever has expired or retired in the selected segment. */
     public void sweep() {
+        sweepDeparture();
+        for (int part = Parts.FIRST_BOOKING_PART; part < Parts.FIRST_COACH_PART; part++) {
+            history.sweep(selectedKeyIndex, part, !header.exists());
+        }
+    }
+
+    private void retireBookings(int part) {
+        history.recordRetirement(selectedKeyIndex, part);
+        getBookings(part).clear();
+    }
+
+    private void sweepDeparture() {
         if (!header.exists()) {
             if (!header.isListed()) {
                 clear();

@@ -40,8 +40,7 @@ class ModelAgreementTests {
             }
         }
         assertThat(observedOutcomes)
-                .containsAll(EnumSet.complementOf(
-                        EnumSet.of(Cause.STORAGE_FULL, Cause.KEY_COLLISION, Cause.BOOKING_ENDED, Cause.BOOKING_MOVED)))
+                .containsAll(EnumSet.complementOf(EnumSet.of(Cause.STORAGE_FULL, Cause.KEY_COLLISION)))
                 .containsAll(EnumSet.complementOf(EnumSet.of(ResultCode.RESULT_STORE_FULL)))
                 .contains((Object[]) Command.BookingUpdate.class.getPermittedSubclasses())
                 .contains((Object[]) Command.DepartureCommand.class.getPermittedSubclasses())

@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -52,6 +53,7 @@ import java.util.stream.Stream;
 final class ModelInventory {
     private final Map<Long, ModelDeparture> departures = new HashMap<>();
     private final Map<Long, ModelDeparture> retiredDepartures = new HashMap<>();
+    private final ModelHistory history = new ModelHistory();
     private long now;
 
     void advanceTime(long logTime) {
@@ -81,6 +83,9 @@ final class ModelInventory {
         return toResult(() -> switch (command) {
             case Command.Hold hold -> createBooking(hold, booking -> booking.setExpiry(now, hold.holdMillis()));
             case Command.Buy buy -> createBooking(buy, booking -> booking.purchase(buy.details()));
+            case Command.EraseDetails erase
+            when findBooking(erase.reference()) == null && history.hasEndedWithin(erase.reference()) ->
+                new Receipt(erase.reference(), BookingStatus.CANCELLED, 0, 0, List.of());
             case Command.BookingUpdate update -> updateBooking(update);
             case Command.LoadDeparture load -> loadDeparture(load.definition());
             case Command.SetSalesOpen setting -> setSalesOpen(getDeparture(setting.departure()), setting.open());
@@ -111,6 +116,7 @@ final class ModelInventory {
         ModelBooking booking = new ModelBooking(command.getBookingId());
         initializer.accept(booking);
         checkDuplicates(booking, command);
+        history.checkUnused(booking.id, collectDeclaredMasks(command).keySet());
         return completeCommand(booking, replaceLines(booking, Command.ALL_LINES, command.lines()));
     }
 
@@ -136,6 +142,7 @@ final class ModelInventory {
         boolean hasDepartedLine = booking.lines.values().stream()
                 .anyMatch(line -> line.departure().hasLeft(line.fromStop(), now));
 
+        Set<Long> oldKeys = booking.computeCoachMasks().keySet();
         List<BookedLine> addedLines = List.of();
         switch (update) {
             case Command.Purchase purchase -> {
@@ -163,14 +170,17 @@ final class ModelInventory {
         }
         if (booking.lines.isEmpty()) {
             linkDepartures(booking);
+            history.recordUse(booking.id, oldKeys, oldKeys.size());
             BookingStatus status = needsHold ? BookingStatus.RELEASED : BookingStatus.CANCELLED;
             return new Receipt(update.reference(), status, booking.version + 1, 0, List.of());
         }
-        return completeCommand(booking, addedLines);
+        Receipt receipt = completeCommand(booking, addedLines);
+        history.recordMove(oldKeys, receipt);
+        return receipt;
     }
 
     private static Map<Long, Integer> collectDeclaredMasks(Command.BookingCommand command) {
-        Map<Long, Integer> masks = new HashMap<>();
+        Map<Long, Integer> masks = new LinkedHashMap<>();
         if (command instanceof Command.BookingUpdate update) {
             update.reference().keys().forEach(key -> masks.put(key.segmentKey(), key.coachMask()));
         }
@@ -183,14 +193,21 @@ final class ModelInventory {
         return masks;
     }
 
-    private ModelBooking getBooking(BookingReference reference, Set<Long> declaredKeys) {
-        ModelBooking booking = reference.keys().stream()
+    private ModelBooking findBooking(BookingReference reference) {
+        return reference.keys().stream()
                 .map(key -> departures.get(key.segmentKey()))
                 .filter(Objects::nonNull)
                 .map(departure -> departure.bookings.get(reference.id()))
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
+    }
+
+    private ModelBooking getBooking(BookingReference reference, Set<Long> declaredKeys) {
+        ModelBooking booking = findBooking(reference);
+        if (booking == null) {
+            history.checkNotMoved(reference);
+        }
         rejectIf(booking == null, Cause.BOOKING_NOT_FOUND);
         rejectIf(!booking.isLive(now), Cause.HOLD_EXPIRED);
         rejectIf(!declaredKeys.containsAll(booking.coachMasks.keySet()), Cause.STALE_REFERENCE, booking, declaredKeys);
@@ -202,6 +219,9 @@ final class ModelInventory {
             ModelBooking other = findDeparture(line.departure())
                     .map(departure -> departure.bookings.get(booking.id))
                     .orElse(booking);
+            rejectIf(
+                    other != booking && !other.isLive(now) && !(command instanceof Command.Exchange),
+                    Cause.BOOKING_ENDED);
             rejectIf(
                     other != booking,
                     Cause.DUPLICATE_BOOKING,
@@ -269,6 +289,9 @@ final class ModelInventory {
         booking.version++;
         booking.coachMasks.clear();
         booking.coachMasks.putAll(booking.computeCoachMasks());
+        if (booking.version == 1 && booking.status == BookingStatus.HELD) {
+            history.recordUse(booking.id, booking.coachMasks.keySet(), booking.coachMasks.size());
+        }
         return new Receipt(
                 booking.getReference(Set.of()), booking.status, booking.version, booking.expiryTime, addedLines);
     }
@@ -377,6 +400,7 @@ final class ModelInventory {
 
     private void removeDeparture(ModelDeparture departure) {
         departures.remove(departure.getKey());
+        departure.bookings.values().forEach(booking -> history.recordRetirement(departure.getKey(), booking));
         departure
                 .bookings
                 .values()

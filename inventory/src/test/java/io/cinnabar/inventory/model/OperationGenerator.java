@@ -53,8 +53,8 @@ final class OperationGenerator {
         departures = IntStream.range(0, chooseOne(List.of(2, 3, 10)))
                 .mapToObj(index -> new DepartureId("T" + index, FIRST_DATE.plusDays(chooseOne(List.of(0, 1, 1, 1)))))
                 .toList();
-        bookingIds = createList(
-                chooseOne(List.of(3, 12, 80)), () -> new BookingId(random.nextInt(3) - 1, random.nextLong()));
+        bookingIds = new ArrayList<>(createList(
+                chooseOne(List.of(3, 12, 80)), () -> new BookingId(random.nextInt(3) - 1, random.nextLong())));
     }
 
     /** Returns the next log time: often one at which a result changes, or a millisecond before. */
@@ -84,8 +84,8 @@ final class OperationGenerator {
         BookingReference reference = createReference(booking);
         int version = isChosen(50) ? 0 : booking.map(value -> value.version).orElse(1) + (isChosen(10) ? 1 : 0);
         return switch (random.nextInt(14)) {
-            case 0, 1, 2 -> new Command.Hold(chooseOne(bookingIds), createLines(), createHoldMillis());
-            case 3, 4 -> new Command.Buy(chooseOne(bookingIds), createLines(), createDetails());
+            case 0, 1, 2 -> new Command.Hold(createBookingId(), createLines(), createHoldMillis());
+            case 3, 4 -> new Command.Buy(createBookingId(), createLines(), createDetails());
             case 5, 6 -> new Command.Purchase(reference, version, createDetails());
             case 7 -> new Command.Extend(reference, version, createHoldMillis());
             case 8 -> new Command.Release(reference, version);
@@ -265,6 +265,15 @@ final class OperationGenerator {
                 .stream()
                 .distinct()
                 .toList();
+    }
+
+    /** An id is used up once its booking ends, so most new bookings replace one. */
+    private BookingId createBookingId() {
+        int index = random.nextInt(bookingIds.size());
+        if (isChosen(60)) {
+            bookingIds.set(index, new BookingId(random.nextInt(3) - 1, random.nextLong()));
+        }
+        return bookingIds.get(index);
     }
 
     private int createHash(DepartureDefinition definition) {

@@ -1,6 +1,7 @@
 package io.cinnabar.protocol.inventory;
 
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 
 /** The inventory's limits, all inclusive. */
 public final class Limits {
@@ -36,6 +37,15 @@ public final class Limits {
 
     /** A departure that an operator retired stays in the list of departures for this long after its arrival. */
     public static final long RETIRED_DEPARTURE_RETENTION_MILLIS = 30L * 24 * 60 * 60 * 1000;
+
+    /** The ids of ended bookings that one of a departure's booking parts remembers. */
+    public static final int MAX_USED_IDS_PER_PART = 262_144;
+
+    /** How long a retired departure remembers the ids of its bookings, at least. */
+    public static final long RETIRED_ID_RETENTION_MILLIS = Duration.ofDays(90).toMillis();
+
+    /** How long a departure remembers where a booking has moved to. */
+    public static final long FORWARD_RETENTION_MILLIS = Duration.ofDays(5 * 366).toMillis();
 
     public static final int MAX_AVAILABILITY_RANGES = 64;
     public static final int MAX_MANIFEST_PAGE_BOOKINGS = MAX_SEATS_PER_DEPARTURE;

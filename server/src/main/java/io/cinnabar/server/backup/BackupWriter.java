@@ -6,6 +6,7 @@ import io.cinnabar.storage.checkpoint.CheckpointReader;
 import io.cinnabar.storage.checkpoint.CheckpointReader.DetailsRange;
 import io.cinnabar.storage.checkpoint.DetailsVersion;
 import io.cinnabar.storage.file.DiskFileSystem;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -25,8 +26,6 @@ final class BackupWriter {
     /** Neighbouring segments are neighbours on disk, so reading them together makes the reads large. */
     private static final int BATCH_BYTES = 16 * 1024 * 1024;
 
-    private static final int SEGMENT_PREFIX_BYTES = Long.BYTES + Integer.BYTES;
-
     private BackupWriter() {}
 
     /** Creates {@code file}, readable only by its owner. It appears only when it is complete, verified and durable. */
@@ -36,20 +35,16 @@ final class BackupWriter {
         if (Files.exists(file)) {
             throw new FileAlreadyExistsException(file.toString(), null, "a backup never overwrites a file");
         }
-        BackupHeader header = new BackupHeader(
-                clusterId,
-                isUnauthenticated,
-                checkpoint.getPoint(),
-                checkpoint.getDigest(),
-                checkpoint.getSegmentCount(),
-                checkpoint.getStateBytes());
         Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
         Path partialFile = Files.createTempFile(directory, file.getFileName() + ".", ".partial");
         try {
+            BackupHeader header;
             try (FileChannel channel = FileChannel.open(partialFile, StandardOpenOption.WRITE);
                     OutputStream output = Channels.newOutputStream(channel)) {
+                channel.position(BackupHeader.LENGTH);
+                header = writeSegments(checkpoint, clusterId, isUnauthenticated, output, progress);
+                channel.position(0);
                 output.write(header.encode());
-                writeSegments(checkpoint, output, progress);
                 channel.force(true);
             }
             BackupReader.verify(partialFile, (doneBytes, totalBytes) -> {});
@@ -61,9 +56,16 @@ final class BackupWriter {
         }
     }
 
-    private static void writeSegments(Checkpoint checkpoint, OutputStream output, BackupProgress progress)
+    private static BackupHeader writeSegments(
+            Checkpoint checkpoint,
+            UUID clusterId,
+            boolean isUnauthenticated,
+            OutputStream output,
+            BackupProgress progress)
             throws IOException {
         CheckpointReader reader = new CheckpointReader(checkpoint);
+        BufferedOutputStream bufferedOutput = new BufferedOutputStream(output, BATCH_BYTES);
+        PurgedSegmentWriter writer = new PurgedSegmentWriter(checkpoint.getPoint(), bufferedOutput);
         ByteWriter batch = new ByteWriter();
         long doneBytes = 0;
         for (int start = 0, end = 0; start < checkpoint.getSegmentCount(); start = end) {
@@ -72,9 +74,7 @@ final class BackupWriter {
             List<DetailsRange> ranges = new ArrayList<>();
             for (; end < checkpoint.getSegmentCount() && batch.getLength() < BATCH_BYTES; end++) {
                 int headLength = checkpoint.getHeadLength(end);
-                headOffsets.add(batch.writeLong(checkpoint.getKey(end))
-                        .writeInt(headLength)
-                        .reserve(headLength));
+                headOffsets.add(batch.writeInt(Integer.reverseBytes(headLength)).reserve(headLength));
                 for (DetailsVersion details : checkpoint.listDetails(end)) {
                     ranges.add(new DetailsRange(
                             end, details.part(), 0, details.length(), batch.reserve(details.length())));
@@ -86,9 +86,22 @@ final class BackupWriter {
                     (index, bytes, offset, length) -> System.arraycopy(
                             bytes, offset, batch.getArray(), headOffsets.get(index - firstIndex), length));
             reader.readDetails(ranges, batch.getArray());
-            output.write(batch.getArray(), 0, batch.getLength());
-            doneBytes += batch.getLength() - (long) headOffsets.size() * SEGMENT_PREFIX_BYTES;
+            writer.writeSegments(
+                    IntStream.range(start, end).mapToLong(checkpoint::getKey).toArray(), batch);
+            doneBytes += batch.getLength() - (long) headOffsets.size() * Integer.BYTES;
             progress.onProgress(doneBytes, checkpoint.getStateBytes());
         }
+        bufferedOutput.flush();
+        if (writer.getSourceDigest() != checkpoint.getDigest()) {
+            throw new IOException("the checkpoint's segments have digest=%016x, expected %016x"
+                    .formatted(writer.getSourceDigest(), checkpoint.getDigest()));
+        }
+        return new BackupHeader(
+                clusterId,
+                isUnauthenticated,
+                checkpoint.getPoint(),
+                writer.getDigest(),
+                checkpoint.getSegmentCount(),
+                writer.getStateBytes());
     }
 }

@@ -191,6 +191,17 @@ final class ClientConnection extends FramedConnection {
         if (invalidRequests.isEmpty()) {
             Response response = beginResponse(frameId, isCommand, count, envelopes.length);
             context.handler().submit(new RequestBatch(isCommand, envelopes, count, response));
+        } else if (RepeatedCommandLookup.isNeeded(invalidRequests)) {
+            Response response = beginResponse(frameId, true, count, envelopes.length);
+            context.handler()
+                    .submit(RepeatedCommandLookup.createBatch(envelopes, invalidRequests, response, refused -> {
+                        if (refused.isEmpty()) {
+                            context.handler().submit(new RequestBatch(true, envelopes, count, response));
+                        } else {
+                            response.post(
+                                    FrameType.INVALID, new ByteWriter().writeList(refused, InvalidRequest::encode));
+                        }
+                    }));
         } else {
             sendInvalid(frameId, invalidRequests);
         }

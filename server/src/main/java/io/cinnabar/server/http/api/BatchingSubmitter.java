@@ -36,11 +36,15 @@ final class BatchingSubmitter {
 
     private static final UUID NO_REQUEST_ID = new UUID(0, 0);
 
-    private record Call<R>(Operation<R> operation, CompletableFuture<R> future) {
+    private record Call<R>(Operation<R> operation, CompletableFuture<R> future, boolean isLookupOnly) {
         void complete(ByteReader result) {
             R value;
             try {
-                checkExecuted(ResultCode.read(result));
+                ResultCode code = ResultCode.read(result);
+                if (isLookupOnly && code == ResultCode.DEADLINE_EXCEEDED) {
+                    throw new ProblemException(ProblemType.from(Refusal.MEMORY_FULL));
+                }
+                checkExecuted(code);
                 value = operation.decodeResult(result);
             } catch (ProblemException problem) {
                 future.completeExceptionally(problem);
@@ -70,7 +74,7 @@ final class BatchingSubmitter {
 
     /** The future fails with {@link ProblemException}. The caller has checked the role against the route. */
     <R> CompletableFuture<R> submit(Operation<R> operation, @Nullable UUID requestId) {
-        Call<R> call = new Call<>(operation, new CompletableFuture<>());
+        Call<R> call = new Call<>(operation, new CompletableFuture<>(), false);
         if (!operation.isCommand()) {
             enqueue(call, NO_REQUEST_ID, 0);
         } else if (requestId == null) {
@@ -81,14 +85,19 @@ final class BatchingSubmitter {
         return call.future();
     }
 
-    private void enqueue(Call<?> call, UUID requestId, long deadline) {
+    private <R> void enqueue(Call<R> call, UUID requestId, long deadline) {
         boolean isCommand = call.operation().isCommand();
         encoder.truncate(0);
         call.operation()
                 .encode(encoder, requestId.getMostSignificantBits(), requestId.getLeastSignificantBits(), deadline);
         byte[] envelope = encoder.toByteArray();
         List<InvalidRequest> invalidRequests = validator.findInvalidRequests(envelope, isCommand, Role.ADMIN);
-        if (!invalidRequests.isEmpty()) {
+        boolean isMemoryFull =
+                !invalidRequests.isEmpty() && invalidRequests.getFirst().refusal() == Refusal.MEMORY_FULL;
+        if (isMemoryFull) {
+            // A repeated command still gets its answer.
+            Envelope.setDeadline(envelope, 0, Envelope.LOOKUP_ONLY);
+        } else if (!invalidRequests.isEmpty()) {
             InvalidRequest invalid = invalidRequests.getFirst();
             call.future()
                     .completeExceptionally(
@@ -100,7 +109,7 @@ final class BatchingSubmitter {
         if ((isCommand ? commands : reads).isFull()) {
             flush();
         }
-        (isCommand ? commands : reads).add(call, envelope);
+        (isCommand ? commands : reads).add(new Call<>(call.operation(), call.future(), isMemoryFull), envelope);
         if (!isFlushScheduled) {
             // Tasks run after the loop has read every ready socket.
             isFlushScheduled = true;

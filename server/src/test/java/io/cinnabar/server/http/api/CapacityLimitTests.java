@@ -124,6 +124,36 @@ class CapacityLimitTests {
     }
 
     @Test
+    void retryOfAnAppliedSaleIsAnsweredAtTheMemoryLimit() throws Exception {
+        startCluster(3);
+        Command.Buy purchase = createPurchase(TRAIN, new byte[1]);
+        UUID requestId = new UUID(1, 1);
+        Result<Receipt> firstResult =
+                client.submit(purchase, requestId, CinnabarClient.MAX_RETENTION).join();
+        ApiClient api = cluster.connect(2, null);
+        String body = "{'lines': [%s]}".formatted(formatLine("1", ""));
+        String firstBody =
+                api.send("POST", "/v1/bookings", body, "order-1").response().body();
+        cluster.getServer(3).getReplica().setMemoryLimit(new MemoryLimit(4 << 20, 1000));
+        catchThrowable(() -> IntStream.range(0, 256)
+                .forEach(
+                        _ -> client.submit(createPurchase(TRAIN, LARGE_DETAILS)).join()));
+        waitForPressure(MemoryPressure.FULL);
+
+        CompletableFuture<Result<Receipt>> retry = client.submit(purchase, requestId, CinnabarClient.MAX_RETENTION);
+        CompletableFuture<?> growth = client.submit(createPurchase(TRAIN, new byte[1]));
+        CompletableFuture<Result<Receipt>> lateRetry = client.submit(purchase);
+
+        assertThat(retry.join()).isEqualTo(firstResult);
+        assertNotApplied(growth, Reason.MEMORY_FULL);
+        assertThat(lateRetry.join().getRejection().cause()).isEqualTo(Rejection.Cause.DUPLICATE_BOOKING);
+        assertThat(api.send("POST", "/v1/bookings", body, "order-1").response().body())
+                .isEqualTo(firstBody)
+                .contains("PURCHASED");
+        api.send("POST", "/v1/bookings", body, "order-2").expectProblem(503, "memory-full");
+    }
+
+    @Test
     void fullDetailsRejectASaleUntilACancellation() throws Exception {
         startCluster(1);
         List<BookingReference> references = new ArrayList<>();
@@ -169,6 +199,10 @@ class CapacityLimitTests {
         assertNotApplied(submitToFirstResultPart(purchase, -1), Reason.RESULT_STORE_FULL);
         assertThat(submitToFirstResultPart(staleCancellation, 0).join()).isEqualTo(firstResult);
         assertThat(client.submit(purchase, new UUID(1, 1)).join().isAccepted()).isTrue();
+        assertThat(submitToFirstResultPart(new Command.SetSalesOpen(TRAIN, false), -2)
+                        .join()
+                        .isAccepted())
+                .isTrue();
     }
 
     @Test

@@ -24,10 +24,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It covers what the workload sends: lines of one seat, at most one line per departure, full references, any version,
  * whole-booking cancellations and exchanges, and holds that outlast the run.
+ *
+ * @param lastEndedIds the high half of the last id that ended, by low half; ids with one low half are used in order
  */
-public record CoachModel(Map<BookingId, BookingState> bookings) {
+public record CoachModel(Map<BookingId, BookingState> bookings, Map<Long, Long> lastEndedIds) {
     public static final int SEAT_COUNT = 3;
-    public static final CoachModel EMPTY = new CoachModel(Map.of());
+    public static final CoachModel EMPTY = new CoachModel(Map.of(), Map.of());
 
     private static final int EMPTY_DETAILS_HASH = Arrays.hashCode(new byte[0]);
 
@@ -54,7 +56,11 @@ public record CoachModel(Map<BookingId, BookingState> bookings) {
     }
 
     private Step createBooking(Command.BookingCommand command, BookingStatus status, int detailsHash) {
-        return bookings.containsKey(command.getBookingId())
+        BookingId id = command.getBookingId();
+        if (id.high() <= lastEndedIds.getOrDefault(id.low(), -1L)) {
+            return rejectWith(Cause.BOOKING_ENDED);
+        }
+        return bookings.containsKey(id)
                 ? rejectWith(Cause.DUPLICATE_BOOKING)
                 : assignSeats(command, status, 1, detailsHash);
     }
@@ -83,7 +89,7 @@ public record CoachModel(Map<BookingId, BookingState> bookings) {
                         new Observation.Changed(BookingStatus.PURCHASED, version, List.of()));
             case Command.Release _, Command.Cancel _ ->
                 new Step(
-                        withBooking(id, null),
+                        withEndedBooking(id),
                         new Observation.Changed(
                                 needsHold ? BookingStatus.RELEASED : BookingStatus.CANCELLED, version, List.of()));
             case Command.Exchange exchange ->
@@ -135,7 +141,13 @@ public record CoachModel(Map<BookingId, BookingState> bookings) {
     private CoachModel withBooking(BookingId id, @Nullable BookingState booking) {
         Map<BookingId, BookingState> changed = new HashMap<>(bookings);
         changed.compute(id, (_, _) -> booking);
-        return new CoachModel(changed);
+        return new CoachModel(changed, lastEndedIds);
+    }
+
+    private CoachModel withEndedBooking(BookingId id) {
+        Map<Long, Long> changed = new HashMap<>(lastEndedIds);
+        changed.put(id.low(), id.high());
+        return new CoachModel(withBooking(id, null).bookings, changed);
     }
 
     private Step rejectWith(Cause cause) {

@@ -43,6 +43,10 @@ final class ContendedCoach {
     private final LinearizabilityChecker checker;
     private final Query.GetAvailability availabilityQuery;
     private final BitSet replicasWithOpenRead = new BitSet();
+
+    /** An id cannot be used again, so each booking index gets the next one once a reply shows that its booking ended. */
+    private final int[] endedCounts = new int[BOOKING_COUNT];
+
     private int openCommandCount;
 
     ContendedCoach(Session session, CommandRetrier retrier, List<DepartureId> departures, int coachIndex) {
@@ -65,6 +69,7 @@ final class ContendedCoach {
         }
         openCommandCount++;
         int bookingIndex = random.nextInt(BOOKING_COUNT);
+        BookingReference reference = createReference(bookingIndex);
         Command<Receipt> command = createCommand(bookingIndex);
         LinearizabilityChecker.Call call = checker.recordInvocation(command, 0);
         retrier.submitCommand(command, result -> {
@@ -74,7 +79,10 @@ final class ContendedCoach {
                     result.map(value -> Observation.projectResult(value, coachIndex))
                             .orElse(null));
             if (result.filter(Result::isAccepted).isPresent()) {
-                sendRead(new Query.GetBooking(createReference(bookingIndex)));
+                if (command instanceof Command.Release || command instanceof Command.Cancel) {
+                    endedCounts[bookingIndex]++;
+                }
+                sendRead(new Query.GetBooking(reference));
             }
         });
     }
@@ -154,7 +162,7 @@ final class ContendedCoach {
 
     private BookingReference createReference(int bookingIndex) {
         return new BookingReference(
-                new BookingId(coachIndex, bookingIndex),
+                new BookingId((long) coachIndex << Integer.SIZE | endedCounts[bookingIndex], bookingIndex),
                 listDepartures(bookingIndex).stream()
                         .map(departure -> new BookingReference.Key(departure.getSegmentKey(), 1 << coachIndex))
                         .toList());

@@ -106,6 +106,13 @@ class LinearizabilityCheckerTests {
     }
 
     @Test
+    void rejectsPurchaseWithTheIdOfACancelledBooking() {
+        recordCall(BUY, BOUGHT);
+        recordCall(new Command.Cancel(REFERENCE), new Observation.Changed(BookingStatus.CANCELLED, 2, List.of()));
+        assertLastCallViolates(BUY, BOUGHT);
+    }
+
+    @Test
     void rejectsChangedDetails() {
         recordCall(BUY, BOUGHT);
         assertLastCallViolates(READ, new Observation.BookingState(BookingStatus.PURCHASED, 1, BOOKED_LINES, 0));
@@ -115,19 +122,12 @@ class LinearizabilityCheckerTests {
     @ValueSource(longs = {1, 2, 3})
     void acceptsAnyHistoryWhoseCallsTakeEffectWithinTheirIntervals(long seed) {
         Random random = new Random(seed);
-        List<Operation<?>> operations = List.of(
-                BUY,
-                COMPETING_BUY,
-                READ,
-                new Command.Cancel(REFERENCE),
-                new Command.Cancel(new BookingReference(COMPETING_BUY.id(), OUTBOUND)),
-                new Command.Exchange(REFERENCE, Command.ANY_VERSION, Command.ALL_LINES, ROUND_TRIP, null));
         AtomicReference<CoachModel> state = new AtomicReference<>(CoachModel.EMPTY);
         List<Runnable> pendingSteps = new ArrayList<>();
         for (int callCount = 0; callCount < 3000 || !pendingSteps.isEmpty(); ) {
             if (callCount < 3000 && pendingSteps.size() < 6) {
                 callCount++;
-                Operation<?> operation = operations.get(random.nextInt(operations.size()));
+                Operation<?> operation = createOperation(random, state.get());
                 Call call = checker.recordInvocation(operation, 0);
                 pendingSteps.add(() -> {
                     CoachModel.Step step = state.get().applyOperation(operation);
@@ -139,6 +139,18 @@ class LinearizabilityCheckerTests {
             }
         }
         assertThat(findings.getViolations()).isEmpty();
+    }
+
+    private static Operation<?> createOperation(Random random, CoachModel state) {
+        long idLow = random.nextInt(2);
+        BookingId id = new BookingId(state.lastEndedIds().getOrDefault(idLow, -1L) + 1, idLow);
+        BookingReference reference = new BookingReference(id, OUTBOUND);
+        return switch (random.nextInt(4)) {
+            case 0 -> new Command.Buy(id, ROUND_TRIP, DETAILS);
+            case 1 -> new Query.GetBooking(reference);
+            case 2 -> new Command.Cancel(reference);
+            default -> new Command.Exchange(reference, Command.ANY_VERSION, Command.ALL_LINES, ROUND_TRIP, null);
+        };
     }
 
     private void recordCall(Operation<?> operation, Observation observation) {

@@ -1,0 +1,86 @@
+package io.cinnabar.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.client.CinnabarClient;
+import io.cinnabar.client.admin.ClusterAdministrator;
+import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.localcluster.EmbeddedCluster;
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Rejection;
+import io.cinnabar.server.backup.BackupProgress;
+import io.cinnabar.server.backup.BackupReader;
+import io.cinnabar.server.backup.OnlineBackup;
+import io.cinnabar.server.config.ClusterFormatter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupDetailsTests {
+    private static final BackupProgress NO_PROGRESS = (doneBytes, totalBytes) -> {};
+    private static final int BOOKING_COUNT = 200;
+    private static final List<LineRequest> LINES =
+            List.of(new LineRequest.BestAvailable(SoldSeats.getDeparture(0), 0, 1, 0, 1));
+
+    @Test
+    void backupOmitsCancelledAndReplacedDetailsAndKeepsTheRest(@TempDir Path root)
+            throws IOException, InterruptedException {
+        Path directory = root.resolve("source");
+        Path online = root.resolve("online.backup");
+        Path stored = root.resolve("stored.backup");
+        UUID clusterId = ClusterFormatter.format(directory, EmbeddedCluster.findFreeAddresses(1), false)
+                .clusterId();
+        Command.Buy cancelled = new Command.Buy(new BookingId(1, 1), LINES, "cancelled name".getBytes(ISO_8859_1));
+        BookingReference exchanged;
+        try (EmbeddedCluster cluster = new EmbeddedCluster(directory, InventoryStateMachine::create).startAll();
+                CinnabarClient client = cluster.connect()) {
+            SoldSeats.sell(client, 0, BOOKING_COUNT);
+            execute(client, new Command.Cancel(execute(client, cancelled)));
+            exchanged = execute(client, new Command.Buy(new BookingId(1, 2), LINES, "old name".getBytes(ISO_8859_1)));
+            execute(
+                    client,
+                    new Command.Exchange(exchanged, 1, Command.ALL_LINES, LINES, "new name".getBytes(ISO_8859_1)));
+
+            OnlineBackup backup = new OnlineBackup(clusterId, true, 1, directory.resolve("replica-1/data"));
+            backup.copyNewCheckpoint(new ClusterAdministrator(client, Duration.ofMinutes(1)), online, NO_PROGRESS);
+            backup.copyStoredCheckpoint(stored, NO_PROGRESS);
+        }
+
+        for (Path file : List.of(online, stored)) {
+            assertThat(Files.readString(file, ISO_8859_1))
+                    .contains("new name")
+                    .doesNotContain("cancelled name", "old name");
+        }
+        Path restored = root.resolve("restored");
+        ClusterFormatter.format(
+                restored,
+                EmbeddedCluster.findFreeAddresses(1),
+                false,
+                (replicaId, dataDirectory) -> BackupReader.restore(online, dataDirectory, NO_PROGRESS));
+        try (EmbeddedCluster cluster = new EmbeddedCluster(restored, InventoryStateMachine::create).startAll();
+                CinnabarClient client = cluster.connect()) {
+            SoldSeats.assertSoldExactly(client, BOOKING_COUNT);
+            assertThat(client.submit(new Query.GetBooking(exchanged))
+                            .join()
+                            .getValue()
+                            .details())
+                    .asString(ISO_8859_1)
+                    .isEqualTo("new name");
+            assertThat(client.submit(cancelled).join().getRejection().cause()).isEqualTo(Rejection.Cause.BOOKING_ENDED);
+        }
+    }
+
+    private static BookingReference execute(CinnabarClient client, Command.BookingCommand command) {
+        return client.submit(command).join().getValue().reference();
+    }
+}

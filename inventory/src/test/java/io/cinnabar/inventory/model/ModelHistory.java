@@ -1,0 +1,101 @@
+package io.cinnabar.inventory.model;
+
+import static io.cinnabar.inventory.model.RejectedException.rejectIf;
+
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Receipt;
+import io.cinnabar.protocol.inventory.Rejection;
+import io.cinnabar.protocol.inventory.Rejection.Cause;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+
+/** The used ids and forwards of all departures, as docs/inventory.md describes them, without their limits. */
+final class ModelHistory {
+    private record Key(long segmentKey, BookingId id) {}
+
+    private record Forward(BookingReference reference, int version) {}
+
+    /** The largest number of departures that a booking had when its id was recorded. */
+    private final Map<Key, Integer> departureCounts = new HashMap<>();
+
+    private final Map<Key, Forward> forwards = new HashMap<>();
+
+    void recordUse(BookingId id, Iterable<Long> segmentKeys, int departureCount) {
+        segmentKeys.forEach(segmentKey -> departureCounts.merge(new Key(segmentKey, id), departureCount, Math::max));
+    }
+
+    void recordMove(Set<Long> oldKeys, Receipt receipt) {
+        BookingReference reference = receipt.reference();
+        if (!oldKeys.equals(Set.copyOf(listKeys(reference)))) {
+            Forward forward = new Forward(reference, receipt.version());
+            oldKeys.forEach(segmentKey -> forwards.put(new Key(segmentKey, reference.id()), forward));
+            listKeys(reference).forEach(segmentKey -> forwards.replace(new Key(segmentKey, reference.id()), forward));
+        }
+    }
+
+    void recordRetirement(long segmentKey, ModelBooking booking) {
+        if (booking.status == BookingStatus.PURCHASED) {
+            recordUse(booking.id, Set.of(segmentKey), booking.coachMasks.size());
+            if (booking.coachMasks.size() > 1) {
+                forwards.putIfAbsent(
+                        new Key(segmentKey, booking.id),
+                        new Forward(booking.getReference(Set.of(segmentKey)), booking.version));
+            }
+        }
+    }
+
+    void checkUnused(BookingId id, Set<Long> segmentKeys) {
+        List<Long> keys = List.copyOf(segmentKeys);
+        rejectIfMoved(id, keys, Cause.BOOKING_MOVED);
+        rejectIf(
+                findForward(id, keys).isPresent()
+                        || findDepartureCount(id, keys).isPresent(),
+                Cause.BOOKING_ENDED);
+    }
+
+    void checkNotMoved(BookingReference reference) {
+        rejectIfMoved(reference.id(), listKeys(reference), Cause.STALE_REFERENCE);
+    }
+
+    /** Returns whether a booking that was not found has ended, and had no departure beyond those of the reference. */
+    boolean hasEndedWithin(BookingReference reference) {
+        List<Long> keys = listKeys(reference);
+        return findForward(reference.id(), keys)
+                .map(forward -> keys.containsAll(listKeys(forward.reference())))
+                .or(() -> findDepartureCount(reference.id(), keys).map(count -> count <= keys.size()))
+                .orElse(false);
+    }
+
+    private void rejectIfMoved(BookingId id, List<Long> keys, Cause cause) {
+        Forward forward = findForward(id, keys).orElse(null);
+        if (forward != null && !keys.containsAll(listKeys(forward.reference()))) {
+            throw new RejectedException(
+                    new Rejection(cause, Rejection.NO_LINE, forward.reference(), forward.version()));
+        }
+    }
+
+    private Optional<Forward> findForward(BookingId id, List<Long> keys) {
+        return keys.stream()
+                .map(segmentKey -> forwards.get(new Key(segmentKey, id)))
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingInt(Forward::version));
+    }
+
+    private Optional<Integer> findDepartureCount(BookingId id, List<Long> keys) {
+        return keys.stream()
+                .map(segmentKey -> departureCounts.get(new Key(segmentKey, id)))
+                .filter(Objects::nonNull)
+                .max(Comparator.naturalOrder());
+    }
+
+    private static List<Long> listKeys(BookingReference reference) {
+        return reference.keys().stream().map(BookingReference.Key::segmentKey).toList();
+    }
+}
