@@ -287,12 +287,8 @@ class EndToEndTests {
                             .requireValue()
                             .lines())
                     .isEqualTo(first.addedLines());
-            assertThat(inventory
-                            .hold(id, lines, 600_000, requestId)
-                            .join()
-                            .rejection()
-                            .currentReference())
-                    .isEqualTo(second.reference());
+            assertThat(inventory.hold(id, lines, 600_000, requestId).join().value())
+                    .isEqualTo(second);
 
             importFeed(withD, "--skip-conflicts").assertExitCode(0);
             assertThat(inventory

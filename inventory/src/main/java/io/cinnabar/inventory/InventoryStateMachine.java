@@ -32,7 +32,8 @@ public final class InventoryStateMachine implements StateMachine {
 
     /** Creates an instance that deduplicates requests, so each of its results starts with a {@link ResultCode}. */
     public static StateMachine create() {
-        return new DeduplicatingStateMachine(new InventoryStateMachine());
+        KeyedStateMachine keyed = new KeyedStateMachine(new InventoryStateMachine());
+        return new DeduplicatingStateMachine(keyed, keyed);
     }
 
     @Override

@@ -11,9 +11,11 @@ import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.Departure;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.KeyedCommand;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatMap;
@@ -70,6 +72,12 @@ class RandomTrafficTests {
             for (int step = 0; step < stepCount; step++, inventory.now += 7) {
                 Operation<?> operation =
                         random.nextInt(4) == 0 ? traffic.createQuery() : traffic.createCommand(inventory.now);
+                if (operation instanceof Command<?> command && step % 4 == 0) {
+                    KeyedCommand.Request<?> keyed = KeyedCommand.Request.forBooking(step, true);
+                    operation = step % 16 == 0
+                            ? keyed.createRejection(new Rejection(Rejection.Cause.SOLD_OUT, 0, null, 0), "message")
+                            : keyed.createExecution(command);
+                }
                 byte[] request = mutate(inventory.encode(operation), random);
                 if (isValid(inventory, request, operation.isCommand())) {
                     validCount++;

@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 
 /** A command that uses the inventory by names. */
 abstract class InventoryCommand extends ClientCommand {
-    /** How long a command can be repeated under its request id. */
+    /** The deadline of a command, and so the least time for which its result is kept. */
     private static final Duration RETENTION = Duration.ofMinutes(10);
 
     abstract int run(NamedInventory inventory) throws IOException;
@@ -27,8 +27,7 @@ abstract class InventoryCommand extends ClientCommand {
         @Option(
                 names = "--request-id",
                 paramLabel = "UUID",
-                description =
-                        "For 10 minutes, repeating the command with the same id returns the first result. Default: random.")
+                description = "Repeating the command with the same id returns the first result. Default: random.")
         @Nullable
         UUID requestId;
 

@@ -36,10 +36,14 @@ final class LineOptions {
     @Option(
             names = "--class",
             paramLabel = "CLASS",
-            description = "Of the best available seats. Default: the class with the most seats.")
+            description =
+                    "Of the best available seats. Default: the class with the most seats; in an exchange, that of the replaced lines.")
     List<String> classes;
 
-    @Option(names = "--count", paramLabel = "N", description = "Of the best available seats. Default: 1.")
+    @Option(
+            names = "--count",
+            paramLabel = "N",
+            description = "Of the best available seats. Default: 1; in an exchange, that of the replaced lines.")
     List<Integer> seatCounts;
 
     @Spec

@@ -16,8 +16,11 @@ import io.cinnabar.protocol.inventory.SeatMap;
 import io.cinnabar.protocol.inventory.Stop;
 import java.text.Normalizer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -56,6 +59,38 @@ final class NameResolver {
 
     int getHash() {
         return hash;
+    }
+
+    List<Coach> getCoaches() {
+        return coaches;
+    }
+
+    /** Returns an upper estimate of the heap that this takes with its folded stops, but without its coaches. */
+    long estimateBytes() {
+        long byteCount = 512 + 16L * classes.size();
+        for (Stop stop : stops) {
+            byteCount += 112 + 2 * (estimateBytes(stop.code()) + estimateBytes(stop.name()));
+        }
+        return byteCount;
+    }
+
+    /** Consecutive coaches of one layout share their list of seat labels. */
+    static long estimateBytes(List<Coach> coaches) {
+        long byteCount = 128;
+        Set<List<String>> seatLabelLists = Collections.newSetFromMap(new IdentityHashMap<>());
+        for (Coach coach : coaches) {
+            byteCount += 64 + estimateBytes(coach.label()) + estimateBytes(coach.travelClass());
+            if (seatLabelLists.add(coach.seatLabels())) {
+                for (String label : coach.seatLabels()) {
+                    byteCount += estimateBytes(label);
+                }
+            }
+        }
+        return byteCount;
+    }
+
+    private static long estimateBytes(String text) {
+        return 52 + 2L * text.length();
     }
 
     /** Returns the shortest matching range, preferring one on which passengers may board and alight. */

@@ -1,8 +1,13 @@
 package io.cinnabar.client.named;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.DescribedReceipt;
 import io.cinnabar.protocol.inventory.Receipt;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,4 +18,34 @@ public record NamedReceipt(
         BookingStatus status,
         int version,
         @Nullable Instant expiryTime,
-        List<NamedLine> addedLines) {}
+        List<NamedLine> addedLines) {
+    /** {@code requestedReference} is reported if the booking no longer exists. */
+    static NamedReceipt from(
+            DescribedReceipt receipt, BookingReference requestedReference, List<NamedLineRequest> requestedLines) {
+        List<NamedLine> lines = new ArrayList<>(requestedLines.size());
+        for (DescribedReceipt.Line line : receipt.addedLines()) {
+            NamedLineRequest requested = requestedLines.get(lines.size());
+            lines.add(new NamedLine(
+                    line.lineNumber(),
+                    requested.train(),
+                    requested.date(),
+                    toStop(line.from()),
+                    toStop(line.to()),
+                    line.seats().stream()
+                            .map(seat -> new NamedLine.BookedSeat(seat.coach(), seat.seat(), seat.travelClass()))
+                            .toList()));
+        }
+        BookingReference reference = requireNonNullElse(receipt.reference(), requestedReference);
+        return new NamedReceipt(
+                reference.id().toString(),
+                reference.toString(),
+                receipt.status(),
+                receipt.version(),
+                Definitions.toExpiryTime(receipt.status(), receipt.expiryTime()),
+                List.copyOf(lines));
+    }
+
+    private static NamedStop toStop(DescribedReceipt.Call call) {
+        return new NamedStop(call.code(), call.name(), call.time());
+    }
+}

@@ -1,5 +1,7 @@
 package io.cinnabar.client.named;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Rejection;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,12 @@ public record NamedRejection(
         @Nullable Integer currentVersion,
         @Nullable Integer bookingCount) {
 
+    static final NamedRejection DEFINITION_CHANGED = new NamedRejection(Rejection.Cause.DEFINITION_CHANGED);
+
+    NamedRejection(Rejection.Cause cause) {
+        this(cause, cause.getDescription());
+    }
+
     NamedRejection(Rejection.Cause cause, String message) {
         this(cause, message, null, null, null, null);
     }
@@ -33,6 +41,22 @@ public record NamedRejection(
                 reference == null ? null : reference.toString(),
                 reference == null ? null : rejection.currentVersion(),
                 hasCount ? rejection.bookingCount() : null);
+    }
+
+    static NamedRejection forBooking(Rejection.Cause cause, String reference, int version) {
+        return new NamedRejection(cause, cause.getDescription(), null, reference, version, null);
+    }
+
+    Rejection toRejection() {
+        return new Rejection(
+                cause,
+                requireNonNullElse(lineIndex, Rejection.NO_LINE),
+                currentReference == null ? null : BookingReference.parse(currentReference),
+                requireNonNullElse(currentVersion, 0));
+    }
+
+    NamedRejection withMessage(String newMessage) {
+        return new NamedRejection(cause, newMessage, lineIndex, currentReference, currentVersion, bookingCount);
     }
 
     NamedRejection withLineIndex(int index) {

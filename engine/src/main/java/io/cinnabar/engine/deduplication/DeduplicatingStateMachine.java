@@ -30,16 +30,22 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
 
     public static final int MAX_RESULT_LENGTH = RecordTable.MAX_PAYLOAD_LENGTH - RESULT_OFFSET;
 
+    private final ResultPolicy policy;
     private final int partCapacityBytes;
     private final RecordTable results = new RecordTable((buffer, record) -> getDeadline(buffer, record) + 1);
 
     public DeduplicatingStateMachine(StateMachine delegate) {
-        this(delegate, RecordTable.MAX_CAPACITY_BYTES);
+        this(delegate, ResultPolicy.DEFAULT);
+    }
+
+    public DeduplicatingStateMachine(StateMachine delegate, ResultPolicy policy) {
+        this(delegate, policy, RecordTable.MAX_CAPACITY_BYTES);
     }
 
     /** All replicas must use the same {@code partCapacityBytes}: it decides which commands are refused. */
-    DeduplicatingStateMachine(StateMachine delegate, int partCapacityBytes) {
+    DeduplicatingStateMachine(StateMachine delegate, ResultPolicy policy, int partCapacityBytes) {
         super(delegate);
+        this.policy = policy;
         this.partCapacityBytes = partCapacityBytes;
     }
 
@@ -62,7 +68,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
         }
         long idHigh = Envelope.getRequestIdHigh(array, offset);
         long idLow = Envelope.getRequestIdLow(array, offset);
-        int fingerprint = computeFingerprint(array, offset);
+        int fingerprint = policy.getFingerprint(array, offset);
         results.wrap(context.getSegment(0), Envelope.getResultPart(idLow), logTime);
         int record = results.find(idHigh, idLow);
         if (record != RecordTable.NOT_FOUND) {
@@ -80,9 +86,14 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
         } else {
             int resultOffset = result.writeEnum(ResultCode.EXECUTED).getLength();
             delegate.executeCommand(array, offset, context, result);
+            long retentionEnd = policy.getRetentionEnd(
+                    array, offset, logTime, results.getBuffer().getLength());
+            if (retentionEnd == ResultPolicy.NOT_STORED) {
+                return;
+            }
             int resultLength = result.getLength() - resultOffset;
-            record = results.insert(idHigh, idLow, RESULT_OFFSET + resultLength, deadline + 1);
-            putDeadline(record, deadline);
+            record = results.insert(idHigh, idLow, RESULT_OFFSET + resultLength, retentionEnd + 1);
+            putDeadline(record, retentionEnd);
             results.getBuffer().putInt(record + FINGERPRINT_OFFSET, fingerprint);
             results.getBuffer().putBytes(record + RESULT_OFFSET, result.getArray(), resultOffset, resultLength);
         }
@@ -137,7 +148,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     }
 
     /** Covers the keys and the body, but not the deadline, which a retry through another front end may change. */
-    private static int computeFingerprint(byte[] array, int offset) {
+    static int computeFingerprint(byte[] array, int offset) {
         int bodyOffset = Envelope.getCommandBodyOffset(array, offset);
         long hash = HASHER.hashBytesToLong(array, bodyOffset, offset + Envelope.getLength(array, offset) - bodyOffset);
         for (int keyIndex = 0; keyIndex < Envelope.getKeyCount(array, offset); keyIndex++) {

@@ -35,8 +35,8 @@ class DeduplicatingStateMachineTests {
 
     private record Reply(ResultCode code, int executionNumber) {}
 
-    private final SynchronousEngine engine =
-            new SynchronousEngine(new DeduplicatingStateMachine(new ExecutionCounter(), CAPACITY_BYTES));
+    private final SynchronousEngine engine = new SynchronousEngine(
+            new DeduplicatingStateMachine(new ExecutionCounter(), ResultPolicy.DEFAULT, CAPACITY_BYTES));
     private long now = 1_800_000_000_000L;
 
     @AfterEach

@@ -59,6 +59,14 @@ public record BookingReference(BookingId id, List<Key> keys) {
         return new BookingReference(id, List.of(keys));
     }
 
+    void write(ByteWriter writer) {
+        id.write(writer);
+        writer.writeByte(keys.size());
+        for (Key key : keys) {
+            Varints.write(writer.writeLong(key.segmentKey), Integer.toUnsignedLong(key.coachMask));
+        }
+    }
+
     private static List<Key> sortKeys(List<Key> keys) {
         Key[] sorted = keys.toArray(new Key[0]);
         Arrays.sort(sorted, Comparator.comparingLong(Key::segmentKey));
@@ -75,11 +83,7 @@ public record BookingReference(BookingId id, List<Key> keys) {
     @Override
     public String toString() {
         ByteWriter writer = new ByteWriter();
-        id.write(writer);
-        writer.writeByte(keys.size());
-        for (Key key : keys) {
-            Varints.write(writer.writeLong(key.segmentKey), Integer.toUnsignedLong(key.coachMask));
-        }
+        write(writer);
         return TEXT_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(writer.finish());
     }
 }

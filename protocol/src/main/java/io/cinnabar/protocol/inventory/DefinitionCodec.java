@@ -43,6 +43,30 @@ public final class DefinitionCodec {
         return new DefinitionCodec().readStops(reader);
     }
 
+    /** Finds the names of one line in a valid definition. Decoding all of it would cost more than the sale itself. */
+    public static DescribedReceipt.Line describeLine(
+            ByteReader reader, int lineNumber, int fromStop, int toStop, List<Seat> seats) {
+        DefinitionCodec codec = new DefinitionCodec();
+        DepartureId.read(reader);
+        Stop[] stops = new Stop[reader.readUnsignedByte()];
+        for (int index = 0; index < stops.length; index++) {
+            if (index == fromStop || index == toStop) {
+                stops[index] = codec.readStop(reader);
+            } else {
+                codec.skipStop(reader);
+            }
+        }
+        codec.readTime(reader);
+        codec.readTime(reader);
+        Stop from = stops[fromStop];
+        Stop to = stops[toStop];
+        return new DescribedReceipt.Line(
+                lineNumber,
+                new DescribedReceipt.Call(from.code(), from.name(), from.departureTime()),
+                new DescribedReceipt.Call(to.code(), to.name(), to.arrivalTime()),
+                describeSeats(reader, seats));
+    }
+
     public static int computeHash(byte[] encoded, int offset, int length) {
         CRC32C checksum = new CRC32C();
         checksum.update(encoded, offset, length);
@@ -118,15 +142,51 @@ public final class DefinitionCodec {
     private List<Stop> readStops(ByteReader reader) {
         List<Stop> stops = new ArrayList<>();
         for (int remaining = reader.readUnsignedByte(); remaining > 0; remaining--) {
-            String code = readText(reader);
-            String name = readText(reader);
-            Instant arrivalTime = readTime(reader);
-            Instant departureTime = readTime(reader);
-            int flags = reader.readUnsignedByte();
-            stops.add(new Stop(
-                    code, name, arrivalTime, departureTime, (flags & PICKUP_FLAG) != 0, (flags & DROP_OFF_FLAG) != 0));
+            stops.add(readStop(reader));
         }
         return stops;
+    }
+
+    private Stop readStop(ByteReader reader) {
+        String code = readText(reader);
+        String name = readText(reader);
+        Instant arrivalTime = readTime(reader);
+        Instant departureTime = readTime(reader);
+        int flags = reader.readUnsignedByte();
+        return new Stop(
+                code, name, arrivalTime, departureTime, (flags & PICKUP_FLAG) != 0, (flags & DROP_OFF_FLAG) != 0);
+    }
+
+    private void skipStop(ByteReader reader) {
+        reader.skip(reader.readUnsignedByte());
+        reader.skip(reader.readUnsignedByte());
+        readTime(reader);
+        readTime(reader);
+        reader.readUnsignedByte();
+    }
+
+    private static List<DescribedReceipt.SeatLabels> describeSeats(ByteReader reader, List<Seat> seats) {
+        DescribedReceipt.SeatLabels[] described = new DescribedReceipt.SeatLabels[seats.size()];
+        int coachMask = Seat.getCoachMask(seats);
+        reader.readUnsignedByte();
+        String travelClass = "";
+        List<String> seatLabels = List.of();
+        for (int coachIndex = 0; coachMask != 0; coachIndex++, coachMask >>>= 1) {
+            String label = readText(reader);
+            if (!reader.readBoolean()) {
+                travelClass = readText(reader);
+                reader.readEnum(KINDS);
+                seatLabels = SeatLabelCodec.read(reader);
+            }
+            for (int index = 0; index < described.length; index++) {
+                Seat seat = seats.get(index);
+                if (seat.coachIndex() == coachIndex) {
+                    described[index] =
+                            new DescribedReceipt.SeatLabels(label, seatLabels.get(seat.seatIndex()), travelClass);
+                }
+            }
+        }
+        return List.of(described);
     }
 
     /** Writes 0 for null, and otherwise an odd number that holds the difference. */

@@ -62,6 +62,11 @@ public record Rejection(
             return description;
         }
 
+        /** Returns whether the same request can succeed once the caller has current definitions or the current reference. */
+        public boolean isResolvedByCaller() {
+            return this == DEFINITION_CHANGED || this == STALE_REFERENCE;
+        }
+
         /** Returns whether the rejection carries the reference and version of the booking that caused it. */
         public boolean hasCurrentBooking() {
             return this == DUPLICATE_BOOKING

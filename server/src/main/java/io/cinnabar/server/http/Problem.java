@@ -30,6 +30,10 @@ public record Problem(
         detail = detail.length() <= MAX_DETAIL_LENGTH ? detail : detail.substring(0, MAX_DETAIL_LENGTH) + "...";
     }
 
+    public static Problem create(ProblemType type) {
+        return create(type, type.getTitle());
+    }
+
     static Problem create(ProblemType type, String detail) {
         Outcome outcome = type.isOutcomeUnknown() ? Outcome.UNKNOWN : Outcome.NOT_APPLIED;
         return new Problem(

@@ -27,6 +27,10 @@ public final class ProblemException extends RuntimeException {
         this.headers = headers;
     }
 
+    public Problem getProblem() {
+        return problem;
+    }
+
     Response toResponse(String path) {
         return new Response(
                 problem.status(), "application/problem+json", Json.write(problem.withInstance(path)), headers);

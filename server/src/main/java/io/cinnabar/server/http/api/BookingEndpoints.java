@@ -107,8 +107,11 @@ final class BookingEndpoints {
                         "erase-details",
                         Role.ADMIN,
                         VersionBody.class,
-                        (reference, body) ->
-                                new Command.EraseDetails(reference, requireVersion(body.expectedVersion()))),
+                        (reference, body) -> new Command.EraseDetails(
+                                reference,
+                                body.expectedVersion() == null
+                                        ? Command.ANY_VERSION
+                                        : requireVersion(body.expectedVersion()))),
                 new Route(
                         "GET",
                         BOOKING_PATH,

@@ -23,6 +23,7 @@ import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Loads, operates and reads departures. */
@@ -164,9 +165,11 @@ final class DepartureEndpoints {
             throw new IllegalArgumentException("departures contains a train and date twice");
         }
         return keys.runExclusively(requestId, () -> {
-            // Each departure stores its own result, so the commands can share the request id.
-            List<CompletableFuture<Results.Item<ChangeBody>>> items = commands.stream()
-                    .map(command -> inventory.operate(command, requestId).thenApply(DepartureEndpoints::toChangeItem))
+            List<CompletableFuture<Results.Item<ChangeBody>>> items = IntStream.range(0, commands.size())
+                    .mapToObj(index -> inventory
+                            .operate(commands.get(index), IdempotencyKeys.deriveItemId(requestId, index))
+                            .thenApply(DepartureEndpoints::toChangeItem)
+                            .exceptionally(Results::toReusedKeyItem))
                     .toList();
             return CompletableFuture.allOf(items.toArray(CompletableFuture[]::new))
                     .handle((unused, failure) -> {

@@ -61,6 +61,13 @@ final class IdempotencyKeys {
         return new UUID(hash.getLong(), hash.getLong());
     }
 
+    /** Returns the request id of one of several commands in a request. That of the first is the request's own. */
+    static @Nullable UUID deriveItemId(@Nullable UUID requestId, int index) {
+        return requestId == null
+                ? null
+                : new UUID(requestId.getMostSignificantBits() + index, requestId.getLeastSignificantBits());
+    }
+
     /** Runs {@code command} unless this replica is already running one with {@code requestId}. */
     CompletableFuture<Response> runExclusively(
             @Nullable UUID requestId, Supplier<CompletableFuture<Response>> command) {

@@ -3,9 +3,11 @@ package io.cinnabar.server.http.api;
 import io.cinnabar.client.named.NamedResult;
 import io.cinnabar.server.http.Problem;
 import io.cinnabar.server.http.ProblemException;
+import io.cinnabar.server.http.ProblemType;
 import io.cinnabar.server.http.Response;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the inventory's results to responses. */
@@ -27,6 +29,16 @@ final class Results {
 
     static <T> CompletableFuture<Response> toResponse(CompletableFuture<NamedResult<T>> future) {
         return future.thenApply(result -> Response.createJson(requireAccepted(result)));
+    }
+
+    /** A reused key is a definite outcome of one item. Any other {@code failure} is thrown again. */
+    static <T> Item<T> toReusedKeyItem(Throwable failure) {
+        Problem reused = Problem.create(ProblemType.IDEMPOTENCY_KEY_REUSED);
+        if (failure.getCause() instanceof ProblemException exception
+                && exception.getProblem().equals(reused)) {
+            return new Item<>(null, reused);
+        }
+        throw new CompletionException(failure);
     }
 
     static <T> Item<T> toItem(NamedResult<T> result) {

@@ -5,7 +5,7 @@ info:
   description: |
     A replicated seat inventory. Every replica serves every operation, and every read is linearizable.
 
-    A command's result is kept under its `Idempotency-Key` for 10 minutes, so a retry on any replica returns it.
+    A command's result is kept under its `Idempotency-Key` for up to 30 days, so a retry on any replica returns it.
     Every error is an RFC 9457 problem whose `outcome` says whether the request may have been applied.
     The names under `security` are the lowest role that an operation needs. A cluster without TLS has no tokens.
   license: {name: Apache-2.0, identifier: Apache-2.0}
@@ -137,7 +137,7 @@ paths:
         - {$ref: '#/components/parameters/Key'}
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: '#/components/schemas/VersionRequest'}}}
+        content: {application/json: {schema: {$ref: '#/components/schemas/EraseRequest'}}}
       responses:
         '200': {$ref: '#/components/responses/Receipt'}
         default: {$ref: '#/components/responses/Problem'}
@@ -270,7 +270,7 @@ paths:
       parameters:
         - {name: cursor, in: query, schema: {type: string}, description: The `next_cursor` of the previous page.}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
-        - {name: details, in: query, schema: {type: boolean, default: false}}
+        - {name: details, in: query, schema: {type: boolean, default: false}, description: '`true` needs the role `details`.'}
       responses:
         '200':
           description: Bookings with only their lines on this departure.
@@ -470,7 +470,7 @@ components:
       name: Idempotency-Key
       in: header
       required: true
-      description: 1 to 255 printable ASCII characters, preferably a UUID, optionally in double quotes. Unless it is a random UUID, it is scoped to the token.
+      description: 1 to 255 printable ASCII characters, preferably a UUID, optionally in double quotes. Unless it is a random UUID, it is scoped to the token's name.
       schema: {type: string, minLength: 1, maxLength: 257}
     OptionalKey:
       name: Idempotency-Key
@@ -556,6 +556,11 @@ components:
       required: [expected_version]
       properties:
         expected_version: {$ref: '#/components/schemas/Version'}
+    EraseRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        expected_version: {$ref: '#/components/schemas/Version'}
     PurchaseRequest:
       type: object
       additionalProperties: false
@@ -578,7 +583,7 @@ components:
         expected_version: {$ref: '#/components/schemas/Version'}
         line_numbers: {$ref: '#/components/schemas/LineNumbers'}
     ExchangeRequest:
-      description: Without `details`, the booking keeps its own.
+      description: Without `details`, the booking keeps its own. A line without `travel_class` or `seat_count` takes that of the replaced lines; if those differ, the answer is 400.
       type: object
       additionalProperties: false
       required: [expected_version, lines]
@@ -598,8 +603,8 @@ components:
         from: {$ref: '#/components/schemas/From'}
         to: {$ref: '#/components/schemas/To'}
         seats: {type: array, minItems: 1, maxItems: 64, items: {$ref: '#/components/schemas/Seat'}}
-        travel_class: {type: string, description: 'Default: the class with the most seats.'}
-        seat_count: {type: integer, minimum: 1, maximum: 64, default: 1}
+        travel_class: {type: string, description: 'Default, except in an exchange: the class with the most seats.'}
+        seat_count: {type: integer, minimum: 1, maximum: 64, description: 'Default, except in an exchange: 1.'}
     Seat:
       type: object
       additionalProperties: false

@@ -218,33 +218,47 @@ class InventoryApiTests {
     }
 
     @Test
-    void aKeyThatIsReusedForOtherDeparturesBooksEachDepartureOnce() {
+    void aKeyThatIsReusedForOtherDeparturesIsRefused() {
         List<String> departures =
-                Stream.of("R1", "R2", "R3").map(client::loadDeparture).toList();
+                Stream.of("R1", "R2").map(client::loadDeparture).toList();
         String firstBody = "{'lines': [%s]}".formatted(formatLine("R1", ""));
-        String secondBody = "{'lines': [%s]}".formatted(formatLine("R2", ""));
         JsonNode first =
                 client.send("POST", "/v1/bookings", firstBody, "reused").expectStatus(201);
-        JsonNode second =
-                client.send("POST", "/v1/bookings", secondBody, "reused").expectStatus(201);
-
-        String overlappingBody = "{'lines': [%s, %s]}".formatted(formatLine("R3", ""), formatLine("R1", ""));
-        client.send("POST", "/v1/bookings", overlappingBody, "reused").expectProblem(409, "duplicate-booking");
+        client.send("POST", "/v1/bookings", firstBody.replace("R1", "R2"), "reused")
+                .expectProblem(422, "idempotency-key-reused");
+        client.send(
+                        "POST",
+                        "/v1/bookings/" + first.get("reference").asString() + "/cancel",
+                        "{'expected_version': 1}",
+                        "reused")
+                .expectProblem(422, "idempotency-key-reused");
+        assertThat(client.send(
+                                "POST",
+                                "/v1/departures",
+                                "{'departures': [%s]}".formatted(formatLine("R3", DEFINITION)),
+                                "reused")
+                        .expectStatus(200)
+                        .at("/results/0/problem/type")
+                        .asString())
+                .endsWith("idempotency-key-reused");
         assertThat(client.send("POST", "/v1/bookings", firstBody, "reused").expectStatus(201))
                 .isEqualTo(first);
-        assertThat(client.send("POST", "/v1/bookings", secondBody, "reused").expectStatus(201))
-                .isEqualTo(second);
         assertThat(departures)
                 .map(path -> client.get(path + "/manifest")
                         .expectStatus(200)
                         .get("bookings")
                         .size())
-                .containsExactly(1, 1, 0);
+                .containsExactly(1, 0);
+    }
 
-        // The two bookings share their id, and nothing else.
-        client.post("/v1/bookings/" + first.get("reference").asString() + "/cancel", "{'expected_version': 1}")
-                .expectStatus(200);
-        client.get("/v1/bookings/" + second.get("reference").asString()).expectStatus(200);
+    @Test
+    void aKeyedLoadOfSeveralDeparturesKeepsEachResult() {
+        String body =
+                "{'departures': [%s, %s]}".formatted(formatLine("KL1", DEFINITION), formatLine("KL2", DEFINITION));
+        JsonNode first = client.send("POST", "/v1/departures", body, "load").expectStatus(200);
+        assertThat(first.findValuesAsString("change")).containsExactly("CREATED", "CREATED");
+        assertThat(client.send("POST", "/v1/departures", body, "load").expectStatus(200))
+                .isEqualTo(first);
     }
 
     @Test

@@ -1,0 +1,182 @@
+package io.cinnabar.client.named;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cinnabar.protocol.inventory.Booking;
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.Change;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.DescribedReceipt;
+import io.cinnabar.protocol.inventory.KeyedCommand;
+import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.Parts;
+import io.cinnabar.protocol.inventory.Rejection;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Turns each command by names into the attempts of a {@link PendingRequest}. */
+final class CommandExecutor {
+    private final OperationSubmitter submitter;
+    private final DefinitionCache cache;
+    private final BookingFinder bookings;
+
+    CommandExecutor(OperationSubmitter submitter, DefinitionCache cache, BookingFinder bookings) {
+        this.submitter = submitter;
+        this.cache = cache;
+        this.bookings = bookings;
+    }
+
+    CompletableFuture<NamedResult<NamedReceipt>> createBooking(
+            BookingId id,
+            List<NamedLineRequest> lines,
+            Function<List<LineRequest>, Command.BookingCommand> commandFactory,
+            int fingerprint,
+            @Nullable UUID requestId) {
+        PendingRequest<DescribedReceipt> request = beginBookingRequest(fingerprint, requestId);
+        List<DepartureId> departures = listDepartures(lines);
+        NamedInventory.checkCount("departure count", Set.copyOf(departures).size(), Limits.MAX_DEPARTURES_PER_BOOKING);
+        BookingReference reference = new BookingReference(
+                id,
+                departures.stream()
+                        .map(departure -> new BookingReference.Key(departure.getSegmentKey(), Parts.ALL_COACHES))
+                        .distinct()
+                        .toList());
+        return cache.runWithDefinitions(
+                        departures,
+                        (definitions, isCurrent) ->
+                                request.execute(commandFactory.apply(definitions.resolveLines(lines))))
+                .thenCompose(result ->
+                        request.isResultStored() ? completedFuture(result) : checkDuplicate(reference, result))
+                .thenCompose(result -> finishBookingRequest(request, result, reference, lines));
+    }
+
+    CompletableFuture<NamedResult<NamedReceipt>> updateBooking(Command.BookingUpdate update, @Nullable UUID requestId) {
+        PendingRequest<DescribedReceipt> request =
+                beginBookingRequest(Fingerprints.computeForCommand(update), requestId);
+        return executeUpdate(request, update)
+                .thenCompose(result -> finishBookingRequest(request, result, update.reference(), List.of()));
+    }
+
+    CompletableFuture<NamedResult<NamedReceipt>> exchangeLines(NamedExchange exchange, @Nullable UUID requestId) {
+        PendingRequest<DescribedReceipt> request =
+                beginBookingRequest(Fingerprints.computeForExchange(exchange), requestId);
+        CompletableFuture<NamedResult<DescribedReceipt>> outcome = exchange.hasIncompleteLine()
+                ? checkBooking(exchange, booking -> executeExchange(request, exchange, exchange.completeLines(booking)))
+                : executeExchange(request, exchange, exchange.lines())
+                        .thenCompose(result -> request.isResultStored()
+                                ? completedFuture(result)
+                                : checkBooking(exchange, booking -> completedFuture(result)));
+        return outcome.thenCompose(result ->
+                finishBookingRequest(request, result, exchange.removal().reference(), exchange.lines()));
+    }
+
+    CompletableFuture<NamedResult<Change>> operateDeparture(
+            Command.DepartureCommand command, @Nullable UUID requestId) {
+        if (requestId == null) {
+            return submitter.submit(command, null).thenApply(result -> NamedResult.convert(result, change -> change));
+        }
+        PendingRequest<Change> request = beginDepartureRequest(Fingerprints.computeForCommand(command), requestId);
+        return request.execute(command).thenCompose(request::finish);
+    }
+
+    CompletableFuture<NamedResult<Change>> setSeatsBlocked(
+            DepartureId departure, List<NamedSeat> seats, boolean blocked, @Nullable UUID requestId) {
+        PendingRequest<Change> request =
+                beginDepartureRequest(Fingerprints.computeForBlock(departure, seats, blocked), requestId);
+        return cache.runWithDefinitions(List.of(departure), (definitions, isCurrent) -> {
+                    NameResolver resolver = definitions.getResolver(departure);
+                    return request.execute(new Command.SetSeatsBlocked(
+                            departure, resolver.resolveSeats(seats), blocked, resolver.getHash()));
+                })
+                .thenCompose(request::finish);
+    }
+
+    private PendingRequest<DescribedReceipt> beginBookingRequest(int fingerprint, @Nullable UUID requestId) {
+        return new PendingRequest<>(
+                submitter, KeyedCommand.Request.forBooking(fingerprint, requestId != null), requestId);
+    }
+
+    private PendingRequest<Change> beginDepartureRequest(int fingerprint, @Nullable UUID requestId) {
+        return new PendingRequest<>(
+                submitter, KeyedCommand.Request.forDeparture(fingerprint, requestId != null), requestId);
+    }
+
+    /** A retry whose first result is no longer stored must learn of its booking, even if a name has since changed. */
+    private CompletableFuture<NamedResult<DescribedReceipt>> checkDuplicate(
+            BookingReference reference, NamedResult<DescribedReceipt> unresolved) {
+        return bookings.findBooking(reference).thenApply(found -> {
+            Booking booking = found.value();
+            return booking == null
+                    ? unresolved
+                    : NamedResult.reject(NamedRejection.forBooking(
+                            Rejection.Cause.DUPLICATE_BOOKING,
+                            booking.reference().toString(),
+                            booking.version()));
+        });
+    }
+
+    /** Continues with {@code next} only if the booking is the one that {@code exchange} expects. */
+    private CompletableFuture<NamedResult<DescribedReceipt>> checkBooking(
+            NamedExchange exchange, Function<NamedBooking, CompletableFuture<NamedResult<DescribedReceipt>>> next) {
+        return bookings.findNamedBooking(exchange.removal().reference()).thenCompose(found -> {
+            NamedRejection rejection =
+                    found.rejection() != null ? found.rejection() : exchange.findRejection(found.requireValue());
+            return rejection != null
+                    ? completedFuture(NamedResult.reject(rejection))
+                    : next.apply(found.requireValue());
+        });
+    }
+
+    private CompletableFuture<NamedResult<DescribedReceipt>> executeExchange(
+            PendingRequest<DescribedReceipt> request, NamedExchange exchange, List<NamedLineRequest> lines) {
+        return cache.runWithDefinitions(
+                listDepartures(lines),
+                (definitions, isCurrent) ->
+                        executeUpdate(request, exchange.createCommand(definitions.resolveLines(lines))));
+    }
+
+    private static CompletableFuture<NamedResult<DescribedReceipt>> executeUpdate(
+            PendingRequest<DescribedReceipt> request, Command.BookingUpdate update) {
+        return BookingFinder.followReference(update.reference(), hop -> request.execute(replaceReference(update, hop)));
+    }
+
+    private static CompletableFuture<NamedResult<NamedReceipt>> finishBookingRequest(
+            PendingRequest<DescribedReceipt> request,
+            NamedResult<DescribedReceipt> result,
+            BookingReference reference,
+            List<NamedLineRequest> lines) {
+        return request.finish(result)
+                .thenApply(stored -> stored.rejection() != null
+                        ? NamedResult.reject(stored.rejection())
+                        : NamedResult.accept(NamedReceipt.from(stored.requireValue(), reference, lines)));
+    }
+
+    private static List<DepartureId> listDepartures(List<NamedLineRequest> lines) {
+        return lines.stream().map(line -> line.toRange().toDepartureId()).toList();
+    }
+
+    @SuppressWarnings("NullAway") // javac drops the annotation of an array parameter from a compact constructor.
+    private static Command.BookingUpdate replaceReference(Command.BookingUpdate update, BookingReference reference) {
+        int version = update.expectedVersion();
+        return switch (update.getOpcode()) {
+            case PURCHASE -> new Command.Purchase(reference, version, ((Command.Purchase) update).details());
+            case EXTEND -> new Command.Extend(reference, version, ((Command.Extend) update).holdMillis());
+            case RELEASE -> new Command.Release(reference, version);
+            case CANCEL -> new Command.Cancel(reference, version, ((Command.Cancel) update).lineNumbers());
+            case ERASE_DETAILS -> new Command.EraseDetails(reference, version);
+            case EXCHANGE -> {
+                Command.Exchange exchange = (Command.Exchange) update;
+                yield new Command.Exchange(
+                        reference, version, exchange.lineNumbers(), exchange.lines(), exchange.details());
+            }
+            default -> throw new IllegalArgumentException("opcode=%s has no reference".formatted(update.getOpcode()));
+        };
+    }
+}

@@ -1,0 +1,185 @@
+package io.cinnabar.inventory;
+
+import io.cinnabar.engine.AccessHints;
+import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.ForwardingStateMachine;
+import io.cinnabar.engine.SegmentAccess;
+import io.cinnabar.engine.StateMachine;
+import io.cinnabar.engine.deduplication.DeduplicatingStateMachine;
+import io.cinnabar.engine.deduplication.ResultPolicy;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.protocol.inventory.KeyedCommand;
+import io.cinnabar.protocol.inventory.Rejection;
+import java.time.Duration;
+
+/** Unwraps a {@link KeyedCommand}, and decides how long its result is kept. Other requests pass through. */
+final class KeyedStateMachine extends ForwardingStateMachine implements ResultPolicy {
+    // These constants decide the stored bytes, so a change needs a new format version.
+    private static final long MAX_RETENTION_MILLIS = Duration.ofDays(30).toMillis();
+
+    /** Retention halves for each such length of a part, so the memory grows only with the logarithm of the rate. */
+    private static final int RETENTION_HALVING_BYTES = 64 * 1024;
+
+    private static final Rejection.Cause[] CAUSES = Rejection.Cause.values();
+
+    /** Hides the home segment, which precedes the keys of the wrapped command. */
+    private record CommandContext(ExecutionContext outer) implements ExecutionContext {
+        @Override
+        public long getLogTime() {
+            return outer.getLogTime();
+        }
+
+        @Override
+        public SegmentAccess getSegment(int keyIndex) {
+            return outer.getSegment(keyIndex + 1);
+        }
+    }
+
+    private final ReceiptDescriber describer = new ReceiptDescriber();
+    private final ByteWriter commandResult = new ByteWriter();
+
+    /** Of the keyed command that was executed last. */
+    private boolean shouldStoreResult;
+
+    KeyedStateMachine(StateMachine delegate) {
+        super(delegate);
+    }
+
+    @Override
+    public void validate(byte[] array, int offset, boolean isCommand) {
+        int end = offset + Envelope.getLength(array, offset);
+        if (!isCommand || Envelope.getCommandBodyOffset(array, offset) == end || !isKeyed(array, offset)) {
+            delegate.validate(array, offset, isCommand);
+            return;
+        }
+        int contentOffset = getContentOffset(array, offset);
+        Request.checkRange("content length", end - contentOffset, 1, Envelope.MAX_LENGTH);
+        long idLow = Envelope.getRequestIdLow(array, offset);
+        long homeKey = KeyedCommand.getHomeSegmentKey(Envelope.getRequestIdHigh(array, offset), idLow);
+        long homeMask = 1L << Envelope.getResultPart(idLow);
+        if (Envelope.getSegmentKey(array, offset, 0) != homeKey || Envelope.getPartMask(array, offset, 0) != homeMask) {
+            throw new MalformedMessageException(
+                    "expected segmentKey=%x and partMask=%x as the first key".formatted(homeKey, homeMask));
+        }
+        if (hasCommand(array, offset)) {
+            validateCommand(array, offset, contentOffset, end);
+        } else {
+            Request.checkRange("keyCount", Envelope.getKeyCount(array, offset), 1, 1);
+            Request.checkRange("rejection length", end - contentOffset, 1, 4 * KeyedCommand.MAX_MESSAGE_LENGTH);
+            KeyedCommand.readRejection(new ByteReader(array, contentOffset, end - contentOffset));
+        }
+    }
+
+    @Override
+    public boolean isAdministrative(byte[] array, int offset) {
+        return isKeyed(array, offset)
+                ? hasCommand(array, offset) && delegate.isAdministrative(array, getContentOffset(array, offset))
+                : delegate.isAdministrative(array, offset);
+    }
+
+    @Override
+    public boolean canGrowState(byte[] array, int offset) {
+        return isKeyed(array, offset)
+                ? hasCommand(array, offset) && delegate.canGrowState(array, getContentOffset(array, offset))
+                : delegate.canGrowState(array, offset);
+    }
+
+    @Override
+    public void listAccesses(byte[] array, int offset, int keyIndex, boolean isCommand, AccessHints hints) {
+        if (!isCommand || !isKeyed(array, offset)) {
+            delegate.listAccesses(array, offset, keyIndex, isCommand, hints);
+        } else if (keyIndex > 0) {
+            delegate.listAccesses(array, getContentOffset(array, offset), keyIndex - 1, true, hints);
+        }
+    }
+
+    @Override
+    public void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
+        if (!isKeyed(array, offset)) {
+            delegate.executeCommand(array, offset, context, result);
+            return;
+        }
+        int contentOffset = getContentOffset(array, offset);
+        if (hasCommand(array, offset)) {
+            executeWrappedCommand(array, contentOffset, new CommandContext(context), result);
+        } else {
+            result.writeBytes(array, contentOffset, offset + Envelope.getLength(array, offset) - contentOffset);
+            shouldStoreResult = true;
+        }
+    }
+
+    @Override
+    public int getFingerprint(byte[] array, int offset) {
+        return isKeyed(array, offset)
+                ? Bytes.getInt(array, Envelope.getCommandBodyOffset(array, offset) + KeyedCommand.FINGERPRINT_OFFSET)
+                : ResultPolicy.super.getFingerprint(array, offset);
+    }
+
+    @Override
+    public long getRetentionEnd(byte[] array, int offset, long logTime, int partLength) {
+        long deadline = Envelope.getDeadline(array, offset);
+        if (!isKeyed(array, offset)) {
+            return deadline;
+        }
+        if (!shouldStoreResult) {
+            return NOT_STORED;
+        }
+        int halvingCount = Math.min(partLength / RETENTION_HALVING_BYTES, Long.SIZE - 1);
+        return getFlag(array, offset, KeyedCommand.LONG_LIVED_OFFSET)
+                ? Math.max(deadline, logTime + (MAX_RETENTION_MILLIS >> halvingCount))
+                : deadline;
+    }
+
+    private void validateCommand(byte[] array, int offset, int commandOffset, int end) {
+        int length = Envelope.validate(array, commandOffset, end, true);
+        Request.checkRange("command length", length, end - commandOffset, end - commandOffset);
+        int keyCount = Envelope.getKeyCount(array, commandOffset);
+        Request.checkRange("keyCount", Envelope.getKeyCount(array, offset), keyCount + 1, keyCount + 1);
+        for (int index = 0; index < keyCount; index++) {
+            if (Envelope.getSegmentKey(array, commandOffset, index) != Envelope.getSegmentKey(array, offset, index + 1)
+                    || Envelope.getPartMask(array, commandOffset, index)
+                            != Envelope.getPartMask(array, offset, index + 1)) {
+                throw new MalformedMessageException(
+                        "keyIndex=%d of the wrapped command is not declared".formatted(index));
+            }
+        }
+        delegate.validate(array, commandOffset, true);
+    }
+
+    private void executeWrappedCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
+        commandResult.truncate(0);
+        delegate.executeCommand(array, offset, context, commandResult);
+        ByteReader reader = new ByteReader(commandResult.getArray(), 0, commandResult.getLength());
+        boolean isAccepted = reader.readBoolean();
+        int resultOffset = result.getLength();
+        result.writeString("");
+        if (isAccepted && describer.wrap(array, offset)) {
+            describer.describeReceipt(reader, context).write(result.writeBoolean(true));
+        } else {
+            result.writeBytes(commandResult.getArray(), 0, commandResult.getLength());
+        }
+        // Only hundreds of very long labels exceed the limit. The booking id or version then rejects a retry.
+        shouldStoreResult = (isAccepted || !reader.readEnum(CAUSES).isResolvedByCaller())
+                && result.getLength() - resultOffset <= DeduplicatingStateMachine.MAX_RESULT_LENGTH;
+    }
+
+    private static boolean isKeyed(byte[] array, int offset) {
+        return array[Envelope.getCommandBodyOffset(array, offset)] == KeyedCommand.MARKER;
+    }
+
+    private static boolean hasCommand(byte[] array, int offset) {
+        return getFlag(array, offset, KeyedCommand.HAS_COMMAND_OFFSET);
+    }
+
+    private static boolean getFlag(byte[] array, int offset, int flagOffset) {
+        return array[Envelope.getCommandBodyOffset(array, offset) + flagOffset] != 0;
+    }
+
+    private static int getContentOffset(byte[] array, int offset) {
+        return Envelope.getCommandBodyOffset(array, offset) + KeyedCommand.CONTENT_OFFSET;
+    }
+}

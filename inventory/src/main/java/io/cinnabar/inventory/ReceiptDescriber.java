@@ -1,0 +1,81 @@
+package io.cinnabar.inventory;
+
+import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.inventory.state.DepartureCursor;
+import io.cinnabar.inventory.state.Line;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.Varints;
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.DefinitionCodec;
+import io.cinnabar.protocol.inventory.DescribedReceipt;
+import io.cinnabar.protocol.inventory.Seat;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Expands the encoded receipt of a command that was just executed, with the names of the definitions that it used. */
+final class ReceiptDescriber {
+    private static final BookingStatus[] STATUSES = BookingStatus.values();
+
+    private final Request request = new Request();
+    private final DepartureCursor departures = new DepartureCursor();
+    private final ByteWriter definition = new ByteWriter();
+
+    /** Selects a command, and returns whether its result is a receipt. */
+    boolean wrap(byte[] array, int offset) {
+        request.parse(array, offset, true);
+        return switch (request.opcode) {
+            case HOLD, BUY, PURCHASE, EXTEND, RELEASE, CANCEL, EXCHANGE, ERASE_DETAILS -> true;
+            default -> false;
+        };
+    }
+
+    DescribedReceipt describeReceipt(ByteReader receipt, ExecutionContext context) {
+        BookingStatus status = receipt.readEnum(STATUSES);
+        int version = (int) Varints.read(receipt);
+        if (status != BookingStatus.HELD && status != BookingStatus.PURCHASED) {
+            return new DescribedReceipt(null, status, version, 0, List.of());
+        }
+        long expiryTime = status == BookingStatus.HELD ? Varints.read(receipt) : 0;
+        BookingReference reference = readReference(receipt);
+        departures.reset(context);
+        List<DescribedReceipt.Line> lines = new ArrayList<>(request.lineCount);
+        for (int index = 0; index < request.lineCount; index++) {
+            lines.add(describeLine(request.lines[index], receipt));
+        }
+        return new DescribedReceipt(reference, status, version, expiryTime, lines);
+    }
+
+    private BookingReference readReference(ByteReader receipt) {
+        List<BookingReference.Key> keys = new ArrayList<>(request.keyCount);
+        for (int keyIndex = 0; keyIndex < request.keyCount; keyIndex++) {
+            int coachMask = (int) Varints.read(receipt);
+            if (coachMask != 0) {
+                keys.add(new BookingReference.Key(
+                        Envelope.getSegmentKey(request.array, request.offset, keyIndex), coachMask));
+            }
+        }
+        return new BookingReference(new BookingId(request.idHigh, request.idLow), keys);
+    }
+
+    private DescribedReceipt.Line describeLine(Request.RequestedLine requested, ByteReader receipt) {
+        Line line = requested.line;
+        int lineNumber = receipt.readUnsignedByte();
+        List<Seat> seats = new ArrayList<>(line.seatCount);
+        for (int index = 0; index < line.seatCount; index++) {
+            char seat = requested.isBestAvailable ? (char) receipt.readUnsignedShort() : line.seats[index];
+            seats.add(new Seat(Line.getCoachIndex(seat), Line.getSeatIndex(seat)));
+        }
+        definition.truncate(0);
+        departures.select(line.keyIndex).writeDefinition(definition);
+        return DefinitionCodec.describeLine(
+                new ByteReader(definition.getArray(), 0, definition.getLength()),
+                lineNumber,
+                line.fromStop,
+                line.toStop,
+                seats);
+    }
+}

@@ -1,0 +1,65 @@
+package io.cinnabar.inventory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.engine.StateMachine;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.KeyedCommand;
+import io.cinnabar.protocol.inventory.Rejection;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** The retention and the permissions of a {@link KeyedCommand}. */
+class KeyedCommandTests extends InventoryTestBase {
+    private static final String MESSAGE = "m".repeat(KeyedCommand.MAX_MESSAGE_LENGTH);
+
+    @Test
+    void retentionHalvesWithEach64KibibytesOfAPart() {
+        // Each of these ids selects the same part, and each result takes a little over 1,000 bytes.
+        List<Long> ids = LongStream.iterate(0, id -> id + 1)
+                .filter(id -> KeyedCommand.getHomeSegmentKey(id, 0) == KeyedCommand.getHomeSegmentKey(0, 0))
+                .limit(1000)
+                .boxed()
+                .toList();
+        ids.forEach(id -> reject(id, true, MESSAGE));
+        inventory.now += InventoryHarness.DEADLINE_MILLIS;
+        assertThat(ids).allMatch(this::isStored);
+        inventory.now += Duration.ofMinutes(11).toMillis();
+        assertThat(List.of(700, 900)).map(index -> isStored(ids.get(index))).containsExactly(true, false);
+        inventory.now += Duration.ofDays(8).toMillis();
+        assertThat(List.of(100, 150)).map(index -> isStored(ids.get(index))).containsExactly(true, false);
+        inventory.now += Duration.ofDays(21).toMillis();
+        assertThat(List.of(50, 100)).map(index -> isStored(ids.get(index))).containsExactly(true, false);
+    }
+
+    @Test
+    void aResultThatIsNotLongLivedEndsAtItsDeadline() {
+        reject(1, false, MESSAGE);
+        inventory.now += InventoryHarness.DEADLINE_MILLIS + 1;
+        assertThat(isStored(1)).isFalse();
+    }
+
+    @Test
+    void aWrappedCommandNeedsItsOwnRole() {
+        StateMachine stateMachine = InventoryStateMachine.create();
+        byte[] envelope = inventory.encode(
+                KeyedCommand.Request.forDeparture(0, true).createExecution(new Command.SetSalesOpen(TRAIN_A, false)));
+        assertThat(stateMachine.isAdministrative(envelope, 0)).isTrue();
+    }
+
+    private boolean isStored(long id) {
+        return reject(id, false, "retry").equals(MESSAGE);
+    }
+
+    private String reject(long id, boolean isLongLived, String message) {
+        KeyedCommand<?> command = KeyedCommand.Request.forBooking(0, isLongLived)
+                .createRejection(new Rejection(Rejection.Cause.STOP_NOT_FOUND, 0, null, 0), message);
+        ByteWriter writer = new ByteWriter();
+        command.encode(writer, id, 0, inventory.now + InventoryHarness.DEADLINE_MILLIS);
+        return InventoryHarness.decode(command, inventory.executeEncoded(writer.finish(), true))
+                .message();
+    }
+}

@@ -1,0 +1,86 @@
+package io.cinnabar.protocol.inventory;
+
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Varints;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Receipt} with names in place of indexes, which stays meaningful after a definition is replaced or retired.
+ *
+ * @param reference null if the booking no longer exists
+ */
+public record DescribedReceipt(
+        @Nullable BookingReference reference,
+        BookingStatus status,
+        int version,
+        long expiryTime,
+        List<Line> addedLines) {
+    /** A line on the departure of the request's line with the same index. */
+    public record Line(int lineNumber, Call from, Call to, List<SeatLabels> seats) {}
+
+    /** A stop, with its departure time at the start of a line and its arrival time at the end. */
+    public record Call(String code, String name, @Nullable Instant time) {}
+
+    /** A seat with its coach and class. */
+    public record SeatLabels(String coach, String seat, String travelClass) {}
+
+    public void write(ByteWriter writer) {
+        writer.writeEnum(status).writeBoolean(reference != null);
+        if (reference != null) {
+            reference.write(writer);
+        }
+        Varints.write(writer, version);
+        Varints.write(writer, expiryTime);
+        writer.writeByte(addedLines.size());
+        for (Line line : addedLines) {
+            writer.writeByte(line.lineNumber);
+            writeCall(writer, line.from);
+            writeCall(writer, line.to);
+            writer.writeByte(line.seats.size());
+            for (SeatLabels seat : line.seats) {
+                DefinitionCodec.writeText(writer, seat.coach);
+                DefinitionCodec.writeText(writer, seat.seat);
+                DefinitionCodec.writeText(writer, seat.travelClass);
+            }
+        }
+    }
+
+    static DescribedReceipt read(ByteReader reader) {
+        BookingStatus status = BookingStatus.read(reader);
+        BookingReference reference = reader.readBoolean() ? BookingReference.read(reader) : null;
+        int version = (int) Varints.read(reader);
+        long expiryTime = Varints.read(reader);
+        List<Line> lines = new ArrayList<>();
+        for (int lineCount = reader.readUnsignedByte(); lineCount > 0; lineCount--) {
+            int lineNumber = reader.readUnsignedByte();
+            Call from = readCall(reader);
+            Call to = readCall(reader);
+            List<SeatLabels> seats = new ArrayList<>();
+            for (int seatCount = reader.readUnsignedByte(); seatCount > 0; seatCount--) {
+                seats.add(new SeatLabels(
+                        DefinitionCodec.readText(reader),
+                        DefinitionCodec.readText(reader),
+                        DefinitionCodec.readText(reader)));
+            }
+            lines.add(new Line(lineNumber, from, to, seats));
+        }
+        return new DescribedReceipt(reference, status, version, expiryTime, lines);
+    }
+
+    private static void writeCall(ByteWriter writer, Call call) {
+        DefinitionCodec.writeText(writer, call.code);
+        DefinitionCodec.writeText(writer, call.name);
+        Varints.write(writer, call.time == null ? 0 : call.time.toEpochMilli() + 1);
+    }
+
+    private static Call readCall(ByteReader reader) {
+        String code = DefinitionCodec.readText(reader);
+        String name = DefinitionCodec.readText(reader);
+        long time = Varints.read(reader);
+        return new Call(code, name, time == 0 ? null : Instant.ofEpochMilli(time - 1));
+    }
+}

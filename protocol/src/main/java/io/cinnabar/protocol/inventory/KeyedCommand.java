@@ -1,0 +1,148 @@
+package io.cinnabar.protocol.inventory;
+
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.Hashes;
+import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.protocol.Operation;
+import io.cinnabar.protocol.Varints;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at a request that the caller states in other terms than a {@link Command}, such as names. Attempts may
+ * carry different commands, or a rejection that the caller found itself, and the first final result answers them all.
+ *
+ * <p>That result is stored in a segment that depends only on the request id. A command's rejection is not final if
+ * {@link Rejection.Cause#isResolvedByCaller}.
+ *
+ * <pre>
+ * keys    the home segment, then those of the command
+ * body    u8 {@link #MARKER}, i32 fingerprint, bool isLongLived, bool hasCommand, the command's envelope or a result
+ * result  string message, then a command's result, with a {@link DescribedReceipt} in place of a {@link Receipt}
+ * </pre>
+ *
+ * @param <T> the value of an accepted request
+ */
+public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>> {
+    /** In place of an {@link Opcode}. */
+    public static final byte MARKER = -1;
+
+    // Offsets in the body.
+    public static final int FINGERPRINT_OFFSET = 1;
+    public static final int LONG_LIVED_OFFSET = 5;
+    public static final int HAS_COMMAND_OFFSET = 6;
+    public static final int CONTENT_OFFSET = 7;
+
+    public static final int MAX_MESSAGE_LENGTH = 1000;
+
+    // These constants locate stored results, so they cannot change.
+    private static final long FIRST_HOME_SEGMENT_KEY = 0x4B45_5953_0000_0000L;
+    private static final int HOME_SEGMENT_COUNT = 256;
+
+    /**
+     * What all attempts at one request have in common.
+     *
+     * @param fingerprint of the request in the caller's terms; another one under the same request id is refused
+     * @param isLongLived whether to keep the result beyond the deadline, because the request can be repeated days later
+     * @param valueDecoder {@link DescribedReceipt#read} for a booking command, otherwise {@link Change#read}
+     */
+    public record Request<T>(int fingerprint, boolean isLongLived, Function<ByteReader, T> valueDecoder) {
+        public static Request<DescribedReceipt> forBooking(int fingerprint, boolean isLongLived) {
+            return new Request<>(fingerprint, isLongLived, DescribedReceipt::read);
+        }
+
+        public static Request<Change> forDeparture(int fingerprint, boolean isLongLived) {
+            return new Request<>(fingerprint, isLongLived, Change::read);
+        }
+
+        /** Returns an attempt that executes {@code command}, unless the request has a result. */
+        public KeyedCommand<T> createExecution(Command<?> command) {
+            return new KeyedCommand<>(this, command, new byte[0]);
+        }
+
+        /** Returns an attempt that makes {@code rejection} the request's result, unless it has one. */
+        public KeyedCommand<T> createRejection(Rejection rejection, String message) {
+            ByteWriter result = new ByteWriter()
+                    .writeString(message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)))
+                    .writeBoolean(false)
+                    .writeEnum(rejection.cause())
+                    .writeByte(rejection.lineIndex());
+            BookingReference reference = rejection.currentReference();
+            if (reference != null) {
+                reference.write(result);
+                Varints.write(result, rejection.currentVersion());
+            }
+            return new KeyedCommand<>(this, null, result.finish());
+        }
+    }
+
+    /** {@code message} is that of {@link Request#createRejection}, and empty for the result of a command. */
+    public record Outcome<T>(Result<T> result, String message) {}
+
+    private final Request<T> request;
+    private final @Nullable Command<?> command;
+    private final byte[] rejection;
+
+    private KeyedCommand(Request<T> request, @Nullable Command<?> command, byte[] rejection) {
+        this.request = request;
+        this.command = command;
+        this.rejection = rejection;
+    }
+
+    public static long getHomeSegmentKey(long requestIdHigh, long requestIdLow) {
+        return FIRST_HOME_SEGMENT_KEY + Math.floorMod(Hashes.hashId(requestIdHigh, requestIdLow), HOME_SEGMENT_COUNT);
+    }
+
+    /** Reads a result that must be a rejection. */
+    public static Outcome<Void> readRejection(ByteReader reader) {
+        return readOutcome(reader, unused -> {
+            throw new MalformedMessageException("expected a rejection, but the result is accepted");
+        });
+    }
+
+    @Override
+    public boolean isCommand() {
+        return true;
+    }
+
+    @Override
+    public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
+        byte[] content = rejection;
+        int commandKeyCount = 0;
+        if (command != null) {
+            ByteWriter envelope = new ByteWriter();
+            command.encode(envelope, requestIdHigh, requestIdLow, 0);
+            content = envelope.finish();
+            commandKeyCount = Envelope.getKeyCount(content, 0);
+        }
+        int offset = Envelope.begin(writer, 1 + commandKeyCount);
+        Envelope.writeKey(writer, getHomeSegmentKey(requestIdHigh, requestIdLow), 0);
+        for (int keyIndex = 0; keyIndex < commandKeyCount; keyIndex++) {
+            Envelope.writeKey(
+                    writer, Envelope.getSegmentKey(content, 0, keyIndex), Envelope.getPartMask(content, 0, keyIndex));
+        }
+        Envelope.writeCommandFields(writer, offset, requestIdHigh, requestIdLow, deadline);
+        writer.writeByte(MARKER)
+                .writeInt(request.fingerprint)
+                .writeBoolean(request.isLongLived)
+                .writeBoolean(command != null)
+                .writeBytes(content);
+        Envelope.end(writer, offset);
+    }
+
+    @Override
+    public Outcome<T> decodeResult(ByteReader reader) {
+        return readOutcome(reader, request.valueDecoder);
+    }
+
+    private static <T> Outcome<T> readOutcome(ByteReader reader, Function<ByteReader, T> valueDecoder) {
+        String message = reader.readString();
+        return new Outcome<>(
+                reader.readBoolean()
+                        ? new Result.Accepted<>(valueDecoder.apply(reader))
+                        : new Result.Rejected<>(Rejection.readToEnd(reader)),
+                message);
+    }
+}
