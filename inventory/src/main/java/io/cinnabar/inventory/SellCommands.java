@@ -3,8 +3,10 @@ package io.cinnabar.inventory;
 import io.cinnabar.inventory.state.BookingDraft;
 import io.cinnabar.inventory.state.CoachOccupancy;
 import io.cinnabar.inventory.state.DepartureCursor;
+import io.cinnabar.inventory.state.DepartureHeader;
 import io.cinnabar.inventory.state.Line;
 import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +102,7 @@ final class SellCommands {
         return cause;
     }
 
-    /** A hold is atomic, so one that has lost a departure, or whose train has left, can only be released. */
+    /** A hold is atomic, so one that has lost a departure, or whose train has left or is withdrawn, can only be released. */
     private @Nullable Cause readCompleteHold() {
         Cause cause = workspace.readBookingForUpdate(BookingStatus.HELD);
         if (cause != null) {
@@ -111,7 +113,8 @@ final class SellCommands {
         }
         for (int remaining = booking.getLineMask(); remaining != 0; remaining &= remaining - 1) {
             Line line = booking.getFirstLine(remaining);
-            if (departures.select(line.keyIndex).hasLeft(line.fromStop)) {
+            DepartureHeader header = departures.select(line.keyIndex);
+            if (header.hasLeft(line.fromStop) || header.getStatus() == DepartureState.Status.WITHDRAWN) {
                 return Cause.SALES_CLOSED;
             }
         }

@@ -20,8 +20,11 @@ import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureFilter;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.DeparturePage;
 import io.cinnabar.protocol.inventory.Parts;
+import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
@@ -151,6 +154,43 @@ class ParallelExecutionTests {
         expectedResults.forEach((index, expected) -> assertThat(
                         IntStream.range(0, expected.size()).mapToObj(actualResults.get(index)::getResult))
                 .containsExactlyElementsOf(expected));
+    }
+
+    @ParameterizedTest
+    @EnumSource(SchedulerKind.class)
+    void listAmongOtherReadsSeesExactlyTheEarlierEntries(SchedulerKind scheduler) throws InterruptedException {
+        RandomTraffic traffic = new RandomTraffic(8);
+        Query<?> list = new Query.ListDepartures(DepartureFilter.ALL, DeparturePage.FIRST_CURSOR);
+        List<Query<?>> queries = List.of(
+                new Query.GetDeparture(RandomTraffic.DEPARTURES.getFirst()),
+                list,
+                list,
+                new Query.GetDeparture(RandomTraffic.DEPARTURES.getLast()));
+        Map<Long, List<?>> expectedResults = new HashMap<>();
+        Map<Long, BatchResults> actualResults = new HashMap<>();
+        try (InventoryHarness serial = new InventoryHarness();
+                Engine engine = startEngine(scheduler, InventoryStateMachine::create)) {
+            ByteWriter reads = new ByteWriter();
+            queries.forEach(query -> query.encode(reads, 0, 0, 0));
+            for (long entryIndex = 1; entryIndex <= 200; entryIndex++, serial.now += 200) {
+                long index = entryIndex;
+                LogEntry entry = executeSerially(serial, index, traffic, new ArrayList<>());
+                expectedResults.put(index, queries.stream().map(serial::execute).toList());
+                runCoreUntil(() -> engine.hasCapacity() && engine.hasReadCapacity());
+                engine.dispatch(entry, null);
+                engine.dispatchReads(reads.getArray(), 0, queries.size(), results -> actualResults.put(index, results));
+            }
+            runCoreUntil(() -> actualResults.size() == expectedResults.size());
+        }
+        actualResults.forEach((index, results) -> {
+            assertThat(results.getResult(2))
+                    .as("the second list of a batch is skipped")
+                    .isEmpty();
+            for (int queryIndex : List.of(0, 1, 3)) {
+                assertThat(InventoryHarness.decode(queries.get(queryIndex), results.getResult(queryIndex)))
+                        .isEqualTo(expectedResults.get(index).get(queryIndex));
+            }
+        });
     }
 
     private static LogEntry sweepSerially(InventoryHarness serial, long index, DepartureId departure) {

@@ -139,20 +139,21 @@ final class ModelInventory {
         rejectIf(needsHold && booking.status != BookingStatus.HELD, Cause.ALREADY_PURCHASED);
         rejectIf(!needsHold && booking.status == BookingStatus.HELD, Cause.NOT_PURCHASED);
         boolean hasRetiredDeparture = booking.computeCoachMasks().size() < booking.coachMasks.size();
-        boolean hasDepartedLine = booking.lines.values().stream()
-                .anyMatch(line -> line.departure().hasLeft(line.fromStop(), now));
+        boolean hasUnsellableLine = booking.lines.values().stream()
+                .anyMatch(line ->
+                        line.departure().hasLeft(line.fromStop(), now) || line.departure().status == Status.WITHDRAWN);
 
         Set<Long> oldKeys = booking.computeCoachMasks().keySet();
         List<BookedLine> addedLines = List.of();
         switch (update) {
             case Command.Purchase purchase -> {
                 rejectIf(hasRetiredDeparture, Cause.DEPARTURE_NOT_FOUND);
-                rejectIf(hasDepartedLine, Cause.SALES_CLOSED);
+                rejectIf(hasUnsellableLine, Cause.SALES_CLOSED);
                 booking.purchase(purchase.details());
             }
             case Command.Extend extend -> {
                 rejectIf(hasRetiredDeparture, Cause.DEPARTURE_NOT_FOUND);
-                rejectIf(hasDepartedLine, Cause.SALES_CLOSED);
+                rejectIf(hasUnsellableLine, Cause.SALES_CLOSED);
                 if (now + extend.holdMillis() > booking.expiryTime) {
                     booking.setExpiry(now, extend.holdMillis());
                 }
