@@ -8,8 +8,8 @@ import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.server.Server;
 import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.config.ClusterFormatter;
+import io.cinnabar.server.config.Generations;
 import io.cinnabar.server.config.ReplicaAddress;
-import io.cinnabar.server.config.ReplicaReplacer;
 import io.cinnabar.server.config.ServerConfiguration;
 import io.cinnabar.server.replica.MaintenanceSettings;
 import io.cinnabar.server.replica.ReplicaSettings;
@@ -62,7 +62,7 @@ public final class EmbeddedCluster implements AutoCloseable {
         ServerConfiguration configuration = new ServerConfiguration(
                 readConfiguration(),
                 replicaId,
-                ReplicaReplacer.readGeneration(replicaDirectory),
+                Generations.readOwn(replicaDirectory),
                 null,
                 replicaDirectory.resolve(ClusterFormatter.DATA_DIRECTORY),
                 replicaDirectory.resolve(ClusterFormatter.SECURITY_DIRECTORY),

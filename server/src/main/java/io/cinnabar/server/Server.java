@@ -84,7 +84,8 @@ public final class Server implements AutoCloseable {
                     CompletableFuture.supplyAsync(() -> MachineMemory.computeLimit(configuration), background);
             Runnable closeStorage = () -> openingStorage.thenAccept(ReplicaStorage::close);
             closeActions.add(closeStorage);
-            security = ServerSecurity.load(configuration.securityDirectory(), configuration.cluster(), replicaId);
+            security = ServerSecurity.load(
+                    configuration.securityDirectory(), configuration.cluster(), replicaId, configuration.generation());
             closeActions.add(security::close);
             listenAddress =
                     ListenAddresses.chooseAddress(configuration, security.isTlsEnabled(), ServerSecurity::isLoopback);

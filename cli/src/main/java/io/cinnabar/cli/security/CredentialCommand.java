@@ -10,7 +10,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** A command that works on the directory that {@code cinnabar format} created, and needs no running cluster. */
+/** A command that works on the directory that {@code cinnabar format} created. */
 abstract class CredentialCommand implements Callable<Integer> {
     static final String COPY_REMINDER = "Copy replica-N/security/ to each replica that runs from another directory.";
 
@@ -20,14 +20,14 @@ abstract class CredentialCommand implements Callable<Integer> {
     @Parameters(index = "0", paramLabel = "DIRECTORY", description = "The cluster's directory, which has authority/.")
     Path directory;
 
-    abstract void run(CredentialIssuer issuer, PrintWriter out) throws IOException;
+    abstract void run(CredentialIssuer issuer, PrintWriter out) throws IOException, InterruptedException;
 
     boolean requiresAuthority() {
         return true;
     }
 
     @Override
-    public final Integer call() throws IOException {
+    public final Integer call() throws IOException, InterruptedException {
         CredentialIssuer issuer = CredentialIssuer.open(directory);
         if (requiresAuthority() && !issuer.hasAuthority()) {
             throw new IllegalArgumentException(

@@ -1,10 +1,17 @@
 package io.cinnabar.cli.security;
 
+import io.cinnabar.cli.support.DurationConverter;
 import io.cinnabar.cli.support.Table;
 import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.security.CredentialIssuer;
+import io.cinnabar.server.security.RevocationChecker;
+import io.cinnabar.server.security.TokenEntry;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -49,15 +56,36 @@ public final class TokenCommand {
         }
     }
 
-    @Command(name = "revoke", description = "Removes a token. Replicas close the connections that use it.")
+    @Command(
+            name = "revoke",
+            description = "Removes a token, and succeeds once every replica confirms that it refuses it.")
     static final class Revoke extends CredentialCommand {
         @Parameters(index = "1", paramLabel = "NAME", description = "The token's name.")
         String name;
 
+        @Option(
+                names = "--timeout",
+                paramLabel = "DURATION",
+                defaultValue = "10s",
+                converter = DurationConverter.class,
+                description = "How long to wait for the replicas.")
+        Duration timeout;
+
         @Override
-        void run(CredentialIssuer issuer, PrintWriter out) throws IOException {
-            issuer.revokeToken(name);
-            out.printf("Revoked token %s. %s%n", name, COPY_REMINDER);
+        void run(CredentialIssuer issuer, PrintWriter out) throws IOException, InterruptedException {
+            ClusterConfiguration cluster = issuer.getConfiguration();
+            List<TokenEntry> revoked = issuer.revokeToken(name);
+            Map<Integer, String> problems =
+                    new RevocationChecker(directory, cluster).waitUntilRefused(revoked, timeout);
+            if (!problems.isEmpty()) {
+                StringBuilder message = new StringBuilder("token %s may still be valid:%n".formatted(name));
+                problems.forEach((replicaId, problem) -> message.append(
+                        "  replica %d at %s %s%n".formatted(replicaId, cluster.getAddress(replicaId), problem)));
+                throw new IOException(message
+                        + "Copy %s to each of these, start it if it is down, and repeat this command."
+                                .formatted(directory.resolve("replica-N/security/tokens")));
+            }
+            out.printf("Revoked token %s: every replica refuses it.%n", name);
         }
     }
 

@@ -1,7 +1,11 @@
 package io.cinnabar.cli.server;
 
+import com.sun.security.auth.module.UnixSystem;
 import io.cinnabar.server.replica.ReplicaStorage;
 import io.cinnabar.storage.file.DiskFileSystem;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -30,14 +34,27 @@ public final class ForceVoteCommand implements Callable<Integer> {
     boolean acceptsDataLoss;
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
         if (!acceptsDataLoss) {
             throw new ParameterException(spec.commandLine(), CONSEQUENCE + "; confirm with --accept-data-loss");
         }
+        requireReplicaUser();
         ReplicaStorage.forceVoting(
                 new DiskFileSystem(replica.resolveDataDirectory()),
                 replica.getCluster().getIdentity(replica.replicaId));
         spec.commandLine().getOut().printf("Replica %d will vote when it starts.%n", replica.replicaId);
         return ExitCode.OK;
+    }
+
+    /** The replica could not open the private files that another user, such as root, would write. */
+    private void requireReplicaUser() throws IOException {
+        Path dataDirectory = replica.resolveDataDirectory();
+        Path directory = Files.exists(dataDirectory) ? dataDirectory : replica.directory;
+        long userId = new UnixSystem().getUid();
+        int ownerId = (Integer) Files.getAttribute(directory, "unix:uid");
+        if (userId == 0 && ownerId != 0) {
+            throw new IOException("run this command as user=%s, who owns directory=%s"
+                    .formatted(Files.getOwner(directory).getName(), directory));
+        }
     }
 }

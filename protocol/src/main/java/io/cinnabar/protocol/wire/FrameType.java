@@ -39,5 +39,10 @@ public enum FrameType {
     /** The list of {@link Welcome#members}, which a replica sends to its clients whenever an address changes. */
     MEMBERS,
     /** A {@link ReplicaLoad}, sent unasked to the clients that set {@link ClientHello#ACCEPTS_LOAD}. */
-    LOAD
+    LOAD,
+    /**
+     * Instead of {@link #HELLO}: the SHA-256 of a token, as a string of hexadecimal digits. The response has this type,
+     * the replica's id as a u8, and whether it accepts that token as a u8.
+     */
+    TOKEN_CHECK
 }

@@ -1,6 +1,7 @@
 package io.cinnabar.protocol.wire;
 
 import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.MalformedMessageException;
 import java.util.List;
 import java.util.UUID;
 
@@ -29,6 +30,13 @@ public record PeerHello(
                 reader.readList(Member::decode));
         reader.requireEnd();
         return hello;
+    }
+
+    public long getSenderGeneration() {
+        if (senderId < 1 || senderId > members.size()) {
+            throw new MalformedMessageException("senderId=%d is outside 1..%d".formatted(senderId, members.size()));
+        }
+        return members.get(senderId - 1).generation();
     }
 
     public byte[] encode() {

@@ -4,20 +4,35 @@ import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.StorageException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileOwnerAttributeView;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.Objects;
 
 /** Writes settings and credentials. */
 public final class PrivateFiles {
+    private static final int ROOT_USER_ID = 0;
+
     private PrivateFiles() {}
 
-    /** Replaces {@code file} atomically and durably, with any missing directories, readable by its owner alone. */
+    /**
+     * Replaces {@code file} atomically and durably, with any missing directories, readable by its owner alone. A file
+     * that root replaces keeps its owner, or the replica that follows it could no longer read it. */
     public static void writeFile(Path file, String content) throws IOException {
+        UserPrincipal owner = Files.exists(file) ? Files.getOwner(file) : null;
         try {
             new DiskFileSystem(Objects.requireNonNull(file.toAbsolutePath().getParent()))
                     .replaceFile(file.getFileName().toString(), content.getBytes(StandardCharsets.UTF_8));
         } catch (StorageException e) {
             throw new IOException(e.getMessage(), e);
+        }
+        if (owner != null
+                && Files.getAttribute(file, "unix:uid").equals(ROOT_USER_ID)
+                && !owner.equals(Files.getOwner(file))) {
+            Files.getFileAttributeView(file, FileOwnerAttributeView.class, LinkOption.NOFOLLOW_LINKS)
+                    .setOwner(owner);
         }
     }
 }

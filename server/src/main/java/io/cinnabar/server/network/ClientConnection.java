@@ -86,7 +86,19 @@ final class ClientConnection extends FramedConnection {
     @Override
     protected void handleFrame(FrameType type, int frameId, byte[] payload) {
         Session current = session;
-        if ((current == null) != (type == FrameType.HELLO)) {
+        if (current == null && type == FrameType.TOKEN_CHECK) {
+            boolean isAccepted =
+                    context.security().getAuthenticator().acceptsHash(new ByteReader(payload).readString());
+            writeFrame(
+                    type,
+                    frameId,
+                    new ByteWriter()
+                            .writeByte(context.replicaId())
+                            .writeBoolean(isAccepted)
+                            .finish());
+            updateReading();
+            return;
+        } else if ((current == null) != (type == FrameType.HELLO)) {
             throw createUnexpectedFrameError(type);
         } else if (current == null) {
             handleHello(ClientHello.decode(payload));

@@ -161,8 +161,11 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
                     "replicaId=%d cannot accept senderId=%d, receiverId=%d, laneIndex=%d"
                             .formatted(replicaId, hello.senderId(), hello.receiverId(), hello.laneIndex()));
         }
-        if (!security.isReplica(channel, peer.id)) {
-            throw new ConnectionException(Code.UNAUTHENTICATED, "the certificate is not that of replicaId=" + peer.id);
+        long generation = hello.getSenderGeneration();
+        if (!security.isReplica(channel, peer.id, generation)) {
+            throw new ConnectionException(
+                    Code.UNAUTHENTICATED,
+                    "the certificate is not that of replicaId=%d, generation=%d".formatted(peer.id, generation));
         }
         if (channel.remoteAddress() instanceof InetSocketAddress address
                 && !address.getAddress().isLoopbackAddress()) {

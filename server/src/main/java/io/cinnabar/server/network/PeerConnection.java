@@ -103,9 +103,7 @@ final class PeerConnection extends FramedConnection {
         } else if (lane != null && type == FrameType.PEER_MESSAGE) {
             lane.deliver(payload);
         } else if (lane != null && type == FrameType.PEER_HELLO) {
-            transport
-                    .getMemberTable()
-                    .mergeMembers(lane.peer.id, PeerHello.decode(payload).members());
+            handleRepeatedHello(lane, PeerHello.decode(payload));
         } else if (!hasReceivedHello && type == FrameType.PEER_HELLO) {
             hasReceivedHello = true;
             handleHello(PeerHello.decode(payload));
@@ -124,7 +122,7 @@ final class PeerConnection extends FramedConnection {
             throw replaced;
         }
         peerProcessId = hello.processId();
-        peerGeneration = hello.members().get(target.peer.id - 1).generation();
+        peerGeneration = hello.getSenderGeneration();
         if (dialler == null) {
             moveToEventLoopOf(target);
         } else if (dialler == target) {
@@ -133,6 +131,13 @@ final class PeerConnection extends FramedConnection {
             throw new MalformedMessageException("expected replicaId=%d, laneIndex=%d, but replicaId=%d, laneIndex=%d"
                     .formatted(dialler.peer.id, dialler.index, hello.senderId(), hello.laneIndex()));
         }
+    }
+
+    private void handleRepeatedHello(Lane target, PeerHello hello) {
+        if (transport.checkHello(hello, channel) != target) {
+            throw createUnexpectedFrameError(FrameType.PEER_HELLO);
+        }
+        transport.getMemberTable().mergeMembers(target.peer.id, hello.members());
     }
 
     private void sendHello(Lane target) {

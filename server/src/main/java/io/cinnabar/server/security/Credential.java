@@ -9,8 +9,6 @@ import java.security.cert.X509Certificate;
 import java.security.spec.InvalidKeySpecException;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
-import java.util.UUID;
-import javax.security.auth.x500.X500Principal;
 
 /**
  * An EC private key and its certificate. They are parsed with the JDK alone, because Netty's PEM reader would load
@@ -20,11 +18,6 @@ record Credential(PrivateKey key, X509Certificate certificate) {
     private static final String KEY_LABEL = "PRIVATE KEY";
     private static final String CERTIFICATE_LABEL = "CERTIFICATE";
     private static final int PEM_LINE_LENGTH = 64;
-
-    /** Returns the subject that makes a certificate that of one replica of one cluster, at whatever address. */
-    static X500Principal createReplicaSubject(UUID clusterId, int replicaId) {
-        return new X500Principal("CN=replica-" + replicaId + ", O=" + clusterId);
-    }
 
     static Credential parse(String pem) throws GeneralSecurityException {
         PrivateKey key =

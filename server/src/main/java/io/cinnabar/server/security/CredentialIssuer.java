@@ -1,8 +1,10 @@
 package io.cinnabar.server.security;
 
 import io.cinnabar.client.ClientSettings;
+import io.cinnabar.client.SettingsFiles;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.server.config.Generations;
 import io.cinnabar.server.config.PrivateFiles;
 import io.cinnabar.server.config.ReplicaAddress;
 import java.io.IOException;
@@ -17,7 +19,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
 
 /**
  * Creates and changes the credentials in a cluster directory. A running replica follows its own security directory;
@@ -39,6 +43,7 @@ public final class CredentialIssuer {
 
     private static final String ADMIN_TOKEN_NAME = "admin";
     private static final String PREVIOUS_TOKEN_SUFFIX = ".previous";
+    private static final String REVOKED_TOKENS = "revoked-tokens";
     private static final int TOKEN_BYTES = 32;
 
     private final Path clusterDirectory;
@@ -122,12 +127,14 @@ public final class CredentialIssuer {
     /** Writes the replica's whole security directory, with a new key and certificate, and returns the directory. */
     public Path issueCertificate(int replicaId) throws IOException {
         String host = configuration.getAddress(replicaId).host();
+        X500Principal subject = new ReplicaSubject(
+                        configuration.clusterId(), replicaId, Generations.readLatest(clusterDirectory, replicaId))
+                .toPrincipal();
         Path directory = resolveSecurityDirectory(clusterDirectory, replicaId);
         Path authorityFile = authorityDirectory.resolve(SecurityFiles.AUTHORITY_CREDENTIAL);
         try {
-            Credential authority = Credential.parse(Files.readString(authorityFile));
-            Credential replica = new CertificateAuthority(authority)
-                    .issueCertificate(Credential.createReplicaSubject(configuration.clusterId(), replicaId), host);
+            Credential authority = Credential.parse(SettingsFiles.readText(authorityFile));
+            Credential replica = new CertificateAuthority(authority).issueCertificate(subject, host);
             PrivateFiles.writeFile(directory.resolve(SecurityFiles.CA_CERTIFICATE), authority.encodeCertificate());
             PrivateFiles.writeFile(directory.resolve(SecurityFiles.TOKENS), TokenEntry.formatFile(listTokens()));
             PrivateFiles.writeFile(directory.resolve(SecurityFiles.REPLICA_CREDENTIAL), replica.encode());
@@ -138,7 +145,7 @@ public final class CredentialIssuer {
     }
 
     public List<TokenEntry> listTokens() throws IOException {
-        return TokenEntry.parseFile(Files.readString(authorityDirectory.resolve(SecurityFiles.TOKENS)));
+        return readTokens(authorityDirectory.resolve(SecurityFiles.TOKENS));
     }
 
     /** Adds a token and returns its client properties file, which is the only place that holds the token itself. */
@@ -194,14 +201,34 @@ public final class CredentialIssuer {
         return file;
     }
 
-    /** Removes a token. Each replica closes the connections that use it once it has the new tokens file. */
-    public void revokeToken(String name) throws IOException {
-        List<TokenEntry> entries = new ArrayList<>(listTokens());
-        if (!entries.removeIf(entry -> entry.name().equals(name))) {
+    /**
+     * Removes a token from the files, and returns every token ever revoked under that name, for a {@link
+     * RevocationChecker}. It may be repeated until each replica has the new tokens file.
+     */
+    public List<TokenEntry> revokeToken(String name) throws IOException {
+        Predicate<TokenEntry> hasName = entry -> entry.name().equals(name);
+        List<TokenEntry> entries = listTokens();
+        Path revokedFile = authorityDirectory.resolve(REVOKED_TOKENS);
+        List<TokenEntry> revoked = Stream.concat(
+                        Files.exists(revokedFile) ? readTokens(revokedFile).stream() : Stream.empty(),
+                        entries.stream().filter(hasName))
+                .distinct()
+                .toList();
+        if (revoked.stream().noneMatch(hasName)) {
             throw new IllegalArgumentException("no token has name='%s'".formatted(name));
         }
-        writeTokens(entries);
+        PrivateFiles.writeFile(revokedFile, TokenEntry.formatFile(revoked));
+        writeTokens(entries.stream().filter(hasName.negate()).toList());
         Files.deleteIfExists(resolveClientProperties(name));
+        return revoked.stream().filter(hasName).toList();
+    }
+
+    private static List<TokenEntry> readTokens(Path file) throws IOException {
+        try {
+            return TokenEntry.parseFile(SettingsFiles.readText(file));
+        } catch (IllegalArgumentException invalid) {
+            throw new IllegalArgumentException(file + ": " + invalid.getMessage(), invalid);
+        }
     }
 
     private Path resolveClientProperties(String tokenName) {

@@ -5,9 +5,7 @@ import io.cinnabar.protocol.wire.Role;
 import io.netty.channel.Channel;
 
 /** Trusts every process on this machine. It refers to no TLS class, which keeps them out of the start-up time. */
-final class LoopbackSecurity implements ServerSecurity {
-    private final Authenticator authenticator = token -> Role.ADMIN;
-
+final class LoopbackSecurity implements ServerSecurity, Authenticator {
     @Override
     public boolean isTlsEnabled() {
         return false;
@@ -20,7 +18,17 @@ final class LoopbackSecurity implements ServerSecurity {
 
     @Override
     public Authenticator getAuthenticator() {
-        return authenticator;
+        return this;
+    }
+
+    @Override
+    public Role findRole(String token) {
+        return Role.ADMIN;
+    }
+
+    @Override
+    public boolean acceptsHash(String tokenHash) {
+        return true;
     }
 
     @Override
@@ -30,7 +38,7 @@ final class LoopbackSecurity implements ServerSecurity {
     public void securePeerChannel(Channel channel, boolean isDialled) {}
 
     @Override
-    public boolean isReplica(Channel channel, int replicaId) {
+    public boolean isReplica(Channel channel, int replicaId, long generation) {
         return true;
     }
 

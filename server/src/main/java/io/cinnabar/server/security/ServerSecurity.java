@@ -17,13 +17,11 @@ public sealed interface ServerSecurity extends AutoCloseable permits LoopbackSec
      *
      * @throws IOException if the files are invalid, or if there is no certificate and an address is not on loopback
      */
-    static ServerSecurity load(Path directory, ClusterConfiguration configuration, int replicaId) throws IOException {
+    static ServerSecurity load(Path directory, ClusterConfiguration configuration, int replicaId, long generation)
+            throws IOException {
         Path credential = directory.resolve(SecurityFiles.REPLICA_CREDENTIAL);
-        // The other files count too, so that losing one file cannot turn authentication off.
-        if (Files.exists(credential)
-                || Files.exists(directory.resolve(SecurityFiles.CA_CERTIFICATE))
-                || Files.exists(directory.resolve(SecurityFiles.TOKENS))) {
-            return TlsSecurity.start(directory, configuration.clusterId(), replicaId);
+        if (SecurityFiles.hasCredentials(directory)) {
+            return TlsSecurity.start(directory, new ReplicaSubject(configuration.clusterId(), replicaId, generation));
         }
         for (ReplicaAddress address : configuration.addresses()) {
             if (!isLoopback(address.host())) {
@@ -67,8 +65,8 @@ public sealed interface ServerSecurity extends AutoCloseable permits LoopbackSec
     /** Adds mutual TLS, if enabled, to a connection between replicas. Call it first. */
     void securePeerChannel(Channel channel, boolean isDialled);
 
-    /** Returns whether the other side of a peer connection has proved to be {@code replicaId}, as far as required. */
-    boolean isReplica(Channel channel, int replicaId);
+    /** Returns whether the other side of a peer connection has proved to be {@code replicaId} of {@code generation}, as far as required. */
+    boolean isReplica(Channel channel, int replicaId, long generation);
 
     @Override
     void close();

@@ -10,7 +10,6 @@ import java.security.KeyPairGenerator;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLException;
-import javax.security.auth.x500.X500Principal;
 
 /** The TLS 1.3 contexts of one certificate. Netty uses BoringSSL where it loads, and the JDK elsewhere. */
 record TlsContexts(SslContext forClients, SslContext forAcceptedPeers, SslContext forDialledPeers, long expiryMillis) {
@@ -35,12 +34,12 @@ record TlsContexts(SslContext forClients, SslContext forAcceptedPeers, SslContex
     }
 
     /** Checks first that peers would accept {@code credential} as {@code expectedSubject}. */
-    static TlsContexts create(Credential credential, X509Certificate authority, X500Principal expectedSubject)
+    static TlsContexts create(Credential credential, X509Certificate authority, ReplicaSubject expectedSubject)
             throws GeneralSecurityException, SSLException {
         X509Certificate certificate = credential.certificate();
-        if (!certificate.getSubjectX500Principal().equals(expectedSubject)) {
+        if (!expectedSubject.isProvedBy(certificate.getSubjectX500Principal())) {
             throw new CertificateException("expected subject='%s', but subject='%s'"
-                    .formatted(expectedSubject, certificate.getSubjectX500Principal()));
+                    .formatted(expectedSubject.toPrincipal(), certificate.getSubjectX500Principal()));
         }
 
         certificate.checkValidity();

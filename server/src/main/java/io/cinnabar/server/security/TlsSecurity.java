@@ -28,9 +28,8 @@ final class TlsSecurity implements ServerSecurity {
     private final ScheduledExecutorService reloader = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("security-reload").daemon().factory());
 
-    private TlsSecurity(Path directory, UUID clusterId, int replicaId) throws IOException {
-        X500Principal subject = Credential.createReplicaSubject(clusterId, replicaId);
-        this.clusterId = clusterId;
+    private TlsSecurity(Path directory, ReplicaSubject subject) throws IOException {
+        this.clusterId = subject.clusterId();
         this.contexts = new Reloadable<>(
                 List.of(
                         directory.resolve(SecurityFiles.REPLICA_CREDENTIAL),
@@ -42,8 +41,8 @@ final class TlsSecurity implements ServerSecurity {
                 texts -> Authenticator.create(TokenEntry.parseFile(texts.getFirst())));
     }
 
-    static ServerSecurity start(Path directory, UUID clusterId, int replicaId) throws IOException {
-        TlsSecurity security = new TlsSecurity(directory, clusterId, replicaId);
+    static ServerSecurity start(Path directory, ReplicaSubject subject) throws IOException {
+        TlsSecurity security = new TlsSecurity(directory, subject);
         security.reloader.scheduleWithFixedDelay(
                 security::reloadFiles, RELOAD_INTERVAL_MILLIS, RELOAD_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         security.reloader.scheduleWithFixedDelay(security::warnOfExpiry, 0, 1, TimeUnit.HOURS);
@@ -77,14 +76,15 @@ final class TlsSecurity implements ServerSecurity {
     }
 
     @Override
-    public boolean isReplica(Channel channel, int replicaId) {
+    public boolean isReplica(Channel channel, int replicaId, long generation) {
         try {
             return channel.pipeline()
-                    .get(SslHandler.class)
-                    .engine()
-                    .getSession()
-                    .getPeerPrincipal()
-                    .equals(Credential.createReplicaSubject(clusterId, replicaId));
+                                    .get(SslHandler.class)
+                                    .engine()
+                                    .getSession()
+                                    .getPeerPrincipal()
+                            instanceof X500Principal principal
+                    && new ReplicaSubject(clusterId, replicaId, generation).isProvedBy(principal);
         } catch (SSLPeerUnverifiedException noCertificate) {
             return false;
         }

@@ -2,11 +2,14 @@ package io.cinnabar.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.server.security.CredentialIssuer;
+import io.cinnabar.server.security.ServerSecurity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,6 +17,19 @@ import org.junit.jupiter.api.io.TempDir;
 class ClusterFormatterTests {
     @TempDir
     Path root;
+
+    @Test
+    void containerHostNameGetsACertificateThatLoads(@TempDir Path directory) throws IOException {
+        ClusterConfiguration cluster =
+                new ClusterConfiguration(UUID.randomUUID(), List.of(ReplicaAddress.parse("shop_cinnabar_1:7100")));
+
+        CredentialIssuer.format(directory, cluster, true);
+
+        try (ServerSecurity security =
+                ServerSecurity.load(CredentialIssuer.resolveSecurityDirectory(directory, 1), cluster, 1, 0)) {
+            assertThat(security.isTlsEnabled()).isTrue();
+        }
+    }
 
     @Test
     void otherUsersCanReadNoDataOrCredential() throws IOException {

@@ -190,7 +190,7 @@ class HttpServerTests {
 
     private HttpServer startServer(int maxConnectionCount, Duration timeout) throws IOException {
         ServerSecurity security =
-                ServerSecurity.load(directory, new ClusterConfiguration(UUID.randomUUID(), List.of(address)), 1);
+                ServerSecurity.load(directory, new ClusterConfiguration(UUID.randomUUID(), List.of(address)), 1, 0);
         HttpServer server = new HttpServer(
                 address, security, new HttpSettings(1, maxConnectionCount, BUDGET_BYTES, timeout, timeout));
         resources.add(server);

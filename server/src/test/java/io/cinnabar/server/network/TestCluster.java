@@ -54,7 +54,7 @@ final class TestCluster implements AutoCloseable {
 
     ServerSecurity loadSecurity(int replicaId) throws IOException {
         Path securityDirectory = CredentialIssuer.resolveSecurityDirectory(directory, replicaId);
-        return closeLater(ServerSecurity.load(securityDirectory, configuration, replicaId));
+        return closeLater(ServerSecurity.load(securityDirectory, configuration, replicaId, 0));
     }
 
     List<FakeHandler> startListeners() throws IOException {

@@ -10,6 +10,7 @@ import io.cinnabar.client.transport.FramedConnection;
 import io.cinnabar.client.transport.Transport;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.wire.FrameType;
+import io.cinnabar.protocol.wire.Member;
 import io.cinnabar.protocol.wire.PeerHello;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.server.security.CredentialIssuer;
@@ -28,6 +29,8 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
@@ -150,6 +153,10 @@ final class TlsTests {
                 .isFalse();
         assertThat(tryDialAsReplicaTwo(channel -> third.securePeerChannel(channel, true)))
                 .isFalse();
+        List<Member> asSuccessor = new ArrayList<>(cluster.listMembers());
+        asSuccessor.set(1, new Member(1, asSuccessor.get(1).address()));
+        assertThat(tryDialAsReplicaTwo(channel -> second.securePeerChannel(channel, true), asSuccessor))
+                .isFalse();
         assertThat(listener.connectedPeers).isEmpty();
         assertThat(listener.disconnections).isEmpty();
         assertThat(tryDialAsReplicaTwo(channel -> second.securePeerChannel(channel, true)))
@@ -162,8 +169,12 @@ final class TlsTests {
                 .endpointIdentificationAlgorithm(null);
     }
 
-    /** Returns whether replica 1 answers the hello. */
     private boolean tryDialAsReplicaTwo(Consumer<Channel> addTls) {
+        return tryDialAsReplicaTwo(addTls, cluster.listMembers());
+    }
+
+    /** Returns whether replica 1 answers the hello. */
+    private boolean tryDialAsReplicaTwo(Consumer<Channel> addTls, List<Member> members) {
         CompletableFuture<Boolean> isAccepted = new CompletableFuture<>();
         EventLoopGroup eventLoops = Transport.createEventLoops("test", 1);
         Transport.connect(
@@ -180,14 +191,7 @@ final class TlsTests {
                                 writeFrame(
                                         FrameType.PEER_HELLO,
                                         0,
-                                        new PeerHello(
-                                                        cluster.configuration.clusterId(),
-                                                        2,
-                                                        1,
-                                                        0,
-                                                        7,
-                                                        cluster.listMembers())
-                                                .encode());
+                                        new PeerHello(cluster.configuration.clusterId(), 2, 1, 0, 7, members).encode());
                             }
 
                             @Override

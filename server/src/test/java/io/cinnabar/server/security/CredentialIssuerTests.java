@@ -77,7 +77,7 @@ final class CredentialIssuerTests {
     private boolean isTlsEnabled(int directoryId, ClusterConfiguration configuration, int replicaId)
             throws IOException {
         Path securityDirectory = CredentialIssuer.resolveSecurityDirectory(directory, directoryId);
-        try (ServerSecurity security = ServerSecurity.load(securityDirectory, configuration, replicaId)) {
+        try (ServerSecurity security = ServerSecurity.load(securityDirectory, configuration, replicaId, 0)) {
             return security.isTlsEnabled();
         }
     }

@@ -213,7 +213,7 @@ class CapacityLimitTests {
                 .addresses(List.of(configuration.formatAddresses()))
                 .build();
         Query.GetDeparture query = new Query.GetDeparture(TRAIN);
-        try (ServerSecurity security = ServerSecurity.load(directory.resolve("absent"), configuration, 1);
+        try (ServerSecurity security = ServerSecurity.load(directory.resolve("absent"), configuration, 1, 0);
                 ClientListener _ = ClientListener.start(
                         configuration.clusterId(),
                         1,

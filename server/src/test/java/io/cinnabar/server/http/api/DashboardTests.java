@@ -91,7 +91,7 @@ class DashboardTests {
                 null,
                 request -> CompletableFuture.completedFuture(describeRecovery(pendingCount.get()))));
         try (HttpServer server =
-                        new HttpServer(address, ServerSecurity.load(directory, cluster, 1), HttpSettings.DEFAULT);
+                        new HttpServer(address, ServerSecurity.load(directory, cluster, 1, 0), HttpSettings.DEFAULT);
                 Browser browser = new Browser()) {
             server.listen(routes, (route, status) -> {});
             browser.openPage(URI.create(
