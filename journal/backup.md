@@ -18,4 +18,18 @@ interrupted restore would otherwise start as a valid, empty member of the new cl
 
 **A replaced replica announces its address in its handshake.** Recording addresses in the log would need a commit before
 the newcomer can be reached. It dials all its peers anyway, and does so again whenever one restarts, so nothing has to be
-stored.
+stored. That last conclusion was wrong: see [fencing](fencing.md).
+
+**Open descriptors replaced the hard links.** A replica needs no hard links, so it ran on file systems where a backup
+failed, and a backup by root left a directory in `data/` that the replica's user could neither use nor purge. Changing
+that directory's owner and falling back to a copy would have patched both. A backup now writes nothing there: it opens
+every file first. That alone was not enough, because a replica frees a deleted file by truncating it gradually, which an
+open descriptor does not prevent. The backup holds a shared lock on each file, and the replica truncates only under an
+exclusive one. A killed backup leaves nothing in the data directory.
+
+**The header says that the source had no TLS, not that it had.** A restore on loopback used to drop authentication.
+Always restoring with TLS would break every development cluster's `curl`. With the flag in this direction, older
+backups, which do not say, get TLS too, and `--no-tls` overrides that.
+
+**`--stored` names the time after which it lacks sales.** Counting them would need the log, which only its owner may
+open, because opening repairs it.

@@ -65,7 +65,7 @@ record TlsContexts(SslContext forClients, SslContext forAcceptedPeers, SslContex
                         .endpointIdentificationAlgorithm(null)
                         .build(),
                 Math.min(
-                        certificate.getNotAfter().getTime(),
-                        authority.getNotAfter().getTime()));
+                        certificate.getNotAfter().toInstant().toEpochMilli(),
+                        authority.getNotAfter().toInstant().toEpochMilli()));
     }
 }
