@@ -7,7 +7,7 @@
     <version>0.1.2</version>
   </parent>
   <artifactId>cinnabar-timetable</artifactId>
-  <description>Reads GTFS feeds, coach layouts and train compositions.</description>
+  <description>Reads GTFS feeds and train compositions, and loads them into a cluster.</description>
 
   <dependencies>
     <dependency>
@@ -23,6 +23,12 @@
       <groupId>commons-io</groupId>
       <artifactId>commons-io</artifactId>
       <version>2.20.0</version>
+    </dependency>
+    <dependency>
+      <groupId>io.cinnabar</groupId>
+      <artifactId>cinnabar-inventory</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.cinnabar.cli.support.DateConverter;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.timetable.gtfs.AssignedNames;
 import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.gtfs.Feed;
 import io.cinnabar.timetable.gtfs.GtfsImport;
@@ -57,9 +58,23 @@ public final class FeedOptions {
     Path compositionsFile;
 
     @Option(
+            names = "--train-column",
+            paramLabel = "NAME",
+            description = "The column of trips.txt or routes.txt with the train number. Default: trip_short_name.")
+    @Nullable
+    String trainColumn;
+
+    @Option(
+            names = "--train-names",
+            paramLabel = "CSV",
+            description = "The departure name of single trips, where an import reports them as ambiguous.")
+    @Nullable
+    Path trainNamesFile;
+
+    @Option(
             names = "--encoding",
             paramLabel = "NAME",
-            description = "Of --layouts and --compositions, unless they have a byte order mark.")
+            description = "Of --layouts, --compositions and --train-names, unless they have a byte order mark.")
     Charset encoding = UTF_8;
 
     @Option(names = "--feed-encoding", paramLabel = "NAME", description = "The same for the feed.")
@@ -77,7 +92,7 @@ public final class FeedOptions {
     public List<DepartureDefinition> readDepartures(Path feedPath, PrintWriter err) {
         Timetable timetable = readTimetable(feedPath, null, null);
         timetable.summary().warnings().forEach(warning -> err.println("warning: " + warning));
-        return List.copyOf(timetable.departures());
+        return timetable.listDepartures();
     }
 
     Timetable readTimetable(Path feedPath, @Nullable Duration closeBefore, @Nullable Duration retireAfter) {
@@ -85,22 +100,15 @@ public final class FeedOptions {
         try (Feed feed = Feed.open(feedPath, feedEncoding)) {
             return GtfsImport.readTimetable(
                     feed,
-                    new ImportSettings(chooseDates(feed), rollingStock, getRouteTypes(), closeBefore, retireAfter));
+                    new ImportSettings(
+                            chooseDates(feed),
+                            rollingStock,
+                            requireNonNullElse(routeTypes, ImportSettings.RAIL_ROUTE_TYPES),
+                            trainColumn,
+                            trainNamesFile == null ? AssignedNames.NONE : AssignedNames.load(trainNamesFile, encoding),
+                            closeBefore,
+                            retireAfter));
         }
-    }
-
-    Set<String> readTrains(Path feedPath, DateRange dates) {
-        try (Feed feed = Feed.open(feedPath, feedEncoding)) {
-            return GtfsImport.readTimetable(
-                            feed,
-                            new ImportSettings(
-                                    dates, RollingStock.load(null, null, UTF_8), getRouteTypes(), null, null))
-                    .trains();
-        }
-    }
-
-    private Set<Integer> getRouteTypes() {
-        return requireNonNullElse(routeTypes, ImportSettings.RAIL_ROUTE_TYPES);
     }
 
     private DateRange chooseDates(Feed feed) {

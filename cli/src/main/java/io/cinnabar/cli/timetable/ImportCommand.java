@@ -7,9 +7,13 @@ import io.cinnabar.cli.support.ExitCodes;
 import io.cinnabar.cli.support.Json;
 import io.cinnabar.cli.support.Table;
 import io.cinnabar.client.CinnabarException;
+import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.timetable.gtfs.Timetable;
 import io.cinnabar.timetable.load.Difference;
+import io.cinnabar.timetable.load.LoadOptions;
+import io.cinnabar.timetable.load.LoadOptions.Policy;
 import io.cinnabar.timetable.load.TimetableLoader;
+import io.cinnabar.timetable.match.ImportRecord;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -62,26 +66,38 @@ public final class ImportCommand extends ClientCommand {
 
     @Option(
             names = "--skip-conflicts",
-            description = "Load the other departures even if some would lose a booked seat or stop.")
+            description = "Load the other departures even if some are in conflict, ambiguous or changed manually.")
     boolean skipsConflicts;
 
-    @Option(
-            names = "--previous",
-            paramLabel = "FEED",
-            description = "The feed imported before, to find trains whose number is no longer in FEED.")
+    /** Has no effect: the cluster lists its departures. */
+    @Option(names = "--previous", hidden = true)
     @Nullable
     Path previousFeedPath;
+
+    @Option(
+            names = "--feed-name",
+            paramLabel = "NAME",
+            description = "With several feeds in one cluster: withdraw only departures that were imported under NAME.")
+    String feedName = "";
 
     @Option(names = "--close-withdrawn", description = "Close the sales of loaded departures that FEED no longer has.")
     boolean closesWithdrawn;
 
-    @Option(names = "--keep-withdrawn", description = "Leave them on sale instead.")
+    @Option(names = "--keep-withdrawn", description = "Leave them on sale, because FEED is partial.")
     boolean keepsWithdrawn;
+
+    @Option(names = "--keep-manual", description = "Keep an operator's change even where the feed has changed too.")
+    boolean keepsManual;
+
+    @Option(
+            names = "--overwrite-manual",
+            description = "Replace operators' changes with the feed, and load retired departures again.")
+    boolean overwritesManual;
 
     @Option(
             names = "--reset-omitted",
             description =
-                    "Give loaded departures the defaults of --compositions, --close-before and --retire-after if these are omitted.")
+                    "Give loaded departures the defaults of --layouts, --compositions, --close-before and --retire-after if these are omitted.")
     boolean resetsOmitted;
 
     private boolean isLoadStarted;
@@ -93,31 +109,25 @@ public final class ImportCommand extends ClientCommand {
         if (isDryRun && isDiff) {
             throw createUsageError("--dry-run and --diff exclude each other");
         }
-        if (closesWithdrawn && keepsWithdrawn) {
-            throw createUsageError("--close-withdrawn and --keep-withdrawn exclude each other");
-        }
+        LoadOptions options = new LoadOptions(
+                feedName,
+                choosePolicy(keepsWithdrawn, closesWithdrawn, "--close-withdrawn and --keep-withdrawn"),
+                choosePolicy(keepsManual, overwritesManual, "--overwrite-manual and --keep-manual"),
+                skipsConflicts);
         Timetable timetable = feedOptions.readTimetable(feedPath, closeBefore, retireAfter);
         timetable.summary().warnings().forEach(this::printWarning);
         if (isDryRun) {
             printValue(timetable.summary(), ImportCommand::printSummary);
             return ExitCode.OK;
         }
-        Set<String> formerTrains =
-                previousFeedPath == null ? Set.of() : feedOptions.readTrains(previousFeedPath, timetable.dates());
-        TimetableLoader loader = new TimetableLoader(getClient(), timetable);
-        loader.compare(formerTrains);
+        TimetableLoader loader =
+                TimetableLoader.compare(OperationSubmitter.forClient(getClient(), Duration.ZERO), timetable, options);
         if (!isDiff && !resetsOmitted) {
-            requireEarlierFlags(loader.getChangedSettings());
+            requireEarlierFlags(loader.findOmittedInputs());
         }
-        boolean needsWithdrawalChoice = loader.getWithdrawnOnSaleCount() > 0 && !closesWithdrawn && !keepsWithdrawn;
-        isLoadStarted = !isDiff
-                && !needsWithdrawalChoice
-                && (skipsConflicts || loader.getReport().conflictCount() == 0);
+        isLoadStarted = !isDiff && loader.canLoad();
         if (isLoadStarted) {
             loader.load();
-            if (closesWithdrawn) {
-                loader.closeWithdrawnDepartures();
-            }
         }
         TimetableLoader.Report report = loader.getReport();
         report.loadWarnings().forEach(this::printWarning);
@@ -127,12 +137,43 @@ public final class ImportCommand extends ClientCommand {
             printSummary(timetable.summary(), getOut());
             printReport(report, getOut());
         }
-        if (needsWithdrawalChoice) {
-            getErr().printf(
-                            "%d withdrawn departures are on sale. Import with --close-withdrawn, or with --keep-withdrawn if the feed is incomplete.%n",
-                            loader.getWithdrawnOnSaleCount());
+        long undecidedCount = loader.countUndecidedWithdrawals();
+        printAdvice(report, undecidedCount);
+        return report.countUnresolved() == 0 && undecidedCount == 0 ? ExitCode.OK : ExitCodes.REJECTED;
+    }
+
+    private Policy choosePolicy(boolean keepsCluster, boolean appliesFeed, String flags) {
+        if (keepsCluster && appliesFeed) {
+            throw createUsageError(flags + " exclude each other");
         }
-        return report.conflictCount() == 0 && !needsWithdrawalChoice ? ExitCode.OK : ExitCodes.REJECTED;
+        if (keepsCluster) {
+            return Policy.KEEP_CLUSTER;
+        }
+        return appliesFeed ? Policy.APPLY_FEED : Policy.STOP;
+    }
+
+    private void printAdvice(TimetableLoader.Report report, long undecidedCount) {
+        PrintWriter err = getErr();
+        if (report.conflictCount() > 0) {
+            err.println("A departure in conflict is left as it was. Exchange or cancel the listed bookings.");
+        }
+        if (report.ambiguousCount() > 0) {
+            err.println(
+                    "Identify the trips of each ambiguous departure in a CSV file for --train-names, with the columns trip_id and train:"
+                            + " the departure's name if it is that train, or a new name if it is another."
+                            + " If two departures are one train, exchange the bookings of one to the other.");
+        }
+        if (report.manualCount() > 0) {
+            err.println("To decide about the manual changes, import with --keep-manual or --overwrite-manual.");
+        }
+        if (report.countUnresolved() > 0 && !skipsConflicts && !isLoadStarted) {
+            err.println("--skip-conflicts loads the other departures.");
+        }
+        if (undecidedCount > 0) {
+            err.printf(
+                    "%d withdrawn departures are on sale. Import with --close-withdrawn, or with --keep-withdrawn if the feed is incomplete.%n",
+                    undecidedCount);
+        }
     }
 
     @Override
@@ -149,18 +190,13 @@ public final class ImportCommand extends ClientCommand {
     }
 
     /** A forgotten flag would sell seats that the train lacks, or reopen the sales of a train that has left. */
-    private void requireEarlierFlags(Set<TimetableLoader.Setting> changedSettings) {
-        List<String> omittedFlags = changedSettings.stream()
-                .map(setting -> switch (setting) {
-                    case COACHES -> feedOptions.compositionsFile == null ? "--compositions" : "";
-                    case SALES_CLOSE_TIME -> closeBefore == null ? "--close-before" : "";
-                    case RETIRE_TIME -> retireAfter == null ? "--retire-after" : "";
-                })
-                .filter(flag -> !flag.isEmpty())
+    private static void requireEarlierFlags(Set<ImportRecord.Input> omittedInputs) {
+        List<String> omittedFlags = omittedInputs.stream()
+                .map(input -> "--" + input.name().toLowerCase(Locale.ROOT).replace('_', '-'))
                 .toList();
         if (!omittedFlags.isEmpty()) {
             throw new IllegalArgumentException(
-                    "nothing was loaded, because omitting %s would change loaded departures; pass the earlier values, or --reset-omitted"
+                    "nothing was loaded, because omitting %s would differ from the import of the loaded departures; pass the earlier values, or --reset-omitted"
                             .formatted(String.join(", ", omittedFlags)));
         }
     }
@@ -186,36 +222,40 @@ public final class ImportCommand extends ClientCommand {
     private void printReport(TimetableLoader.Report report, PrintWriter out) {
         int unbookedCount = 0;
         for (Difference difference : report.differences()) {
-            boolean needsAttention = difference.kind() == Difference.Kind.CONFLICT || difference.bookingCount() > 0;
+            boolean needsAttention = switch (difference.kind()) {
+                case CONFLICT, AMBIGUOUS, MANUAL -> true;
+                case CHANGED, WITHDRAWN -> difference.bookingCount() > 0;
+                case KEPT -> false;
+            };
             if (isDiff || needsAttention || ++unbookedCount <= MAX_PRINTED_CHANGED_DEPARTURES) {
                 printDifference(difference, out);
             }
         }
         if (unbookedCount > MAX_PRINTED_CHANGED_DEPARTURES) {
             out.printf(
-                    "... and %d more departures without bookings; --diff and --json list all%n",
+                    "... and %d more departures that are kept or have no bookings; --diff and --json list all%n",
                     unbookedCount - MAX_PRINTED_CHANGED_DEPARTURES);
         }
         out.printf(
                 Locale.ROOT,
-                "%s: %,d new, %,d changed, %,d unchanged, %,d in conflict, %,d withdrawn%s%n",
+                "%s: %,d new, %,d changed, %,d unchanged, %,d in conflict, %,d withdrawn%s%s%s%s%n",
                 isLoadStarted ? "Loaded" : "Nothing was loaded",
                 report.createdCount(),
                 report.changedCount(),
                 report.unchangedCount(),
                 report.conflictCount(),
                 report.withdrawnCount(),
-                report.expiredCount() == 0
-                        ? ""
-                        : String.format(Locale.ROOT, ", %,d past their retire time", report.expiredCount()));
-        if (report.conflictCount() > 0) {
-            out.println(
-                    "A departure in conflict is left as it was. Exchange or cancel the listed bookings and import again"
-                            + (skipsConflicts || isLoadStarted ? "." : ", or load the others with --skip-conflicts."));
-        }
+                formatOptionalCount(report.ambiguousCount(), "ambiguous"),
+                formatOptionalCount(report.manualCount(), "changed manually"),
+                formatOptionalCount(report.keptCount(), "kept"),
+                formatOptionalCount(report.expiredCount(), "past their retire time"));
         if (report.withdrawnCount() > 0 && isLoadStarted && closesWithdrawn) {
             out.println("The sales of the withdrawn departures are closed. Their bookings stay.");
         }
+    }
+
+    private static String formatOptionalCount(int count, String label) {
+        return count == 0 ? "" : String.format(Locale.ROOT, ", %,d %s", count, label);
     }
 
     private void printDifference(Difference difference, PrintWriter out) {

@@ -8,15 +8,14 @@ import java.io.InputStreamReader;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
-import java.util.HashMap;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -27,14 +26,13 @@ import org.apache.commons.io.input.BOMInputStream;
 /**
  * Streams the rows of a CSV file as programs and spreadsheets write it: separated by commas, semicolons, tabs or bars,
  * with or without a byte order mark, titles above the header, and empty rows. Columns are selected by name, ignoring
- * case, and with spaces and hyphens read as underscores.
+ * case, spaces, hyphens and underscores.
  */
 public final class CsvFile {
     public static final int MAX_ROW_CHARACTERS = 64 * 1024;
 
     private static final int MAX_LINES_ABOVE_HEADER = 20;
     private static final String DELIMITERS = ",;\t|";
-    private static final Pattern WORD_SEPARATORS = Pattern.compile("[\\h-]+");
 
     private final String fileName;
     private final List<String> requiredColumns;
@@ -67,6 +65,16 @@ public final class CsvFile {
         }
     }
 
+    /** Opens an operator's file for {@link #read}. */
+    public static InputStream open(Path file) {
+        try {
+            return Files.newInputStream(file);
+        } catch (IOException e) {
+            throw new InputException(
+                    "%s cannot be opened: %s".formatted(file, e.getClass().getSimpleName()));
+        }
+    }
+
     private void readRows(BufferedReader reader, Consumer<CsvRow> consumer) throws IOException {
         Header header = readHeader(reader);
         RowLimitedReader limitedReader = new RowLimitedReader(reader);
@@ -87,7 +95,7 @@ public final class CsvFile {
                 limitedReader.startRow();
                 CSVRecord record = records.next();
                 if (isDataRow(record, header, location)) {
-                    consumer.accept(new CsvRow(location, header.columnIndexes(), record));
+                    consumer.accept(new CsvRow(location, header.columns(), record));
                 }
             }
         }
@@ -110,13 +118,14 @@ public final class CsvFile {
             }
             String line = lines.group(1);
             for (char delimiter : line.isBlank() ? new char[0] : DELIMITERS.toCharArray()) {
-                List<String> columns = splitHeader(line, delimiter);
+                Columns columns = splitHeader(line, delimiter);
                 List<String> missing = requiredColumns.stream()
-                        .filter(column -> !columns.contains(column))
+                        .filter(column -> columns.findIndex(column) < 0)
                         .toList();
                 if (missing.isEmpty()) {
                     IOUtils.skipFully(reader, lines.end());
-                    return new Header(lineNumber, delimiter, columns, indexColumns(columns, location));
+                    columns.requireDistinct(location);
+                    return new Header(lineNumber, delimiter, columns);
                 }
                 if (missing.size() < fewestMissingCount) {
                     fewestMissingCount = missing.size();
@@ -127,25 +136,9 @@ public final class CsvFile {
         throw closestError;
     }
 
-    private static List<String> splitHeader(String line, char delimiter) {
+    private static Columns splitHeader(String line, char delimiter) {
         // No column name contains a quote or a delimiter, so a title with an unbalanced quote needs no special case.
-        return Stream.of(line.replace("\"", "").split(Pattern.quote(String.valueOf(delimiter))))
-                .map(CsvFile::normalizeColumn)
-                .toList();
-    }
-
-    private static String normalizeColumn(String text) {
-        return WORD_SEPARATORS.matcher(CsvRow.stripSpaces(text)).replaceAll("_").toLowerCase(Locale.ROOT);
-    }
-
-    private static Map<String, Integer> indexColumns(List<String> columns, Location location) {
-        Map<String, Integer> indexes = new HashMap<>();
-        for (int index = 0; index < columns.size(); index++) {
-            if (!columns.get(index).isEmpty() && indexes.put(columns.get(index), index) != null) {
-                throw location.createError("column", columns.get(index), "appears twice");
-            }
-        }
-        return indexes;
+        return new Columns(List.of(line.replace("\"", "").split(Pattern.quote(String.valueOf(delimiter)))));
     }
 
     /** Returns false for an empty row, and for a repeated header such as concatenated files have. */
@@ -154,7 +147,7 @@ public final class CsvFile {
         while (valueCount > 0 && CsvRow.stripSpaces(record.get(valueCount - 1)).isEmpty()) {
             valueCount--;
         }
-        List<String> columns = header.columns();
+        List<String> columns = header.columns().getNames();
         if (valueCount > columns.size()) {
             throw location.createError(
                     "value",
@@ -162,14 +155,8 @@ public final class CsvFile {
                     "is beyond the header's %d columns; put a value that contains '%c' in quotes"
                             .formatted(columns.size(), header.delimiter()));
         }
-        boolean isHeader = valueCount == columns.size()
-                && record.get(valueCount - 1).length() == columns.getLast().length()
-                && record.stream()
-                        .limit(valueCount)
-                        .map(CsvFile::normalizeColumn)
-                        .toList()
-                        .equals(columns);
-        return valueCount > 0 && !isHeader;
+        return valueCount > 0
+                && !header.columns().isRepeatedBy(Arrays.asList(record.values()).subList(0, valueCount));
     }
 
     private static CSVFormat createFormat(char delimiter) {
@@ -181,7 +168,7 @@ public final class CsvFile {
                 .get();
     }
 
-    private record Header(int lineNumber, char delimiter, List<String> columns, Map<String, Integer> columnIndexes) {}
+    private record Header(int lineNumber, char delimiter, Columns columns) {}
 
     /** Fails before the parser can buffer an unbounded row. */
     private static final class RowLimitedReader extends FilterReader {

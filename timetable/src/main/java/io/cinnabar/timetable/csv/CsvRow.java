@@ -4,10 +4,12 @@ import java.math.BigDecimal;
 import java.text.Normalizer;
 import java.time.DateTimeException;
 import java.time.LocalDate;
-import java.util.Map;
+import java.util.BitSet;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
 
 /** One row of a {@link CsvFile}. Values are stripped of surrounding spaces; an absent column reads as empty. */
 public final class CsvRow {
@@ -19,13 +21,15 @@ public final class CsvRow {
     private static final Pattern DATE =
             Pattern.compile("([0-9]{4})(?:([0-9]{2})([0-9]{2})(?:\\.0)?|[-/.]([0-9]{1,2})[-/.]([0-9]{1,2}))");
 
+    private static final Pattern REMARK_COLUMN = Pattern.compile("|#.*|(?:note|comment|remark|description)s?");
+
     private final Location location;
-    private final Map<String, Integer> columnIndexes;
+    private final Columns columns;
     private final CSVRecord record;
 
-    CsvRow(Location location, Map<String, Integer> columnIndexes, CSVRecord record) {
+    CsvRow(Location location, Columns columns, CSVRecord record) {
         this.location = location;
-        this.columnIndexes = columnIndexes;
+        this.columns = columns;
         this.record = record;
     }
 
@@ -35,8 +39,8 @@ public final class CsvRow {
 
     /** Returns the value in composed form, so that a name typed on macOS equals the same name typed elsewhere. */
     public String getText(String column) {
-        Integer index = columnIndexes.get(column);
-        if (index == null || index >= record.size()) {
+        int index = columns.findIndex(column);
+        if (index < 0 || index >= record.size()) {
             return "";
         }
         String value = stripSpaces(record.get(index));
@@ -48,6 +52,27 @@ public final class CsvRow {
                             + " such as windows-1252, with --encoding or --feed-encoding");
         }
         return Normalizer.normalize(value, Normalizer.Form.NFC);
+    }
+
+    public boolean hasColumn(String column) {
+        return columns.findIndex(column) >= 0;
+    }
+
+    /** Throws for a value in any other column than these and remarks, because it may qualify the row. */
+    public void requireKnownColumns(List<String> knownColumns) {
+        BitSet knownIndexes = new BitSet();
+        knownColumns.stream().filter(this::hasColumn).forEach(column -> knownIndexes.set(columns.findIndex(column)));
+        for (int index = 0; index < Math.min(columns.getNames().size(), record.size()); index++) {
+            String name = columns.getNames().get(index);
+            if (!knownIndexes.get(index)
+                    && !stripSpaces(record.get(index)).isEmpty()
+                    && !REMARK_COLUMN.matcher(Columns.toKey(name)).matches()) {
+                throw location.createError(
+                        "column",
+                        name,
+                        "is not one of %s; rename it, or start its name with # to ignore it".formatted(knownColumns));
+            }
+        }
     }
 
     public String requireText(String column) {
@@ -70,6 +95,11 @@ public final class CsvRow {
     /** Returns 0 for an empty value, as GTFS does for its enumerations. */
     public int getEnumeration(String column, int max) {
         return getText(column).isEmpty() ? 0 : requireInteger(column, 0, max);
+    }
+
+    /** Returns null for an empty value. */
+    public @Nullable LocalDate getDate(String column) {
+        return getText(column).isEmpty() ? null : requireDate(column);
     }
 
     /** Accepts only dates that start with the year, because the order of day and month is otherwise ambiguous. */

@@ -3,31 +3,26 @@ package io.cinnabar.timetable.gtfs;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
-import io.cinnabar.protocol.inventory.Stop;
 import io.cinnabar.timetable.csv.InputException;
+import io.cinnabar.timetable.itinerary.Itinerary;
 import java.time.DateTimeException;
-import java.time.Duration;
-import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
-import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Reads and validates a whole feed. It needs no cluster, and throws {@link InputException} for an unusable feed. */
 public final class GtfsImport {
     private final ImportSettings settings;
     private final Warnings warnings = new Warnings();
-    private final List<ScheduledRun> scheduledRuns = new ArrayList<>();
-
-    /** {@code origin} is the instant from which the times of the service date count. */
-    private record ScheduledRun(DepartureId id, Instant origin, Run run) {}
 
     private GtfsImport(ImportSettings settings) {
         this.settings = settings;
@@ -39,7 +34,7 @@ public final class GtfsImport {
 
     /** Returns up to {@code dayCount} dates from {@code today} if the feed is valid then, otherwise from its start. */
     public static DateRange suggestDates(Feed feed, LocalDate today, int dayCount) {
-        ServiceCalendar.Validity validity = ServiceCalendar.readValidity(feed);
+        DateRange validity = ServiceCalendar.readValidity(feed);
         LocalDate first = today.isBefore(validity.first()) || today.isAfter(validity.last()) ? validity.first() : today;
         return new DateRange(first, Collections.min(List.of(first.plusDays(dayCount - 1L), validity.last())));
     }
@@ -54,9 +49,12 @@ public final class GtfsImport {
         }
         ServiceCalendar.checkValidity(feed, settings.dates(), warnings);
         TripReader tripReader = new TripReader(feed, warnings);
-        scheduleRuns(tripReader.readRuns(settings), zone);
-        if (scheduledRuns.isEmpty()) {
-            ServiceCalendar.Validity validity = ServiceCalendar.readValidity(feed);
+        List<Train> trains = listTrains(tripReader.readRuns(settings), zone);
+        List<Train> importedTrains = trains.stream()
+                .filter(train -> settings.dates().contains(train.getDate()))
+                .toList();
+        DateRange validity = ServiceCalendar.readValidity(feed);
+        if (importedTrains.isEmpty()) {
             throw new InputException(
                     "the feed has no departure from=%s to=%s; it is valid from %s to %s, and has %d train numbers of the imported route types%s"
                             .formatted(
@@ -69,25 +67,12 @@ public final class GtfsImport {
                                             .map(message -> "\nwarning: " + message)
                                             .collect(Collectors.joining())));
         }
-        Set<String> trains = new HashSet<>(tripReader.getTrainNumbers());
-        scheduledRuns.forEach(scheduled -> trains.add(scheduled.id().getTrain()));
-        // Definitions are built on demand, so a train without coaches must fail here, before anything is sent.
-        scheduledRuns.forEach(this::getCoaches);
+        Set<String> names = new HashSet<>(tripReader.getTrainNumbers());
+        trains.forEach(train -> names.add(train.getName()));
         settings.rollingStock()
                 .reportUnusedCompositions(
-                        trains, (location, train) -> warnings.add(location, "train", train, "is not in the feed"));
-        List<DepartureDefinition> departures = new AbstractList<>() {
-            @Override
-            public DepartureDefinition get(int index) {
-                return createDefinition(scheduledRuns.get(index));
-            }
-
-            @Override
-            public int size() {
-                return scheduledRuns.size();
-            }
-        };
-        return new Timetable(settings.dates(), departures, trains, summarize(zone));
+                        names, (location, train) -> warnings.add(location, "train", train, "is not in the feed"));
+        return new Timetable(settings, trains, validity, summarize(importedTrains, zone));
     }
 
     private static ZoneId readTimeZone(Feed feed) {
@@ -111,9 +96,11 @@ public final class GtfsImport {
         return zones.getFirst();
     }
 
-    private void scheduleRuns(List<Run> runs, ZoneId zone) {
-        long departureCount =
-                runs.stream().mapToLong(run -> run.days().cardinality()).sum();
+    private List<Train> listTrains(List<Run> runs, ZoneId zone) {
+        DateRange dates = settings.dates().addMargin();
+        long departureCount = runs.stream()
+                .mapToLong(run -> run.days().get(1, dates.indexOf(dates.last())).cardinality())
+                .sum();
         if (departureCount > Timetable.MAX_DEPARTURE_COUNT) {
             throw new InputException("the feed has %d departures from=%s to=%s; the limit of one import is %d"
                     .formatted(
@@ -122,45 +109,53 @@ public final class GtfsImport {
                             settings.dates().last(),
                             Timetable.MAX_DEPARTURE_COUNT));
         }
-        for (LocalDate date : settings.dates().listDates()) {
-            int dayIndex = settings.dates().indexOf(date);
+        List<Train> trips = new ArrayList<>();
+        for (LocalDate date : dates.listDates()) {
+            int dayIndex = dates.indexOf(date);
             // This is not midnight on the days on which daylight saving time starts or ends.
-            Instant origin =
-                    date.atTime(LocalTime.NOON).atZone(zone).toInstant().minus(Duration.ofHours(12));
-            TrainNames.assignNames(
-                            runs.stream()
-                                    .filter(run -> run.days().get(dayIndex))
-                                    .toList(),
+            long origin =
+                    date.atTime(LocalTime.NOON).atZone(zone).minusHours(12).toEpochSecond();
+            for (Run run : runs) {
+                if (run.days().get(dayIndex)) {
+                    trips.add(new Train(
+                            run,
                             date,
-                            warnings)
-                    .forEach((train, run) ->
-                            scheduledRuns.add(new ScheduledRun(new DepartureId(train, date), origin, run)));
+                            new Itinerary(origin + run.shiftSeconds(), run.calls()),
+                            settings.assignedNames().findName(run.tripId(), date)));
+                }
+            }
         }
+        List<Train> trains = OverlappingTrips.merge(trips, settings.dates(), warnings);
+        trains.sort(Comparator.comparing(Train::getDate));
+        trains.stream()
+                .collect(Collectors.groupingBy(Train::getDate, TreeMap::new, Collectors.toList()))
+                .forEach((date, trainsOfDate) -> TrainNames.assignNames(
+                        trainsOfDate, settings.dates().contains(date) ? warnings : new Warnings()));
+        return trains;
     }
 
     /** Builds every definition once, so that none can fail its constructor after the load has begun. */
-    private Timetable.Summary summarize(ZoneId zone) {
+    private Timetable.Summary summarize(List<Train> trains, ZoneId zone) {
         IntSummaryStatistics stopCounts = new IntSummaryStatistics();
         Set<String> tripIds = new HashSet<>();
         long seatCount = 0;
-        for (ScheduledRun scheduled : scheduledRuns) {
+        for (Train train : trains) {
             DepartureDefinition definition;
             try {
-                definition = createDefinition(scheduled);
+                definition = settings.createDefinition(train, new DepartureId(train.getName(), train.getDate()));
             } catch (IllegalArgumentException e) {
-                throw scheduled
-                        .run()
+                throw train.getRun()
                         .location()
-                        .createError("trip_id", scheduled.run().tripId(), "is invalid: " + e.getMessage());
+                        .createError("trip_id", train.getTripId(), "is invalid: " + e.getMessage());
             }
-            tripIds.add(scheduled.run().tripId());
+            tripIds.add(train.getTripId());
             stopCounts.accept(definition.stops().size());
             for (Coach coach : definition.coaches()) {
                 seatCount += coach.seatLabels().size();
             }
         }
         return new Timetable.Summary(
-                scheduledRuns.size(),
+                trains.size(),
                 tripIds.size(),
                 stopCounts.getSum(),
                 stopCounts.getMin(),
@@ -170,48 +165,5 @@ public final class GtfsImport {
                 settings.dates().last(),
                 zone.getId(),
                 warnings.listMessages());
-    }
-
-    private List<Coach> getCoaches(ScheduledRun scheduled) {
-        return settings.rollingStock()
-                .getCoaches(scheduled.id().getTrain(), scheduled.run().number());
-    }
-
-    private DepartureDefinition createDefinition(ScheduledRun scheduled) {
-        Run run = scheduled.run();
-        Instant origin = scheduled.origin().plusSeconds(run.shiftSeconds());
-        List<Stop> stops = new ArrayList<>(run.calls().size());
-        for (Call call : run.calls()) {
-            stops.add(new Stop(
-                    call.station().code(),
-                    call.station().name(),
-                    call.hasTime() ? origin.plusSeconds(call.arrivalSeconds()) : null,
-                    call.hasTime() ? origin.plusSeconds(call.departureSeconds()) : null,
-                    call.pickupAllowed(),
-                    call.dropOffAllowed()));
-        }
-        Duration closeBefore = settings.closeBefore();
-        Duration retireAfter = settings.retireAfter();
-        return new DepartureDefinition(
-                scheduled.id(),
-                stops,
-                getCoaches(scheduled),
-                closeBefore == null
-                        ? null
-                        : origin.plusSeconds(findLastPickupSeconds(run.calls())).minus(closeBefore),
-                retireAfter == null
-                        ? null
-                        : origin.plusSeconds(run.calls().getLast().arrivalSeconds())
-                                .plus(retireAfter));
-    }
-
-    /** Returns the departure time of the last stop with pickup and a time; the terminus has no pickup. */
-    private static int findLastPickupSeconds(List<Call> calls) {
-        int index = calls.size() - 2;
-        while (index > 0
-                && !(calls.get(index).pickupAllowed() && calls.get(index).hasTime())) {
-            index--;
-        }
-        return calls.get(index).departureSeconds();
     }
 }

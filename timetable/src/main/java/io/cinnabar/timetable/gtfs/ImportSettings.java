@@ -1,7 +1,13 @@
 package io.cinnabar.timetable.gtfs;
 
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.timetable.itinerary.Call;
+import io.cinnabar.timetable.itinerary.Itinerary;
 import io.cinnabar.timetable.rollingstock.RollingStock;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -11,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Which trips of a feed become departures, and how.
  *
  * @param routeTypes the values of {@code route_type} to import
+ * @param trainColumn the column of {@code trips.txt} or {@code routes.txt} with the train number; null for {@code
+ *     trip_short_name}, which may be absent
  * @param closeBefore sales close this long before the train leaves its last stop with pickup; null for never
  * @param retireAfter a departure is removed this long after its last arrival; null for never
  */
@@ -18,6 +26,8 @@ public record ImportSettings(
         DateRange dates,
         RollingStock rollingStock,
         Set<Integer> routeTypes,
+        @Nullable String trainColumn,
+        AssignedNames assignedNames,
         @Nullable Duration closeBefore,
         @Nullable Duration retireAfter) {
 
@@ -26,4 +36,50 @@ public record ImportSettings(
                     IntStream.of(2), IntStream.rangeClosed(100, 117))
             .boxed()
             .collect(Collectors.toUnmodifiableSet());
+
+    private static final int MAX_DAY_COUNT = 1100;
+
+    public ImportSettings {
+        long dayCount = ChronoUnit.DAYS.between(dates.first(), dates.last()) + 1;
+        if (dayCount < 1
+                || dayCount > MAX_DAY_COUNT
+                || dates.first().getYear() < 1971
+                || dates.last().getYear() > 9998) {
+            throw new IllegalArgumentException("from=%s and to=%s must span 1 to %d days in the years 1971 to 9998"
+                    .formatted(dates.first(), dates.last(), MAX_DAY_COUNT));
+        }
+    }
+
+    /** Returns the definition of {@code train} as the departure {@code id}, whose name an earlier edition may have set. */
+    public DepartureDefinition createDefinition(Train train, DepartureId id) {
+        // A suffix identifies a departure, so the one in the cluster precedes the one that this edition would give.
+        List<String> names = id.getTrain().startsWith(train.getBaseName() + "-")
+                ? List.of(id.getTrain(), train.getName(), train.getBaseName())
+                : List.of(train.getName(), train.getBaseName(), id.getTrain());
+        Itinerary itinerary = train.getItinerary();
+        return new DepartureDefinition(
+                id,
+                itinerary.toStops(),
+                rollingStock.getCoaches(names, train.getDate()),
+                closeBefore == null
+                        ? null
+                        : itinerary
+                                .toInstant(findLastPickupSeconds(itinerary.calls()))
+                                .minus(closeBefore),
+                retireAfter == null
+                        ? null
+                        : itinerary
+                                .toInstant(itinerary.calls().getLast().arrivalSeconds())
+                                .plus(retireAfter));
+    }
+
+    /** Returns the departure time of the last stop with pickup and a time; the terminus has no pickup. */
+    private static int findLastPickupSeconds(List<Call> calls) {
+        int index = calls.size() - 2;
+        while (index > 0
+                && !(calls.get(index).pickupAllowed() && calls.get(index).hasTime())) {
+            index--;
+        }
+        return calls.get(index).departureSeconds();
+    }
 }

@@ -1,29 +1,25 @@
 package io.cinnabar.timetable.gtfs;
 
 import io.cinnabar.timetable.csv.Location;
+import io.cinnabar.timetable.itinerary.Call;
 import java.util.BitSet;
 import java.util.List;
 
 /**
- * A trip, or one repetition of a trip in {@code frequencies.txt}, that runs on at least one imported date.
+ * A trip, or one repetition of a trip in {@code frequencies.txt}, that runs on at least one date that is read.
  *
- * @param number the {@code trip_short_name}, or the {@code trip_id} if that is empty
- * @param days the indexes of its dates in the imported range
+ * @param number the train number, or empty if the feed gives none
+ * @param numberKey equal for all spellings of {@code number}
+ * @param days the indexes of its dates in the range that is read
  * @param shiftSeconds added to every time in {@code calls}, which repetitions share
  */
 record Run(
         Location location,
         String tripId,
+        String routeId,
         String number,
+        String numberKey,
         BitSet days,
         List<Call> calls,
         int shiftSeconds,
-        boolean isRepetition) {
-    int getStartSeconds() {
-        return calls.getFirst().departureSeconds() + shiftSeconds;
-    }
-
-    List<Call> shiftCalls() {
-        return calls.stream().map(call -> call.shiftTimes(shiftSeconds)).toList();
-    }
-}
+        boolean isRepetition) {}

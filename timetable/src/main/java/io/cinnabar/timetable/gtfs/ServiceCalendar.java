@@ -34,9 +34,6 @@ final class ServiceCalendar {
     private static final int EXCEPTION_ADDED = 1;
     private static final int EXCEPTION_REMOVED = 2;
 
-    /** The first and last date of a feed, which may be further apart than a {@link DateRange}. */
-    record Validity(LocalDate first, LocalDate last) {}
-
     private ServiceCalendar() {}
 
     /** Returns, by service id, the indexes in {@code dates} on which the service runs. */
@@ -91,7 +88,7 @@ final class ServiceCalendar {
     }
 
     /** Returns the dates of {@code feed_info.txt}, and for those that it omits the extremes of the calendar. */
-    static Validity readValidity(Feed feed) {
+    static DateRange readValidity(Feed feed) {
         NavigableSet<LocalDate> dates = new TreeSet<>();
         feed.readOptionalFile(CALENDAR_FILE, CALENDAR_COLUMNS, row -> {
             dates.add(row.requireDate("start_date"));
@@ -104,7 +101,7 @@ final class ServiceCalendar {
         LocalDate[] ends = {dates.first(), dates.last()};
         readDeclaredDates(
                 feed, (row, column) -> ends[column.equals("feed_start_date") ? 0 : 1] = row.requireDate(column));
-        return new Validity(ends[0], ends[1]);
+        return new DateRange(ends[0], ends[1]);
     }
 
     static void checkValidity(Feed feed, DateRange dates, Warnings warnings) {

@@ -1,6 +1,7 @@
 package io.cinnabar.timetable.gtfs;
 
 import io.cinnabar.timetable.csv.CsvRow;
+import io.cinnabar.timetable.itinerary.Station;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,9 +10,6 @@ import java.util.Map;
 final class Stations {
     /** A boarding area is in a platform, which is in a station. */
     private static final int MAX_PARENT_DEPTH = 2;
-
-    /** {@code code} is the {@code stop_code} if no other station has it as its code or id, else the {@code stop_id}. */
-    record Station(String code, String name) {}
 
     private record Row(String id, String code, String name, String parentId) {}
 
@@ -41,7 +39,10 @@ final class Stations {
         }
     }
 
-    /** Returns the station of the row's {@code stop_id}. */
+    /**
+     * Returns the station of the row's {@code stop_id}. Its code is the {@code stop_code} if no other station has that as
+     * its code or id, else the {@code stop_id}.
+     */
     Station getStation(CsvRow stopTime) {
         return stationsByStopId.computeIfAbsent(stopTime.requireText("stop_id"), stopId -> {
             Row stop = rows.get(stopId);

@@ -1,17 +1,17 @@
 package io.cinnabar.timetable.gtfs;
 
 import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureId;
 import java.time.LocalDate;
 import java.util.List;
-import java.util.Set;
 
 /**
- * The validated departures of a feed in a range of dates.
+ * The validated trains of a feed.
  *
- * @param departures in order of date; each element is built when it is read, so the list takes little memory
- * @param trains every train number that the feed has, on any date, and every number that got a suffix
+ * @param trains in order of date, on the imported dates {@linkplain DateRange#addMargin and their margin}
+ * @param validity the dates of which the feed claims to know every train
  */
-public record Timetable(DateRange dates, List<DepartureDefinition> departures, Set<String> trains, Summary summary) {
+public record Timetable(ImportSettings settings, List<Train> trains, DateRange validity, Summary summary) {
     public static final int MAX_DEPARTURE_COUNT = 1_000_000;
 
     /** {@code stopCount} and {@code seatCount} are summed over departures; {@code tripCount} counts distinct trips. */
@@ -26,4 +26,12 @@ public record Timetable(DateRange dates, List<DepartureDefinition> departures, S
             LocalDate to,
             String timeZone,
             List<String> warnings) {}
+
+    /** Returns the departures that an import into an empty cluster creates. */
+    public List<DepartureDefinition> listDepartures() {
+        return trains.stream()
+                .filter(train -> settings.dates().contains(train.getDate()))
+                .map(train -> settings.createDefinition(train, new DepartureId(train.getName(), train.getDate())))
+                .toList();
+    }
 }

@@ -1,97 +1,101 @@
 package io.cinnabar.timetable.gtfs;
 
-import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
-/**
- * Gives each run of one service date a train number of its own. The result depends only on that date's runs, so imports
- * of different date ranges agree.
- */
+/** Names the trains of one service date. A name applies only to a train that the cluster does not have yet. */
 final class TrainNames {
-    /** In order of how well they survive a new edition of the feed. */
-    private static final List<Function<Run, String>> SUFFIXES = List.of(
-            run -> run.calls().getFirst().station().code(),
-            run -> run.calls().getLast().station().code(),
+    private static final List<Function<Train, String>> SUFFIXES = List.of(
+            train -> train.getItinerary().calls().getFirst().station().code(),
+            train -> train.getItinerary().calls().getLast().station().code(),
             TrainNames::formatStartTime,
-            run -> run.calls().getFirst().station().code() + "-" + formatStartTime(run),
-            run -> run.tripId() + "-" + formatStartTime(run));
+            train -> train.getItinerary().calls().getFirst().station().code() + "-" + formatStartTime(train),
+            train -> train.getTripId() + "-" + formatStartTime(train));
+
+    private static final int START_TIME_SUFFIX_INDEX = 2;
 
     private TrainNames() {}
 
-    static Map<String, Run> assignNames(List<Run> runs, LocalDate date, Warnings warnings) {
-        Map<String, List<Run>> groups = new LinkedHashMap<>();
-        for (Run run : runs) {
-            groups.computeIfAbsent(run.number(), _ -> new ArrayList<>(1)).add(run);
+    static void assignNames(List<Train> trains, Warnings warnings) {
+        Map<String, List<Train>> groups = new LinkedHashMap<>();
+        Map<String, Train> trainsByName = new HashMap<>();
+        for (Train train : trains) {
+            String assignedName = train.getAssignedName();
+            if (assignedName == null) {
+                groups.computeIfAbsent(train.getBaseName(), _ -> new ArrayList<>(1))
+                        .add(train);
+                continue;
+            }
+            train.setName(
+                    train.getRun().isRepetition() ? addSuffix(assignedName, formatStartTime(train)) : assignedName);
+            Train other = trainsByName.put(train.getName(), train);
+            if (other != null) {
+                throw train.getRun()
+                        .location()
+                        .createError("--train-names gives train=%s on %s to both %s and %s"
+                                .formatted(train.getName(), train.getDate(), other, train));
+            }
         }
-        Map<String, Run> named = new LinkedHashMap<>();
-        for (List<Run> group : groups.values()) {
-            List<Run> distinct = group.size() == 1 ? group : removeDuplicates(group, warnings);
-            Function<Run, String> namer = chooseNamer(distinct, warnings);
-            for (Run run : distinct) {
-                String name = namer.apply(run);
-                Run other = named.put(name, run);
-                if (other != null) {
-                    throw run.location()
-                            .createError(
-                                    "trip_id",
-                                    run.tripId(),
-                                    "gets train=%s on %s, as does the trip in line %d; change one trip_short_name"
-                                            .formatted(
-                                                    name, date, other.location().lineNumber()));
+        for (List<Train> group : groups.values()) {
+            Function<Train, String> namer = chooseNamer(group, warnings);
+            for (Train train : group) {
+                train.setName(namer.apply(train));
+                if (trainsByName.containsKey(train.getName())) {
+                    train.setName(train.findFreeName(name -> !trainsByName.containsKey(name)));
                 }
+                trainsByName.put(train.getName(), train);
             }
         }
-        return named;
     }
 
-    /** Two trips with the same number, stops and times are one train, whose seats must not be sold twice. */
-    private static List<Run> removeDuplicates(List<Run> group, Warnings warnings) {
-        Map<List<Call>, Run> distinct = new LinkedHashMap<>();
-        for (Run run : group) {
-            if (distinct.putIfAbsent(run.shiftCalls(), run) != null) {
-                warnings.add(
-                        run.location(),
-                        "trip_id",
-                        run.tripId(),
-                        "repeats another trip's number, stops and times on one date, so they are one departure");
-            }
+    /** Returns the first name with a suffix that {@code isFree} accepts. */
+    static String findFreeName(Train train, Predicate<String> isFree) {
+        String timedName = addSuffix(train.getBaseName(), formatStartTime(train));
+        String name = timedName;
+        for (int count = 2; !isFree.test(name); count++) {
+            name = addSuffix(timedName, Integer.toString(count));
         }
-        return List.copyOf(distinct.values());
+        return name;
     }
 
-    private static Function<Run, String> chooseNamer(List<Run> group, Warnings warnings) {
-        boolean hasRepetition = group.stream().anyMatch(Run::isRepetition);
+    private static Function<Train, String> chooseNamer(List<Train> group, Warnings warnings) {
+        boolean hasRepetition = group.stream().anyMatch(train -> train.getRun().isRepetition());
         if (!hasRepetition) {
             if (group.size() == 1) {
-                return Run::number;
+                return Train::getBaseName;
             }
             warnings.add(
-                    group.get(1).location(),
-                    "trip_short_name",
-                    group.get(1).number(),
+                    group.get(1).getRun().location(),
+                    "train",
+                    group.get(1).getBaseName(),
                     "is used twice on one date, so each of those trains gets a suffix");
         }
-        // The name of a repetition always has its start time.
-        Function<Run, String> suffix = SUFFIXES.stream()
-                .skip(hasRepetition ? 2 : 0)
+        Function<Train, String> suffix = SUFFIXES.stream()
+                .skip(hasRepetition ? START_TIME_SUFFIX_INDEX : 0)
                 .filter(candidate -> group.stream().map(candidate).distinct().count() == group.size())
                 .findFirst()
                 .orElse(SUFFIXES.getLast());
-        return run -> Labels.toLabel(run.number() + "-" + suffix.apply(run));
+        return train -> addSuffix(train.getBaseName(), suffix.apply(train));
     }
 
-    private static String formatStartTime(Run run) {
-        int seconds = run.getStartSeconds();
-        return toTwoDigits(seconds / 3600)
-                + toTwoDigits(seconds / 60 % 60)
-                + (seconds % 60 == 0 ? "" : toTwoDigits(seconds % 60));
+    private static String addSuffix(String name, String suffix) {
+        return Labels.toLabel(name + "-" + suffix);
     }
 
-    private static String toTwoDigits(int number) {
-        return (number < 10 ? "0" : "") + number;
+    private static String formatStartTime(Train train) {
+        int seconds = train.getItinerary().calls().getFirst().departureSeconds()
+                + train.getRun().shiftSeconds();
+        return String.format(
+                Locale.ROOT,
+                seconds % 60 == 0 ? "%02d%02d" : "%02d%02d%02d",
+                seconds / 3600,
+                seconds / 60 % 60,
+                seconds % 60);
     }
 }

@@ -1,8 +1,13 @@
 package io.cinnabar.timetable.gtfs;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.timetable.csv.CsvRow;
+import io.cinnabar.timetable.csv.InputException;
 import io.cinnabar.timetable.csv.Location;
+import io.cinnabar.timetable.csv.TrainNumbers;
+import io.cinnabar.timetable.itinerary.Call;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -15,8 +20,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Reads the trips that have an imported route type and run on an imported date, with their calls and repetitions. */
+/** Reads the trips that have an imported route type and run on an imported or adjacent date, with their calls and repetitions. */
 final class TripReader {
     static final String STOP_TIMES_FILE = "stop_times.txt";
 
@@ -30,6 +36,8 @@ final class TripReader {
     /** {@code days} is empty for a trip that is not imported. */
     private record Trip(Location location, String routeId, String serviceId, String number, BitSet days) {}
 
+    private record Route(int type, String number) {}
+
     private final Feed feed;
     private final Warnings warnings;
     private final Map<String, Trip> trips = new LinkedHashMap<>();
@@ -39,6 +47,7 @@ final class TripReader {
     private final Map<String, Set<Integer>> startTimesByTrip = new HashMap<>();
 
     private final Set<String> trainNumbers = new TreeSet<>();
+    private boolean hasRouteNumbers;
     private int stopTimeCount;
     private int repetitionCount;
 
@@ -49,9 +58,10 @@ final class TripReader {
 
     List<Run> readRuns(ImportSettings settings) {
         readTrips(
-                readRouteTypes(),
-                ServiceCalendar.readServices(feed, settings.dates(), warnings),
-                settings.routeTypes());
+                readRoutes(settings.trainColumn()),
+                ServiceCalendar.readServices(feed, settings.dates().addMargin(), warnings),
+                settings);
+        settings.assignedNames().requireKnownTrips(trips.keySet());
         Stations stations = new Stations(feed);
         feed.readFile(
                 STOP_TIMES_FILE, List.of("trip_id", "stop_id", "stop_sequence"), row -> readStopTime(row, stations));
@@ -71,33 +81,46 @@ final class TripReader {
         return trainNumbers;
     }
 
-    private Map<String, Integer> readRouteTypes() {
-        Map<String, Integer> routeTypes = new HashMap<>();
+    private Map<String, Route> readRoutes(@Nullable String trainColumn) {
+        Map<String, Route> routes = new HashMap<>();
         feed.readFile("routes.txt", List.of("route_id", "route_type"), row -> {
-            int type = row.requireInteger("route_type", 0, 9999);
-            if (routeTypes.computeIfAbsent(row.requireText("route_id"), _ -> type) != type) {
-                throw row.createError("route_id", "has an earlier row with another route_type");
+            hasRouteNumbers = trainColumn != null && row.hasColumn(trainColumn);
+            Route route = new Route(
+                    row.requireInteger("route_type", 0, 9999),
+                    trainColumn == null ? "" : TrainNumbers.readNumber(row, trainColumn));
+            if (!routes.computeIfAbsent(row.requireText("route_id"), _ -> route).equals(route)) {
+                throw row.createError("route_id", "has an earlier row with other values");
             }
         });
-        return routeTypes;
+        return routes;
     }
 
-    private void readTrips(Map<String, Integer> routeTypes, Map<String, BitSet> services, Set<Integer> importedTypes) {
+    private String readNumber(CsvRow row, Route route, @Nullable String trainColumn) {
+        if (trainColumn == null || row.hasColumn(trainColumn)) {
+            return TrainNumbers.readNumber(row, requireNonNullElse(trainColumn, "trip_short_name"));
+        }
+        if (!hasRouteNumbers) {
+            throw new InputException("--train-column=%s is a column of neither trips.txt nor routes.txt"
+                    .formatted(InputException.quote(trainColumn)));
+        }
+        return route.number();
+    }
+
+    private void readTrips(Map<String, Route> routes, Map<String, BitSet> services, ImportSettings settings) {
         BitSet noDays = new BitSet();
         feed.readFile("trips.txt", List.of("route_id", "service_id", "trip_id"), row -> {
             String tripId = row.requireText("trip_id");
             String routeId = row.requireText("route_id");
             String serviceId = row.requireText("service_id");
-            Integer routeType = routeTypes.get(routeId);
-            if (routeType == null) {
+            Route route = routes.get(routeId);
+            if (route == null) {
                 throw row.createError("route_id", "is not in routes.txt");
             }
             String number = "";
             BitSet days = noDays;
-            if (importedTypes.contains(routeType)) {
-                String shortName = row.getText("trip_short_name");
-                number = Labels.toLabel(shortName.isEmpty() ? tripId : shortName);
-                trainNumbers.add(number);
+            if (settings.routeTypes().contains(route.type())) {
+                number = Labels.toLabel(readNumber(row, route, settings.trainColumn()));
+                trainNumbers.add(number.isEmpty() ? Labels.toLabel(tripId) : number);
                 days = services.getOrDefault(serviceId, noDays);
                 if (!services.containsKey(serviceId)) {
                     warnings.add(
@@ -204,7 +227,9 @@ final class TripReader {
             runs.add(new Run(
                     trip.location(),
                     tripId,
+                    trip.routeId(),
                     trip.number(),
+                    TrainNumbers.toKey(trip.number()),
                     trip.days(),
                     calls,
                     startTime - firstDeparture,

@@ -1,6 +1,5 @@
 package io.cinnabar.timetable.load;
 
-import io.cinnabar.protocol.inventory.DepartureId;
 import java.time.LocalDate;
 import java.util.List;
 
@@ -27,13 +26,19 @@ public record Difference(
         /** Leaves it as it is, because of its {@code conflicts}. */
         CONFLICT,
         /** Leaves it and its bookings in place, although the timetable no longer has it. */
-        WITHDRAWN
+        WITHDRAWN,
+        /** Leaves it as it is, and loads none of the trains that it may be. */
+        AMBIGUOUS,
+        /** Leaves it as it is, because the feed would replace what an operator has set. */
+        MANUAL,
+        /** Leaves it different from the timetable, which needs no action. */
+        KEPT
     }
 
     /** A booking that the new definition cannot keep. */
     public record Conflict(String reference, String reason) {}
 
-    DepartureId toDepartureId() {
-        return new DepartureId(train, date);
+    Difference withChanges(Kind newKind, List<String> newChanges) {
+        return new Difference(train, date, newKind, newChanges, bookingCount, retimedBookings, conflicts);
     }
 }

@@ -5,12 +5,19 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Runs many asynchronous requests with a bounded number in flight. */
 final class Pipeline {
+    /** Requests in flight. Each round trip waits for a sync, so a load's time is inversely proportional to this. */
+    static final int WINDOW = 2048;
+
+    /** Lower, because each request collects all bookings of a departure. */
+    static final int MANIFEST_WINDOW = 256;
+
     private Pipeline() {}
 
     /** Calls {@code consumer} on the calling thread, in the order of {@code items}. The first failure is thrown. */
@@ -24,8 +31,16 @@ final class Pipeline {
                 inFlight.add(Map.entry(item, request.apply(item)));
             } else {
                 Map.Entry<T, CompletableFuture<R>> oldest = inFlight.remove();
-                consumer.accept(oldest.getKey(), oldest.getValue().join());
+                consumer.accept(oldest.getKey(), getResult(oldest.getValue()));
             }
+        }
+    }
+
+    private static <R> R getResult(CompletableFuture<R> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
     }
 }

@@ -1,71 +1,58 @@
 package io.cinnabar.timetable.load;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import io.cinnabar.client.CinnabarClient;
-import io.cinnabar.protocol.inventory.Booking;
-import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.protocol.inventory.Change;
 import io.cinnabar.protocol.inventory.Command;
-import io.cinnabar.protocol.inventory.Departure;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.protocol.inventory.Limits;
-import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Result;
+import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.gtfs.Timetable;
-import java.time.LocalDate;
+import io.cinnabar.timetable.itinerary.ItineraryIndex;
+import io.cinnabar.timetable.load.Difference.Kind;
+import io.cinnabar.timetable.load.ImportPlan.Load;
+import io.cinnabar.timetable.load.LoadOptions.Policy;
+import io.cinnabar.timetable.match.ImportRecord;
+import io.cinnabar.timetable.match.LoadedDeparture;
+import io.cinnabar.timetable.match.Matching;
+import io.cinnabar.timetable.match.Matching.Match;
+import io.cinnabar.timetable.match.TrainMatcher;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 
 /**
- * One import into a cluster: {@link #compare} only reads, and {@link #load} then sends what differs. Both can be
- * repeated after a failure. Confined to one thread, which they block.
+ * One import into a cluster: {@link #compare} only reads, and {@link #load} then sends what differs. A new import
+ * finishes an interrupted one. Confined to one thread, which it blocks.
  */
 public final class TimetableLoader {
-    /** A cluster has no list of its departures, so withdrawn ones are found by reading candidates. */
-    private static final long MAX_WITHDRAWAL_CANDIDATES = 2_000_000;
-
-    /** Requests in flight. Each round trip waits for a sync, so a load's time is inversely proportional to this. */
-    private static final int WINDOW = 2048;
-
-    /** Lower, because each request collects all bookings of a departure. */
-    private static final int MANIFEST_WINDOW = 256;
-
     /** Three quarters of the client's default limit. */
     private static final int MAX_IN_FLIGHT_BYTES = 48 << 20;
 
-    private final CinnabarClient client;
+    private final OperationSubmitter submitter;
+    private final DepartureReader reader;
     private final Timetable timetable;
-    /** Indexes in the timetable's departures. */
-    private final BitSet departuresToLoad = new BitSet();
-
-    private final Map<DepartureId, Difference> differences = new LinkedHashMap<>();
-    private final List<String> warnings = new ArrayList<>();
-    private final Set<Setting> changedSettings = EnumSet.noneOf(Setting.class);
-    private int maxDefinitionBytes = 1;
-    private int withdrawnOnSaleCount;
+    private final LoadOptions options;
+    private final DateRange comparedDates;
+    private final List<LoadedDeparture> departures;
+    private final Matching matching;
+    private final ImportPlan plan;
     private int createdCount;
-    private int unchangedCount;
     private int expiredCount;
 
     /**
      * What an import did, or before {@link #load} what it would do.
      *
      * @param expiredCount departures that are not loaded because their retire time has passed
+     * @param loadWarnings about the import as a whole
      */
     public record Report(
             int createdCount,
@@ -74,210 +61,220 @@ public final class TimetableLoader {
             int conflictCount,
             int withdrawnCount,
             int expiredCount,
+            int ambiguousCount,
+            int manualCount,
+            int keptCount,
             List<Difference> differences,
-            List<String> loadWarnings) {}
-
-    /** A part of a definition that comes from the import's settings, not from the feed. */
-    public enum Setting {
-        COACHES,
-        SALES_CLOSE_TIME,
-        RETIRE_TIME
+            List<String> loadWarnings) {
+        /** Returns the number of departures that need the operator's action. */
+        public int countUnresolved() {
+            return conflictCount + ambiguousCount + manualCount;
+        }
     }
 
-    private record Candidate(int index, DepartureDefinition definition) {}
-
-    private record Replacement(Candidate candidate, Departure loaded) {}
-
-    public TimetableLoader(CinnabarClient client, Timetable timetable) {
-        this.client = client;
+    private TimetableLoader(OperationSubmitter submitter, Timetable timetable, LoadOptions options) {
+        this.submitter = submitter;
         this.timetable = timetable;
+        this.options = options;
+        reader = new DepartureReader(submitter);
+        comparedDates = timetable.settings().dates().addMargin();
+        departures = reader.readDepartures(comparedDates);
+        matching = TrainMatcher.match(
+                timetable, departures, options.feedName(), options.withdrawals() == Policy.KEEP_CLUSTER);
+        plan = new ImportPlan(reader, timetable, options, matching);
+        createdCount =
+                (int) plan.loads.stream().filter(TimetableLoader::isCreation).count();
     }
 
-    /** {@code formerTrains} are numbers to look for besides the timetable's own, such as those of the previous feed. */
-    public void compare(Set<String> formerTrains) {
-        Set<DepartureId> scheduled = new HashSet<>();
-        List<Replacement> changes = new ArrayList<>();
-        Pipeline.run(
-                streamCandidates(IntStream.range(0, timetable.departures().size())),
-                WINDOW,
-                candidate -> client.submit(
-                        new Query.GetDeparture(candidate.definition().id())),
-                (candidate, result) -> {
-                    scheduled.add(candidate.definition().id());
-                    maxDefinitionBytes = Math.max(maxDefinitionBytes, estimateMaxBytes(candidate.definition()));
-                    if (!result.isAccepted()) {
-                        departuresToLoad.set(candidate.index());
-                        createdCount++;
-                    } else if (result.getValue().definition().equals(candidate.definition())) {
-                        unchangedCount++;
-                    } else {
-                        recordChangedSettings(result.getValue().definition(), candidate.definition());
-                        changes.add(new Replacement(candidate, result.getValue()));
-                        if (changes.size() == WINDOW) {
-                            describeChanges(changes);
-                        }
-                    }
-                });
-        describeChanges(changes);
-        findWithdrawnDepartures(formerTrains, scheduled);
+    public static TimetableLoader compare(OperationSubmitter submitter, Timetable timetable, LoadOptions options) {
+        return new TimetableLoader(submitter, timetable, options);
     }
 
-    /** Loads every new or changed departure that has no conflict. A sale since {@link #compare} can still cause one. */
+    /** Returns whether the options decide every difference. */
+    public boolean canLoad() {
+        return countUndecidedWithdrawals() == 0
+                && (options.skipsConflicts() || getReport().countUnresolved() == 0);
+    }
+
+    /** Returns the number of departures that are on sale and not in the feed, unless the options say what to do. */
+    public long countUndecidedWithdrawals() {
+        return options.withdrawals() != Policy.STOP
+                ? 0
+                : plan.withdrawals.stream().filter(LoadedDeparture::isOnSale).count();
+    }
+
+    /** Returns the inputs that this import lacks, but that loaded its departures, or else those of the adjacent dates. */
+    public Set<ImportRecord.Input> findOmittedInputs() {
+        List<Match> loadedMatches = matching.matches().stream()
+                .filter(match -> match.loaded() != null
+                        && !match.loaded().isRetired()
+                        && !match.loaded().belongsToOtherFeed(options.feedName()))
+                .toList();
+        boolean hasImportedMatch = loadedMatches.stream().anyMatch(plan::isImported);
+        Set<ImportRecord.Input> inputs = EnumSet.noneOf(ImportRecord.Input.class);
+        loadedMatches.stream()
+                .filter(match -> !hasImportedMatch || plan.isImported(match))
+                .forEach(match ->
+                        inputs.addAll(Objects.requireNonNull(match.loaded()).getInputs()));
+        inputs.removeAll(ImportRecord.listInputs(timetable.settings()));
+        inputs.remove(ImportRecord.Input.ASSIGNED_NAME);
+        return inputs;
+    }
+
+    /**
+     * Withdraws, then replaces, then creates, so that no seat is on sale twice at any point at which the load may be
+     * interrupted. A sale since {@link #compare} can still cause a conflict.
+     */
     public void load() {
         createdCount = 0;
-        Pipeline.run(
-                streamCandidates(departuresToLoad.stream()),
-                Math.min(WINDOW, MAX_IN_FLIGHT_BYTES / maxDefinitionBytes),
-                candidate -> client.submit(new Command.LoadDeparture(candidate.definition())),
-                (candidate, result) -> recordLoad(candidate.definition().id(), result));
-    }
-
-    /** Closes the sales of the withdrawn departures. Their bookings stay. */
-    public void closeWithdrawnDepartures() {
-        Pipeline.run(
-                differences.values().stream().filter(difference -> difference.kind() == Difference.Kind.WITHDRAWN),
-                WINDOW,
-                difference -> client.submit(new Command.SetSalesOpen(difference.toDepartureId(), false)),
-                (_, _) -> {});
+        if (options.withdrawals() == Policy.APPLY_FEED) {
+            withdrawDepartures();
+        }
+        if (!plan.loads.isEmpty()) {
+            requireUnchangedDepartures();
+        }
+        sendLoads(plan.loads.stream().filter(load -> !isCreation(load)).toList());
+        sendLoads(plan.loads.stream().filter(TimetableLoader::isCreation).toList());
     }
 
     public Report getReport() {
+        long otherFeedCount = matching.unmatched().stream()
+                .filter(departure -> departure.belongsToOtherFeed(options.feedName()) && departure.isOnSale())
+                .count();
         return new Report(
                 createdCount,
-                countDifferences(Difference.Kind.CHANGED),
-                unchangedCount,
-                countDifferences(Difference.Kind.CONFLICT),
-                countDifferences(Difference.Kind.WITHDRAWN),
+                countDifferences(Kind.CHANGED),
+                plan.unchangedCount,
+                countDifferences(Kind.CONFLICT),
+                countDifferences(Kind.WITHDRAWN),
                 expiredCount,
-                List.copyOf(differences.values()),
-                List.copyOf(warnings));
+                countDifferences(Kind.AMBIGUOUS),
+                countDifferences(Kind.MANUAL),
+                countDifferences(Kind.KEPT),
+                List.copyOf(plan.differences.values()),
+                otherFeedCount == 0 || !options.feedName().isEmpty()
+                        ? List.of()
+                        : List.of(
+                                "%d departures that were imported with a --feed-name are not in the feed, and stay on sale"
+                                        .formatted(otherFeedCount)));
     }
 
-    /** Returns the settings in which {@link #compare} found a loaded departure to differ. */
-    public Set<Setting> getChangedSettings() {
-        return EnumSet.copyOf(changedSettings);
-    }
-
-    /** Returns the number of withdrawn departures whose sales {@link #compare} found open. */
-    public int getWithdrawnOnSaleCount() {
-        return withdrawnOnSaleCount;
-    }
-
-    private void recordChangedSettings(DepartureDefinition before, DepartureDefinition after) {
-        if (!before.coaches().equals(after.coaches())) {
-            changedSettings.add(Setting.COACHES);
-        }
-        if (!Objects.equals(before.salesCloseTime(), after.salesCloseTime())) {
-            changedSettings.add(Setting.SALES_CLOSE_TIME);
-        }
-        if (!Objects.equals(before.retireTime(), after.retireTime())) {
-            changedSettings.add(Setting.RETIRE_TIME);
-        }
-    }
-
-    /** Empties {@code changes}. */
-    private void describeChanges(List<Replacement> changes) {
+    private void withdrawDepartures() {
         Pipeline.run(
-                changes.stream(),
-                MANIFEST_WINDOW,
-                change -> readBookings(change.loaded().definition().id(), null, new ArrayList<>()),
-                (change, bookings) -> {
-                    DepartureDefinition definition = change.candidate().definition();
-                    if (bookings.stream()
-                            .flatMap(booking -> booking.lines().stream())
-                            .anyMatch(line ->
-                                    line.definitionHash() != change.loaded().definitionHash())) {
-                        throw new IllegalStateException(
-                                "departure=%s was replaced during the comparison; is another import running?"
-                                        .formatted(definition.id()));
+                plan.withdrawals.stream()
+                        .filter(departure -> !departure.getState().removedFromTimetable() || departure.isReopened()),
+                Pipeline.WINDOW,
+                departure ->
+                        submitter.submit(new Command.WithdrawDeparture(departure.getId(), departure.getState()), null),
+                (departure, result) -> {
+                    if (!result.isAccepted() && result.getRejection().cause() != Rejection.Cause.DEPARTURE_NOT_FOUND) {
+                        throw DepartureReader.createConcurrentChangeError(departure.getId());
                     }
-                    Difference difference =
-                            new DefinitionComparison(change.loaded().definition(), definition).describe(bookings);
-                    differences.put(definition.id(), difference);
-                    departuresToLoad.set(change.candidate().index(), difference.kind() == Difference.Kind.CHANGED);
                 });
-        changes.clear();
     }
 
-    private void findWithdrawnDepartures(Set<String> formerTrains, Set<DepartureId> scheduled) {
-        Set<String> trains = new TreeSet<>(timetable.trains());
-        trains.addAll(formerTrains);
-        List<LocalDate> dates = timetable.dates().listDates();
-        if ((long) trains.size() * dates.size() - scheduled.size() > MAX_WITHDRAWAL_CANDIDATES) {
-            warnings.add(
-                    "%d trains on %d dates are too many to look for withdrawn departures; import fewer dates at a time"
-                            .formatted(trains.size(), dates.size()));
+    /** The matching knows only the listed departures, and relies on a withdrawn one having no first booking since. */
+    private void requireUnchangedDepartures() {
+        Set<DepartureId> knownIds =
+                departures.stream().map(LoadedDeparture::getId).collect(Collectors.toSet());
+        Set<DepartureId> emptyIds = plan.withdrawals.stream()
+                .filter(departure -> options.withdrawals() == Policy.APPLY_FEED && !departure.hasBookings())
+                .map(LoadedDeparture::getId)
+                .collect(Collectors.toSet());
+        for (DepartureSummary summary :
+                reader.listDepartures(timetable.settings().dates())) {
+            if (!knownIds.contains(summary.id()) || (summary.hasBookings() && emptyIds.contains(summary.id()))) {
+                throw DepartureReader.createConcurrentChangeError(summary.id());
+            }
+        }
+    }
+
+    private void sendLoads(List<Load> loads) {
+        List<Load> safeLoads = removeDependentLoads(loads);
+        int maxDefinitionBytes = safeLoads.stream()
+                .mapToInt(load -> estimateMaxBytes(plan.createDefinition(load.match())))
+                .max()
+                .orElse(1);
+        Pipeline.run(
+                safeLoads.stream(),
+                Math.min(Pipeline.WINDOW, MAX_IN_FLIGHT_BYTES / maxDefinitionBytes),
+                load -> submitter.submit(plan.createCommand(load), null),
+                this::recordLoad);
+    }
+
+    /** An unresolved departure keeps all its stops, so no other may start to sell a section that the feed moved. */
+    private List<Load> removeDependentLoads(List<Load> loads) {
+        List<Load> safeLoads = new ArrayList<>(loads);
+        for (int checkedCount = 0; checkedCount < plan.unresolved.size(); ) {
+            ItineraryIndex<LoadedDeparture> index = new ItineraryIndex<>(
+                    List.copyOf(plan.unresolved.subList(checkedCount, plan.unresolved.size())),
+                    LoadedDeparture::getItinerary);
+            checkedCount = plan.unresolved.size();
+            Set<Load> dependentLoads = new HashSet<>();
+            for (Load load : safeLoads) {
+                Match match = load.match();
+                Optional<LoadedDeparture> blocker =
+                        index.findNear(match.train().getItinerary(), Matching.MAX_SHIFT_SECONDS).stream()
+                                .filter(match::takesOverSection)
+                                .findFirst();
+                if (blocker.isPresent()) {
+                    dependentLoads.add(load);
+                    recordConflict(
+                            match,
+                            List.of("not loaded, because it may take over a section of "
+                                    + blocker.get().getId()),
+                            List.of());
+                }
+            }
+            safeLoads.removeIf(dependentLoads::contains);
+        }
+        return safeLoads;
+    }
+
+    private void recordLoad(Load load, Result<Change> result) {
+        if (result.isAccepted()) {
+            createdCount += isCreation(load) ? 1 : 0;
             return;
         }
-        List<DepartureId> withdrawn = new ArrayList<>();
-        Pipeline.run(
-                dates.stream()
-                        .flatMap(date -> trains.stream().map(train -> new DepartureId(train, date)))
-                        .filter(id -> !scheduled.contains(id)),
-                WINDOW,
-                id -> client.submit(new Query.GetDeparture(id)),
-                (id, result) -> {
-                    if (result.isAccepted()) {
-                        withdrawn.add(id);
-                        withdrawnOnSaleCount += result.getValue().salesOpen() ? 1 : 0;
-                    }
-                });
-        Pipeline.run(
-                withdrawn.stream(),
-                MANIFEST_WINDOW,
-                id -> readBookings(id, null, new ArrayList<>()),
-                (id, bookings) -> differences.put(
-                        id,
-                        new Difference(
-                                id.getTrain(),
-                                id.getServiceDate(),
-                                Difference.Kind.WITHDRAWN,
-                                List.of("not in the feed"),
-                                bookings.size(),
-                                List.of(),
-                                List.of())));
-    }
-
-    private CompletableFuture<List<Booking>> readBookings(
-            DepartureId id, @Nullable BookingId cursor, List<Booking> bookings) {
-        return client.submit(new Query.GetManifest(id, cursor, Limits.MAX_MANIFEST_PAGE_BOOKINGS, false))
-                .thenCompose(result -> {
-                    if (!result.isAccepted()) {
-                        return completedFuture(bookings);
-                    }
-                    bookings.addAll(result.getValue().bookings());
-                    BookingId nextCursor = result.getValue().nextCursor();
-                    return nextCursor == null ? completedFuture(bookings) : readBookings(id, nextCursor, bookings);
-                });
-    }
-
-    private void recordLoad(DepartureId id, Result<Change> result) {
-        Difference predicted = differences.get(id);
-        if (result.isAccepted()) {
-            createdCount += predicted == null ? 1 : 0;
-        } else if (result.getRejection().cause() == Rejection.Cause.RETIRE_TIME_PASSED) {
-            differences.remove(id);
+        Rejection rejection = result.getRejection();
+        if (rejection.cause() == Rejection.Cause.RETIRE_TIME_PASSED) {
+            plan.differences.remove(load.match().id());
             expiredCount++;
+        } else if (rejection.currentReference() == null) {
+            recordConflict(load.match(), List.of(rejection.cause().getDescription()), List.of());
         } else {
-            Rejection rejection = result.getRejection();
-            differences.put(
-                    id,
-                    new Difference(
-                            id.getTrain(),
-                            id.getServiceDate(),
-                            Difference.Kind.CONFLICT,
-                            predicted == null ? List.of() : predicted.changes(),
-                            predicted == null ? 0 : predicted.bookingCount(),
-                            List.of(),
-                            List.of(new Difference.Conflict(
-                                    Objects.toString(rejection.currentReference(), ""),
-                                    rejection.cause().getDescription()))));
+            recordConflict(
+                    load.match(),
+                    List.of(),
+                    List.of(new Difference.Conflict(
+                            rejection.currentReference().toString(),
+                            rejection.cause().getDescription())));
         }
     }
 
-    private Stream<Candidate> streamCandidates(IntStream indexes) {
-        return indexes.mapToObj(
-                index -> new Candidate(index, timetable.departures().get(index)));
+    private void recordConflict(Match match, List<String> reasons, List<Difference.Conflict> conflicts) {
+        DepartureId id = match.id();
+        Difference predicted = plan.differences.get(id);
+        List<String> changes = new ArrayList<>(reasons);
+        changes.addAll(predicted == null ? List.of() : predicted.changes());
+        int bookingCount = predicted == null ? 0 : predicted.bookingCount();
+        plan.differences.put(
+                id,
+                new Difference(
+                        id.getTrain(),
+                        id.getServiceDate(),
+                        Kind.CONFLICT,
+                        changes,
+                        bookingCount,
+                        List.of(),
+                        conflicts));
+        if (match.loaded() != null) {
+            plan.unresolved.add(match.loaded());
+        }
+    }
+
+    private static boolean isCreation(Load load) {
+        return load.match().loaded() == null || load.match().loaded().isRetired();
     }
 
     /** Returns the encoded size if every text had its maximum length. */
@@ -289,8 +286,8 @@ public final class TimetableLoader {
                 + definition.stops().size() * Limits.MAX_NAME_BYTES;
     }
 
-    private int countDifferences(Difference.Kind kind) {
-        return (int) differences.values().stream()
+    private int countDifferences(Kind kind) {
+        return (int) plan.differences.values().stream()
                 .filter(difference -> difference.kind() == kind)
                 .count();
     }

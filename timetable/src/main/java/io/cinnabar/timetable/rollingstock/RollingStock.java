@@ -9,22 +9,24 @@ import io.cinnabar.timetable.csv.CsvFile;
 import io.cinnabar.timetable.csv.CsvRow;
 import io.cinnabar.timetable.csv.InputException;
 import io.cinnabar.timetable.csv.Location;
-import java.io.IOException;
+import io.cinnabar.timetable.csv.TrainNumbers;
 import java.io.InputStream;
 import java.nio.charset.Charset;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The coaches of each train. The user's layouts add to the built-in ones, and the compositions replace the default. */
@@ -33,61 +35,98 @@ public final class RollingStock {
     private static final int MAX_ROW_COUNT = 500_000;
     private static final int MAX_LAYOUT_COUNT = 10_000;
     private static final List<String> LAYOUT_COLUMNS = List.of("layout", "class");
+    private static final List<String> KNOWN_LAYOUT_COLUMNS =
+            List.of("layout", "class", "kind", "seat_count", SeatLabels.COLUMN);
     private static final List<String> COMPOSITION_COLUMNS = List.of("train", "coach", "layout");
+    private static final List<String> KNOWN_COMPOSITION_COLUMNS = Stream.concat(
+                    COMPOSITION_COLUMNS.stream(), ServiceDays.COLUMNS.stream())
+            .toList();
 
     /** By lower-case name. A layout is a coach without its label. */
     private final Map<String, Coach> layouts = new TreeMap<>();
 
-    private final Map<String, Composition> compositions = new LinkedHashMap<>();
+    /** By the key of the train's name. */
+    private final Map<String, Map<ServiceDays, Composition>> compositions = new LinkedHashMap<>();
+
+    private boolean hasLayoutsFile;
+    private boolean hasCompositionsFile;
     private int rowCount;
 
-    private record Composition(String train, Location location, List<Coach> coaches) {}
+    private record Composition(String train, ServiceDays days, Location location, List<Coach> coaches) {}
 
     private RollingStock() {}
 
     /** Reads the files that are not null. */
     public static RollingStock load(@Nullable Path layoutsFile, @Nullable Path compositionsFile, Charset encoding) {
         RollingStock stock = new RollingStock();
+        stock.hasLayoutsFile = layoutsFile != null;
+        stock.hasCompositionsFile = compositionsFile != null;
         stock.readLayouts("built-in layouts", openResource("layouts.csv"), UTF_8);
         if (layoutsFile != null) {
-            stock.readLayouts(layoutsFile.toString(), openFile(layoutsFile), encoding);
+            stock.readLayouts(layoutsFile.toString(), CsvFile.open(layoutsFile), encoding);
         }
         if (compositionsFile == null) {
             stock.readCompositions("built-in compositions", openResource("compositions.csv"), UTF_8);
         } else {
-            stock.readCompositions(compositionsFile.toString(), openFile(compositionsFile), encoding);
+            stock.readCompositions(compositionsFile.toString(), CsvFile.open(compositionsFile), encoding);
         }
         return stock;
     }
 
-    /** Returns the coaches listed for {@code train}, else for its {@code number} in the feed, else for any train. */
-    public List<Coach> getCoaches(String train, String number) {
-        Composition composition = compositions.get(normalizeTrain(train));
-        if (composition == null) {
-            composition = compositions.getOrDefault(normalizeTrain(number), compositions.get(ANY_TRAIN));
-        }
-        if (composition == null) {
-            throw new InputException(
-                    "the compositions have no row for train=%s; add its coaches, or rows for train '%s'"
-                            .formatted(InputException.quote(train), ANY_TRAIN));
-        }
-        return composition.coaches();
+    public boolean hasLayoutsFile() {
+        return hasLayoutsFile;
+    }
+
+    public boolean hasCompositionsFile() {
+        return hasCompositionsFile;
+    }
+
+    /** Returns the coaches of the first of a train's {@code names} that has rows for {@code date}, else of any train. */
+    public List<Coach> getCoaches(List<String> names, LocalDate date) {
+        return Stream.concat(names.stream().distinct().map(TrainNumbers::toKey), Stream.of(ANY_TRAIN))
+                .flatMap(key -> findComposition(key, date).stream())
+                .findFirst()
+                .orElseThrow(() -> new InputException(
+                        "the compositions have no row for train=%s on %s; add its coaches, or rows for train '%s'"
+                                .formatted(InputException.quote(names.getFirst()), date, ANY_TRAIN)))
+                .coaches();
     }
 
     /** Reports each composition for a train that is not in {@code trains}, because a typo would select the default. */
     public void reportUnusedCompositions(Set<String> trains, BiConsumer<Location, String> consumer) {
-        Set<String> keys = trains.stream().map(RollingStock::normalizeTrain).collect(Collectors.toSet());
-        compositions.forEach((key, composition) -> {
+        Set<String> keys = trains.stream().map(TrainNumbers::toKey).collect(Collectors.toSet());
+        compositions.forEach((key, byDays) -> {
             if (!key.equals(ANY_TRAIN) && !keys.contains(key)) {
-                consumer.accept(composition.location(), composition.train());
+                Composition first = byDays.values().iterator().next();
+                consumer.accept(first.location(), first.train());
             }
         });
+    }
+
+    private Optional<Composition> findComposition(String key, LocalDate date) {
+        List<Composition> applicable = compositions.getOrDefault(key, Map.of()).values().stream()
+                .filter(composition -> composition.days().contains(date))
+                .toList();
+        Optional<Composition> narrowest = applicable.stream()
+                .reduce((first, second) -> second.days().isExceptionTo(first.days()) ? second : first);
+        narrowest.ifPresent(chosen -> applicable.stream()
+                .filter(other -> !chosen.days().isExceptionTo(other.days()))
+                .forEach(other -> {
+                    throw other.location()
+                            .createError(
+                                    "train",
+                                    other.train(),
+                                    "also has the coaches of line %d on %s, and neither period is within the other"
+                                            .formatted(chosen.location().lineNumber(), date));
+                }));
+        return narrowest;
     }
 
     private void readLayouts(String fileName, InputStream input, Charset encoding) {
         Map<String, Coach> fileLayouts = new HashMap<>();
         CsvFile.read(fileName, input, encoding, LAYOUT_COLUMNS, row -> {
             countRow(row);
+            row.requireKnownColumns(KNOWN_LAYOUT_COLUMNS);
             String name = row.requireText("layout").toLowerCase(Locale.ROOT);
             fileLayouts.put(name, extendLayout(fileLayouts.get(name), row));
             if (fileLayouts.size() > MAX_LAYOUT_COUNT) {
@@ -137,10 +176,11 @@ public final class RollingStock {
     }
 
     private void readCompositions(String fileName, InputStream input, Charset encoding) {
-        Map<String, Composition> fileCompositions = new LinkedHashMap<>();
         CsvFile.read(fileName, input, encoding, COMPOSITION_COLUMNS, row -> {
             countRow(row);
-            String train = row.requireText("train");
+            row.requireKnownColumns(KNOWN_COMPOSITION_COLUMNS);
+            row.requireText("train");
+            String train = TrainNumbers.readNumber(row, "train");
             String label = requireLabel(row, "coach");
             Coach layout = layouts.get(row.requireText("layout").toLowerCase(Locale.ROOT));
             if (layout == null) {
@@ -148,9 +188,11 @@ public final class RollingStock {
                         "layout",
                         "is not one of the layouts " + InputException.quote(String.join(", ", layouts.keySet())));
             }
-            List<Coach> coaches = fileCompositions
+            List<Coach> coaches = compositions
+                    .computeIfAbsent(TrainNumbers.toKey(train), _ -> new LinkedHashMap<>())
                     .computeIfAbsent(
-                            normalizeTrain(train), _ -> new Composition(train, row.getLocation(), new ArrayList<>()))
+                            ServiceDays.read(row),
+                            days -> new Composition(train, days, row.getLocation(), new ArrayList<>()))
                     .coaches();
             if (label.contains("/")) {
                 throw row.createError("coach", "contains '/', which separates coach and seat");
@@ -163,9 +205,7 @@ public final class RollingStock {
             }
             coaches.add(new Coach(label, layout.travelClass(), layout.kind(), layout.seatLabels()));
         });
-        requireRows(fileName, fileCompositions);
-        fileCompositions.forEach((key, composition) -> compositions.put(
-                key, new Composition(composition.train(), composition.location(), List.copyOf(composition.coaches()))));
+        requireRows(fileName, compositions);
     }
 
     private void countRow(CsvRow row) {
@@ -189,25 +229,7 @@ public final class RollingStock {
         return label;
     }
 
-    /** Ignores leading zeros, which a spreadsheet removes from a train number such as 007. */
-    private static String normalizeTrain(String train) {
-        int start = 0;
-        while (start < train.length() - 1 && train.charAt(start) == '0') {
-            start++;
-        }
-        return train.substring(start);
-    }
-
     private static InputStream openResource(String name) {
         return requireNonNull(RollingStock.class.getResourceAsStream(name));
-    }
-
-    private static InputStream openFile(Path file) {
-        try {
-            return Files.newInputStream(file);
-        } catch (IOException e) {
-            throw new InputException(
-                    "%s cannot be opened: %s".formatted(file, e.getClass().getSimpleName()));
-        }
     }
 }

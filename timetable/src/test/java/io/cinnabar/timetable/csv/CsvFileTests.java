@@ -45,7 +45,7 @@ class CsvFileTests {
         assertError("name,seat_count\na,1\na,1,2\n", "test.csv line 3: value='2'");
         assertError("name,seat_count\na,1\n\"a,1\n", "test.csv line 3: EOF");
         assertError("name,seats\na,1\n", "test.csv line 1: header='name,seats' lacks the columns [seat_count]");
-        assertError("name,seat_count,Name\n", "test.csv line 1: column='name' appears twice");
+        assertError("name,seat_count,Name\n", "test.csv line 1: column='Name' appears twice");
         assertError("", "test.csv is empty");
     }
 

@@ -44,7 +44,7 @@ class GtfsImportTests {
         feed.putStopTimes("t1,10:00:00,,c,100,1,", "t1,,,b,20,3,1", "t1,,08:00,a,3,,", "t1,,08:00,a,3,,");
         Instant start = Instant.parse("2026-02-16T13:00:00Z");
         Instant end = Instant.parse("2026-02-16T15:00:00Z");
-        assertThat(read(MONDAY, MONDAY).departures().getFirst().stops())
+        assertThat(read(MONDAY, MONDAY).listDepartures().getFirst().stops())
                 .containsExactly(
                         new Stop("A", "Alpha", start, start, true, true),
                         new Stop("B", "Bêta", null, null, true, false),
@@ -80,13 +80,36 @@ class GtfsImportTests {
     }
 
     @Test
+    void normalizesTrainNumbersAndRefusesRoundedOnes() throws IOException {
+        for (String number : List.of("4.8E+01", "４８", "٤٨", "48.0")) {
+            feed.putTrips("rail,daily,t1," + number);
+            assertThat(listTrains()).containsExactly("48");
+        }
+        feed.putTrips("rail,daily,t1,1E05");
+        assertThat(listTrains()).containsExactly("1E05");
+        assertError(feed.putTrips("rail,daily,t1,1.23E+04"), "trip_short_name='1.23E+04' may be a train number");
+    }
+
+    @Test
+    void readsOptionalColumnsWhoseWordsAreSeparatedDifferently() throws IOException {
+        feed.put("trips.txt", "route_id,service_id,trip_id,trip_shortname\nrail,daily,t1,10")
+                .put(
+                        "stop_times.txt",
+                        "trip_id,arrival_time,stop_id,stop_sequence,dropoff_type\nt1,8:00,a,1\nt1,9:00,b,2,1\nt1,9:30,c,3");
+        assertThat(listTrains()).containsExactly("10");
+        assertThat(read(MONDAY, MONDAY).listDepartures().getFirst().stops())
+                .extracting(Stop::dropOffAllowed)
+                .containsExactly(true, false, true);
+    }
+
+    @Test
     void expandsOnlyExactFrequenciesAndExcludesTheEndTime() throws IOException {
         feed.put(
                 "frequencies.txt",
                 "trip_id,start_time,end_time,headway_secs,exact_times\nt1,06:00:00,07:00:00,1800,1\nt1,09:00:00,12:00:00,600,0");
         Timetable timetable = read(MONDAY, MONDAY);
         assertThat(listTrains()).containsExactly("10-0600", "10-0630");
-        assertThat(timetable.departures().getLast().stops().get(1).departureTime())
+        assertThat(timetable.listDepartures().getLast().stops().get(1).departureTime())
                 .isEqualTo("2026-02-16T12:35:00Z");
         assertThat(timetable.summary().warnings()).singleElement().asString().startsWith("frequencies.txt line 3");
     }
@@ -96,7 +119,7 @@ class GtfsImportTests {
         feed.put(
                 "stops.txt",
                 "stop_id,stop_code,stop_name,parent_station\na,1,Platform 1,p\np,P,Central,\nb,X,East,\nc,X,West,");
-        assertThat(read(MONDAY, MONDAY).departures().getFirst().stops())
+        assertThat(read(MONDAY, MONDAY).listDepartures().getFirst().stops())
                 .extracting(stop -> stop.code() + " " + stop.name())
                 .containsExactly("P Central", "b East", "c West");
     }
@@ -122,7 +145,7 @@ class GtfsImportTests {
     @Test
     void schedulesCloseFromTheLastPickupAndRetirementFromTheArrival() throws IOException {
         DepartureDefinition definition = read(feed.writeDirectory(directory), MONDAY, MONDAY, Duration.ofMinutes(5))
-                .departures()
+                .listDepartures()
                 .getFirst();
         assertThat(definition.salesCloseTime()).isEqualTo("2026-02-16T14:00:00Z");
         assertThat(definition.retireTime()).isEqualTo("2026-02-16T15:05:00Z");
@@ -196,11 +219,11 @@ class GtfsImportTests {
 
     @Test
     void readsAZipWithOrWithoutASubdirectory() throws IOException {
-        List<DepartureDefinition> expected = read(MONDAY, MONDAY).departures();
-        assertThat(read(feed.writeZip(directory, ""), MONDAY, MONDAY, null).departures())
+        List<DepartureDefinition> expected = read(MONDAY, MONDAY).listDepartures();
+        assertThat(read(feed.writeZip(directory, ""), MONDAY, MONDAY, null).listDepartures())
                 .isEqualTo(expected);
         assertThat(read(feed.writeZip(directory, "gtfs/", "__MACOSX/gtfs/._"), MONDAY, MONDAY, null)
-                        .departures())
+                        .listDepartures())
                 .isEqualTo(expected);
         assertThatThrownBy(() -> read(feed.writeZip(directory, "one/", "two/"), MONDAY, MONDAY, null))
                 .hasMessageContaining("several feeds");
@@ -252,25 +275,27 @@ class GtfsImportTests {
                             new DateRange(LocalDate.parse(from), LocalDate.parse(to)),
                             RollingStock.load(null, null, UTF_8),
                             ImportSettings.RAIL_ROUTE_TYPES,
+                            null,
+                            AssignedNames.NONE,
                             scheduleOffset,
                             scheduleOffset));
         }
     }
 
     private List<String> listTrains() throws IOException {
-        return read(MONDAY, MONDAY).departures().stream()
+        return read(MONDAY, MONDAY).listDepartures().stream()
                 .map(definition -> definition.id().getTrain())
                 .toList();
     }
 
     private static List<String> listIds(Timetable timetable) {
-        return timetable.departures().stream()
+        return timetable.listDepartures().stream()
                 .map(definition -> definition.id().toString())
                 .toList();
     }
 
     private static List<String> listArrivals(Timetable timetable) {
-        return timetable.departures().getFirst().stops().stream()
+        return timetable.listDepartures().getFirst().stops().stream()
                 .map(stop -> String.valueOf(stop.arrivalTime()))
                 .toList();
     }

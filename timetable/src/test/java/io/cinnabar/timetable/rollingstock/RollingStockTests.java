@@ -9,6 +9,7 @@ import io.cinnabar.timetable.csv.InputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +21,8 @@ import org.junit.jupiter.api.io.TempDir;
 class RollingStockTests {
     private static final String DEFAULT_COMPOSITION = "*,1,first";
 
+    private static final LocalDate MONDAY = LocalDate.of(2026, 2, 16);
+
     @TempDir
     Path directory;
 
@@ -28,7 +31,7 @@ class RollingStockTests {
         RollingStock stock = load(
                 "small,2,,2,\nnight,sleeper,Berths,,\"1A..2B, 09 - 10\"\nNight,sleeper,berths,1,X",
                 "7,A,small\n7,B,NIGHT");
-        assertThat(stock.getCoaches("7", "7"))
+        assertThat(stock.getCoaches(List.of("7", "7"), MONDAY))
                 .containsExactly(
                         Coach.createNumbered("A", "2", 2),
                         new Coach("B", "sleeper", Coach.Kind.BERTHS, List.of("1A", "1B", "2A", "2B", "09", "10", "X")));
@@ -37,14 +40,64 @@ class RollingStockTests {
     @Test
     void prefersTheTrainThenItsNumberThenTheDefault() throws IOException {
         RollingStock stock = load("small,2,,2,", "7,A,small\n7-0800,B,small\n99,C,sleeper\n*,D,first");
-        assertThat(stock.getCoaches("7-0800", "7")).extracting(Coach::label).containsExactly("B");
-        assertThat(stock.getCoaches("007-0900", "007")).extracting(Coach::label).containsExactly("A");
-        assertThat(stock.getCoaches("8", "8")).extracting(Coach::label).containsExactly("D");
-        assertThatThrownBy(() -> load("small,2,,2,", "7,A,small").getCoaches("8", "8"))
+        assertThat(stock.getCoaches(List.of("7-0800", "7"), MONDAY))
+                .extracting(Coach::label)
+                .containsExactly("B");
+        assertThat(stock.getCoaches(List.of("007-0900", "007"), MONDAY))
+                .extracting(Coach::label)
+                .containsExactly("A");
+        assertThat(stock.getCoaches(List.of("8", "8"), MONDAY))
+                .extracting(Coach::label)
+                .containsExactly("D");
+        assertThatThrownBy(() -> load("small,2,,2,", "7,A,small").getCoaches(List.of("8", "8"), MONDAY))
                 .hasMessageContaining("no row for train='8'");
         List<String> unusedTrains = new ArrayList<>();
         stock.reportUnusedCompositions(Set.of("007", "7-0800"), (_, train) -> unusedTrains.add(train));
         assertThat(unusedTrains).containsExactly("99");
+    }
+
+    @Test
+    void selectsTheNarrowestPeriodThatContainsTheDate() throws IOException {
+        RollingStock stock = loadCompositions("""
+                train,coach,layout,Date,start_date,end_date,weekdays
+                7,DAY,first,2026-02-17,,,
+                7,ALWAYS,first,,,,
+                7,WEEK,first,,20260217,20260221,
+                7,WEEKEND,first,,,,Sat Sun
+                8,DAY,first,2026-02-17,,,
+                *,ANY,first,,,,""");
+        assertThat(MONDAY.datesUntil(MONDAY.plusDays(7)).flatMap(date -> stock.getCoaches(List.of("7"), date).stream()))
+                .extracting(Coach::label)
+                .containsExactly("ALWAYS", "DAY", "WEEK", "WEEK", "WEEK", "WEEK", "WEEKEND");
+        assertThat(stock.getCoaches(List.of("8"), MONDAY))
+                .extracting(Coach::label)
+                .containsExactly("ANY");
+    }
+
+    @Test
+    void refusesPeriodsThatOverlapPartly() throws IOException {
+        RollingStock stock = loadCompositions(
+                "train,coach,layout,start_date,end_date\n7,A,first,20260201,20260220\n7,B,first,20260210,20260228");
+        assertThatThrownBy(() -> stock.getCoaches(List.of("7"), MONDAY))
+                .hasMessageContainingAll("line 3", "line 2 on 2026-02-16");
+    }
+
+    @Test
+    void refusesUnknownColumnsExceptRemarks() throws IOException {
+        assertThatThrownBy(() -> loadCompositions("train,coach,layout,valid_on\n7,A,first,2026-02-17"))
+                .hasMessageContaining("line 2: column='valid_on' is not one of");
+        assertThat(loadCompositions("train,coach,layout,Notes,#depot,unused\n7,A,first,new,North,")
+                        .getCoaches(List.of("7"), MONDAY))
+                .hasSize(1);
+    }
+
+    @Test
+    void findsATrainUnderEverySpellingOfItsNumber() throws IOException {
+        for (String number : List.of("4.8E+01", "４８", "48.0", "048")) {
+            assertThat(load("small,2,,2,", number + ",A,small\n*,B,first").getCoaches(List.of("48"), MONDAY))
+                    .extracting(Coach::label)
+                    .containsExactly("A");
+        }
     }
 
     @Test
@@ -68,6 +121,10 @@ class RollingStockTests {
         assertThatThrownBy(() -> load(layouts, compositions))
                 .isInstanceOf(InputException.class)
                 .hasMessageContaining(expectedMessage);
+    }
+
+    private RollingStock loadCompositions(String content) throws IOException {
+        return RollingStock.load(null, Files.writeString(directory.resolve("compositions.csv"), content), UTF_8);
     }
 
     private RollingStock load(String layouts, String compositions) throws IOException {

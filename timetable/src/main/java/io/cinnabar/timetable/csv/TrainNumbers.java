@@ -1,0 +1,47 @@
+package io.cinnabar.timetable.csv;
+
+import java.math.BigDecimal;
+import java.text.Normalizer;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** Undoes what spreadsheets and input methods do to a train number, so that it names the same train in every file. */
+public final class TrainNumbers {
+    /** The sign is required, because 1E05 is a British train number. */
+    private static final Pattern EXPONENT_FORM = Pattern.compile("[0-9](?:[.,][0-9]{1,20})?[Ee]\\+[0-9]{1,2}");
+
+    private static final Pattern ZERO_FRACTION = Pattern.compile("^([0-9]+)[.,]00?$");
+    private static final Pattern NON_ASCII_DIGIT = Pattern.compile("[\\p{Nd}&&[^0-9]]");
+    private static final Pattern IGNORED_IN_KEY = Pattern.compile("^0+(?=.)|\\h");
+
+    private TrainNumbers() {}
+
+    /** Returns the normalized value of {@code column}, which may be empty. */
+    public static String readNumber(CsvRow row, String column) {
+        String number = normalize(row.getText(column));
+        if (EXPONENT_FORM.matcher(number).matches()) {
+            throw row.createError(
+                    column, "may be a train number that a spreadsheet has rounded; format the column as text");
+        }
+        return number;
+    }
+
+    /** Returns a key that is equal for all spellings of a number: it also ignores case, spaces and leading zeros. */
+    public static String toKey(String number) {
+        return IGNORED_IN_KEY.matcher(normalize(number)).replaceAll("").toLowerCase(Locale.ROOT);
+    }
+
+    private static String normalize(String text) {
+        String number = NON_ASCII_DIGIT
+                .matcher(Normalizer.normalize(text, Normalizer.Form.NFKC))
+                .replaceAll(
+                        digit -> Integer.toString(Character.digit(digit.group().codePointAt(0), 10)));
+        if (EXPONENT_FORM.matcher(number).matches()) {
+            BigDecimal value = new BigDecimal(number.replace(',', '.'));
+            boolean hasEveryDigit =
+                    value.scale() >= 0 && value.stripTrailingZeros().scale() <= 0;
+            return hasEveryDigit ? value.toBigInteger().toString() : number;
+        }
+        return ZERO_FRACTION.matcher(number).replaceFirst("$1");
+    }
+}

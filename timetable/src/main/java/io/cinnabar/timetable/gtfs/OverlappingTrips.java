@@ -1,0 +1,154 @@
+package io.cinnabar.timetable.gtfs;
+
+import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.timetable.csv.InputException;
+import io.cinnabar.timetable.itinerary.Alignment;
+import io.cinnabar.timetable.itinerary.Itinerary;
+import io.cinnabar.timetable.itinerary.ItineraryIndex;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Merges the trips that describe one physical train, whose seats would otherwise be sold once for each trip. */
+final class OverlappingTrips {
+    /** Two trains of one number or route that are closer than this are more likely one train, rounded differently. */
+    private static final int MIN_HEADWAY_SECONDS = 90;
+
+    private static final int MAX_REPORTED_PAIRS = 20;
+
+    private final DateRange dates;
+    private final Warnings warnings;
+    /** The first message for each pair of trip ids. */
+    private final Map<List<String>, String> ambiguities = new LinkedHashMap<>();
+
+    private record Assignment(@Nullable String name, LocalDate date) {}
+
+    private OverlappingTrips(DateRange dates, Warnings warnings) {
+        this.dates = dates;
+        this.warnings = warnings;
+    }
+
+    /** Throws if it is undecidable whether two trips, one of them in {@code dates}, are one train. */
+    static List<Train> merge(List<Train> trips, DateRange dates, Warnings warnings) {
+        OverlappingTrips merger = new OverlappingTrips(dates, warnings);
+        ItineraryIndex<Train> index = new ItineraryIndex<>(trips, Train::getItinerary);
+        Map<Assignment, List<Train>> tripsByAssignedName = trips.stream()
+                .filter(trip -> trip.getAssignedName() != null && !trip.getRun().isRepetition())
+                .collect(Collectors.groupingBy(OverlappingTrips::getAssignment));
+        Set<Train> visited = new HashSet<>();
+        List<Train> trains = new ArrayList<>();
+        for (Train trip : trips) {
+            if (!visited.add(trip)) {
+                continue;
+            }
+            List<Train> group = new ArrayList<>(List.of(trip));
+            for (int position = 0; position < group.size(); position++) {
+                Train member = group.get(position);
+                for (Train other : tripsByAssignedName.getOrDefault(getAssignment(member), List.of())) {
+                    if (visited.add(other)) {
+                        group.add(other);
+                    }
+                }
+                for (Train other : index.findNear(member.getItinerary(), MIN_HEADWAY_SECONDS)) {
+                    if (!visited.contains(other) && mayBeOneTrain(member, other)) {
+                        visited.add(other);
+                        group.add(other);
+                    }
+                }
+            }
+            trains.addAll(group.size() == 1 ? group : merger.mergeGroup(group));
+        }
+        merger.requireNoAmbiguity();
+        return trains;
+    }
+
+    private static Assignment getAssignment(Train trip) {
+        return new Assignment(trip.getAssignedName(), trip.getDate());
+    }
+
+    private static boolean mayBeOneTrain(Train first, Train second) {
+        if (first.getTripId().equals(second.getTripId()) || areDistinguished(first, second)) {
+            return false;
+        }
+        Alignment alignment = new Alignment(first.getItinerary(), second.getItinerary());
+        boolean hasSameLine =
+                first.getNumberKey().isEmpty() || second.getNumberKey().isEmpty()
+                        ? first.getRun().routeId().equals(second.getRun().routeId())
+                        : first.getNumberKey().equals(second.getNumberKey());
+        return alignment.isSimultaneous() || (hasSameLine && alignment.getShiftSeconds() < MIN_HEADWAY_SECONDS);
+    }
+
+    /** Trains of different numbers that run coupled have coaches of their own. */
+    private static boolean areDistinguished(Train first, Train second) {
+        if (first.getAssignedName() != null && second.getAssignedName() != null) {
+            return !first.getAssignedName().equals(second.getAssignedName());
+        }
+        return !first.getNumberKey().isEmpty()
+                && !second.getNumberKey().isEmpty()
+                && !first.getNumberKey().equals(second.getNumberKey());
+    }
+
+    private List<Train> mergeGroup(List<Train> group) {
+        group.sort(Comparator.comparingLong((Train trip) -> trip.getItinerary().getStartSeconds())
+                .thenComparingInt(trip -> -trip.getItinerary().calls().size())
+                .thenComparing(Train::getTripId));
+        Train leading = group.getFirst();
+        Itinerary itinerary = leading.getItinerary();
+        for (Train trip : group.subList(1, group.size())) {
+            Optional<Itinerary> merged = mergeItineraries(
+                    itinerary,
+                    trip.getItinerary(),
+                    trip.getAssignedName() != null && leading.getAssignedName() != null);
+            if (merged.isEmpty() || merged.get().calls().size() > Limits.MAX_STOPS || areDistinguished(leading, trip)) {
+                if (dates.contains(leading.getDate()) || dates.contains(trip.getDate())) {
+                    ambiguities.putIfAbsent(
+                            List.of(leading.getTripId(), trip.getTripId()),
+                            "%s and %s on %s".formatted(leading, trip, trip.getDate()));
+                }
+                return group;
+            }
+            itinerary = merged.get();
+            leading = new Train(
+                    leading.getNumber().isEmpty() && !trip.getNumber().isEmpty() ? trip.getRun() : leading.getRun(),
+                    leading.getDate(),
+                    itinerary,
+                    leading.getAssignedName() == null ? trip.getAssignedName() : leading.getAssignedName());
+            warnings.add(
+                    trip.getRun().location(),
+                    "trip_id",
+                    trip.getTripId(),
+                    "shares stops and times with another trip, so they are one departure");
+        }
+        return List.of(leading);
+    }
+
+    /** Trips that the operator has declared one train may be consecutive, or differ in their times. */
+    private static Optional<Itinerary> mergeItineraries(Itinerary first, Itinerary second, boolean isDeclared) {
+        if (isDeclared && first.isContinuedBy(second)) {
+            return Optional.of(first.append(second));
+        }
+        Alignment alignment = new Alignment(first, second);
+        return isDeclared || alignment.getShiftSeconds() == 0 ? alignment.merge() : Optional.empty();
+    }
+
+    private void requireNoAmbiguity() {
+        if (!ambiguities.isEmpty()) {
+            throw new InputException("""
+                    %d pairs of trips run together on a section or have one assigned name, but differ in their route or times, so each pair may be one train or two:
+                    %s
+                    List both trips in --train-names: with two names if each has its own coaches, with one if they are one train on one route""".formatted(
+                            ambiguities.size(),
+                            ambiguities.values().stream()
+                                    .limit(MAX_REPORTED_PAIRS)
+                                    .collect(Collectors.joining("\n  ", "  ", ""))));
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.cinnabar.timetable.gtfs;
+
+import io.cinnabar.timetable.csv.InputException;
+import io.cinnabar.timetable.csv.TrainNumbers;
+import io.cinnabar.timetable.itinerary.Itinerary;
+import java.time.LocalDate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A physical train of the feed on one service date: a trip, or several trips that overlap. Compared by identity. */
+public final class Train {
+    private final Run run;
+    private final LocalDate date;
+    private final Itinerary itinerary;
+    private final @Nullable String assignedName;
+    private String name = "";
+
+    Train(Run run, LocalDate date, Itinerary itinerary, @Nullable String assignedName) {
+        this.run = run;
+        this.date = date;
+        this.itinerary = itinerary;
+        this.assignedName = assignedName;
+    }
+
+    public LocalDate getDate() {
+        return date;
+    }
+
+    public Itinerary getItinerary() {
+        return itinerary;
+    }
+
+    public String getTripId() {
+        return run.tripId();
+    }
+
+    /** Returns the feed's train number, or the empty string. */
+    public String getNumber() {
+        return run.number();
+    }
+
+    /** Returns the {@linkplain TrainNumbers#toKey key} of the number. */
+    public String getNumberKey() {
+        return run.numberKey();
+    }
+
+    /** Returns the name from the operator's {@link AssignedNames}, which overrides all other evidence. */
+    public @Nullable String getAssignedName() {
+        return assignedName;
+    }
+
+    /** Returns the name that the train gets in an empty cluster. */
+    public String getName() {
+        return name;
+    }
+
+    /** Returns a name that {@code isFree} accepts, for a train whose {@link #getName} another departure has. */
+    public String findFreeName(Predicate<String> isFree) {
+        return TrainNames.findFreeName(this, isFree);
+    }
+
+    public Train withItinerary(Itinerary newItinerary) {
+        Train train = new Train(run, date, newItinerary, assignedName);
+        train.name = name;
+        return train;
+    }
+
+    void setName(String name) {
+        this.name = name;
+    }
+
+    Run getRun() {
+        return run;
+    }
+
+    /** Returns the name without a suffix. */
+    String getBaseName() {
+        return run.number().isEmpty() ? Labels.toLabel(run.tripId()) : run.number();
+    }
+
+    @Override
+    public String toString() {
+        return "trip_id=%s (%s%s, %s)"
+                .formatted(
+                        InputException.quote(run.tripId()),
+                        run.number().isEmpty() ? "" : "train " + run.number() + ", ",
+                        itinerary,
+                        run.location());
+    }
+}

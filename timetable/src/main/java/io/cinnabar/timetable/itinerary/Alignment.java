@@ -1,0 +1,154 @@
+package io.cinnabar.timetable.itinerary;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The calls that two itineraries have in common: the longest common subsequence of their stations. */
+public final class Alignment {
+    /** The shift of itineraries that have no two timed calls in common. */
+    public static final long UNRELATED = Long.MAX_VALUE / 4;
+
+    private record Pair(int firstIndex, int secondIndex) {}
+
+    private final Itinerary first;
+    private final Itinerary second;
+    private final List<Pair> pairs = new ArrayList<>();
+    private int timedPairCount;
+    private int simultaneousPairCount;
+    private long totalShiftSeconds;
+
+    public Alignment(Itinerary first, Itinerary second) {
+        this.first = first;
+        this.second = second;
+        findPairs();
+        for (Pair pair : pairs) {
+            long shift = computeShift(pair.firstIndex(), pair.secondIndex());
+            if (shift != UNRELATED) {
+                timedPairCount++;
+                simultaneousPairCount += shift == 0 ? 1 : 0;
+                totalShiftSeconds += shift;
+            }
+        }
+    }
+
+    /** Returns whether both serve a pair of stations in the same direction. */
+    public boolean hasCommonSection() {
+        return pairs.size() >= 2;
+    }
+
+    public int countCommonCalls() {
+        return pairs.size();
+    }
+
+    /** Returns whether both are at two stations at the same times. */
+    public boolean isSimultaneous() {
+        return simultaneousPairCount >= 2;
+    }
+
+    /** Returns whether both have the same stations, at the same times. */
+    public boolean isIdentical() {
+        return getShiftSeconds() == 0
+                && pairs.size() == first.calls().size()
+                && pairs.size() == second.calls().size();
+    }
+
+    /** Returns the mean difference in time at the common calls, rounded up, or {@link #UNRELATED}. */
+    public long getShiftSeconds() {
+        return timedPairCount < 2 ? UNRELATED : Math.ceilDiv(totalShiftSeconds, timedPairCount);
+    }
+
+    /** Returns the index in the first itinerary of the second's call {@code secondIndex}, or -1. */
+    public int findFirstIndex(int secondIndex) {
+        return pairs.stream()
+                .filter(pair -> pair.secondIndex() == secondIndex)
+                .mapToInt(Pair::firstIndex)
+                .findFirst()
+                .orElse(-1);
+    }
+
+    /** Returns the calls of both as one itinerary, in which the first's times prevail, or nothing if routes diverge. */
+    public Optional<Itinerary> merge() {
+        if (!hasCommonSection()) {
+            return Optional.empty();
+        }
+        List<Call> firstCalls = first.calls();
+        List<Call> secondCalls = second.rebaseCalls(first.originSeconds());
+        List<Call> merged = new ArrayList<>();
+        Pair previous = new Pair(-1, -1);
+        for (int index = 0; index <= pairs.size(); index++) {
+            Pair pair = index < pairs.size() ? pairs.get(index) : new Pair(firstCalls.size(), secondCalls.size());
+            List<Call> firstOnly = firstCalls.subList(previous.firstIndex() + 1, pair.firstIndex());
+            List<Call> secondOnly = secondCalls.subList(previous.secondIndex() + 1, pair.secondIndex());
+            if (!firstOnly.isEmpty() && !secondOnly.isEmpty()) {
+                return Optional.empty();
+            }
+            merged.addAll(firstOnly);
+            merged.addAll(secondOnly);
+            if (index < pairs.size()) {
+                merged.add(mergeCalls(firstCalls, pair.firstIndex(), secondCalls, pair.secondIndex()));
+            }
+            previous = pair;
+        }
+        return Optional.of(new Itinerary(first.originSeconds(), merged));
+    }
+
+    /** A trip says nothing about the arrival at its first stop, or the departure from its last. */
+    private static Call mergeCalls(List<Call> firstCalls, int firstIndex, List<Call> secondCalls, int secondIndex) {
+        Call first = firstCalls.get(firstIndex);
+        Call second = secondCalls.get(secondIndex);
+        Call arrival = firstIndex == 0 && secondIndex > 0 ? second : first;
+        Call departure = firstIndex == firstCalls.size() - 1 && secondIndex < secondCalls.size() - 1 ? second : first;
+        Call timed = first.hasTime() ? first : second;
+        boolean hasBothTimes = first.hasTime() && second.hasTime();
+        return new Call(
+                first.station(),
+                (hasBothTimes ? arrival : timed).arrivalSeconds(),
+                (hasBothTimes ? departure : timed).departureSeconds(),
+                departure.pickupAllowed() || (secondIndex < secondCalls.size() - 1 && second.pickupAllowed()),
+                arrival.dropOffAllowed() || (secondIndex > 0 && second.dropOffAllowed()));
+    }
+
+    private void findPairs() {
+        int firstCount = first.calls().size();
+        int secondCount = second.calls().size();
+        int[][] scores = new int[firstCount + 1][secondCount + 1];
+        for (int row = firstCount - 1; row >= 0; row--) {
+            Station station = first.calls().get(row).station();
+            for (int column = secondCount - 1; column >= 0; column--) {
+                int score = Math.max(scores[row + 1][column], scores[row][column + 1]);
+                if (station.matches(second.calls().get(column).station())) {
+                    // Equal times decide between two calls at one station.
+                    score = Math.max(score, scores[row + 1][column + 1] + (computeShift(row, column) == 0 ? 3 : 2));
+                }
+                scores[row][column] = score;
+            }
+        }
+        int row = 0;
+        int column = 0;
+        while (scores[row][column] > 0) {
+            if (scores[row][column] == scores[row + 1][column]) {
+                row++;
+            } else if (scores[row][column] == scores[row][column + 1]) {
+                column++;
+            } else {
+                pairs.add(new Pair(row++, column++));
+            }
+        }
+    }
+
+    /** Returns the time between the two stays at the station, which is 0 if they intersect. */
+    private long computeShift(int firstIndex, int secondIndex) {
+        Call firstCall = first.calls().get(firstIndex);
+        Call secondCall = second.calls().get(secondIndex);
+        if (!firstCall.hasTime() || !secondCall.hasTime()) {
+            return UNRELATED;
+        }
+        long offset = first.originSeconds() - second.originSeconds();
+        return Math.max(
+                0,
+                Math.max(
+                        offset + firstCall.arrivalSeconds() - secondCall.departureSeconds(),
+                        secondCall.arrivalSeconds() - offset - firstCall.departureSeconds()));
+    }
+}

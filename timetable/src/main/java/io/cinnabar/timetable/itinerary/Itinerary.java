@@ -1,0 +1,122 @@
+package io.cinnabar.timetable.itinerary;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.cinnabar.protocol.inventory.Stop;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls of a train on one date. The dates of a trip share one list of calls.
+ *
+ * @param originSeconds the epoch second from which the times of {@code calls} count
+ */
+public record Itinerary(long originSeconds, List<Call> calls) {
+    /** The longest stop at which two sections count as one train. */
+    static final int MAX_JUNCTION_SECONDS = 2 * 3600;
+
+    public static Itinerary fromStops(List<Stop> stops) {
+        long origin = stops.stream()
+                .flatMap(stop -> Stream.of(stop.departureTime(), stop.arrivalTime()))
+                .filter(Objects::nonNull)
+                .mapToLong(Instant::getEpochSecond)
+                .findFirst()
+                .orElse(0);
+        return new Itinerary(
+                origin,
+                stops.stream()
+                        .map(stop -> new Call(
+                                new Station(stop.code(), stop.name()),
+                                toOffset(origin, stop.arrivalTime(), stop.departureTime()),
+                                toOffset(origin, stop.departureTime(), stop.arrivalTime()),
+                                stop.pickupAllowed(),
+                                stop.dropOffAllowed()))
+                        .toList());
+    }
+
+    public List<Stop> toStops() {
+        return calls.stream()
+                .map(call -> new Stop(
+                        call.station().code(),
+                        call.station().name(),
+                        call.hasTime() ? toInstant(call.arrivalSeconds()) : null,
+                        call.hasTime() ? toInstant(call.departureSeconds()) : null,
+                        call.pickupAllowed(),
+                        call.dropOffAllowed()))
+                .toList();
+    }
+
+    public Instant toInstant(int seconds) {
+        return Instant.ofEpochSecond(originSeconds + seconds);
+    }
+
+    /** Returns the epoch second of the first departure. */
+    public long getStartSeconds() {
+        return originSeconds + calls.getFirst().departureSeconds();
+    }
+
+    /** Returns whether {@code next} starts where and after this ends, and does not turn back. */
+    public boolean isContinuedBy(Itinerary next) {
+        Call last = calls.getLast();
+        Call first = next.calls.getFirst();
+        if (!last.hasTime() || !first.hasTime() || !last.station().matches(first.station())) {
+            return false;
+        }
+        long stopSeconds = next.getStartSeconds() - (originSeconds + last.arrivalSeconds());
+        Set<Station> stations = new HashSet<>();
+        calls.forEach(call -> stations.add(call.station()));
+        return stopSeconds >= 0
+                && stopSeconds <= MAX_JUNCTION_SECONDS
+                && next.calls.stream().skip(1).noneMatch(call -> stations.contains(call.station()));
+    }
+
+    /** Returns this followed by {@code next}, for which {@link #isContinuedBy} holds. */
+    public Itinerary append(Itinerary next) {
+        List<Call> nextCalls = next.rebaseCalls(originSeconds);
+        List<Call> joined = new ArrayList<>(calls);
+        Call arrival = joined.removeLast();
+        Call departure = nextCalls.getFirst();
+        joined.add(new Call(
+                arrival.station(),
+                arrival.arrivalSeconds(),
+                departure.departureSeconds(),
+                departure.pickupAllowed(),
+                arrival.dropOffAllowed()));
+        joined.addAll(nextCalls.subList(1, nextCalls.size()));
+        return new Itinerary(originSeconds, joined);
+    }
+
+    /** Returns the calls from {@code firstIndex} to {@code lastIndex}, both included. */
+    public Itinerary getSection(int firstIndex, int lastIndex) {
+        return new Itinerary(originSeconds, calls.subList(firstIndex, lastIndex + 1));
+    }
+
+    List<Call> rebaseCalls(long newOriginSeconds) {
+        int shiftSeconds = Math.toIntExact(originSeconds - newOriginSeconds);
+        return calls.stream().map(call -> call.shiftTimes(shiftSeconds)).toList();
+    }
+
+    /** Returns the ends, such as {@code A 2026-02-16T08:00:00Z to C}. */
+    @Override
+    public String toString() {
+        Call first = calls.getFirst();
+        return "%s%s to %s"
+                .formatted(
+                        first.station().code(),
+                        first.hasTime() ? " " + toInstant(first.departureSeconds()) : "",
+                        calls.getLast().station().code());
+    }
+
+    private static int toOffset(long origin, @Nullable Instant time, @Nullable Instant fallback) {
+        if (time == null && fallback == null) {
+            return Call.NO_TIME;
+        }
+        return Math.clamp(requireNonNullElse(time, fallback).getEpochSecond() - origin, -(1 << 30), 1 << 30);
+    }
+}

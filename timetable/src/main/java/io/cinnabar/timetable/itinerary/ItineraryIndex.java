@@ -1,0 +1,98 @@
+package io.cinnabar.timetable.itinerary;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+
+/** Finds items by station and time, so that an import does not compare every train with every other. */
+public final class ItineraryIndex<T> {
+    private static final int INDEX_BITS = 24;
+
+    private final List<T> items;
+    private final Function<T, Itinerary> getItinerary;
+    /** By code and by name: sorted entries of an epoch second, followed by {@link #INDEX_BITS} of an item's index. */
+    private final Map<String, long[]> entriesByStation = new HashMap<>();
+
+    public ItineraryIndex(List<T> items, Function<T, Itinerary> getItinerary) {
+        if (items.size() > 1 << INDEX_BITS) {
+            throw new IllegalArgumentException(
+                    "departure count=%d is above %d; import fewer dates".formatted(items.size(), 1 << INDEX_BITS));
+        }
+        this.items = items;
+        this.getItinerary = getItinerary;
+        Map<String, LongStream.Builder> builders = new HashMap<>();
+        for (int index = 0; index < items.size(); index++) {
+            Itinerary itinerary = getItinerary.apply(items.get(index));
+            for (Call call : itinerary.calls()) {
+                for (String key : listKeys(call)) {
+                    LongStream.Builder entries = builders.computeIfAbsent(key, _ -> LongStream.builder());
+                    entries.add((itinerary.originSeconds() + call.departureSeconds()) << INDEX_BITS | index);
+                }
+            }
+        }
+        builders.forEach((key, entries) ->
+                entriesByStation.put(key, entries.build().sorted().toArray()));
+    }
+
+    /**
+     * Returns the items that leave a station of {@code itinerary} within {@code windowSeconds} of its stay there, in
+     * the order of the constructor's list. An item need not share a second station.
+     */
+    public List<T> findNear(Itinerary itinerary, long windowSeconds) {
+        Map<Integer, T> found = new TreeMap<>();
+        for (Call call : itinerary.calls()) {
+            long start = (itinerary.originSeconds() + call.arrivalSeconds() - windowSeconds) << INDEX_BITS;
+            long end = (itinerary.originSeconds() + call.departureSeconds() + windowSeconds + 1) << INDEX_BITS;
+            for (String key : listKeys(call)) {
+                long[] entries = entriesByStation.getOrDefault(key, new long[0]);
+                int position = Arrays.binarySearch(entries, start);
+                for (position = position < 0 ? -position - 1 : position;
+                        position < entries.length && entries[position] < end;
+                        position++) {
+                    found.computeIfAbsent((int) (entries[position] & ((1 << INDEX_BITS) - 1)), items::get);
+                }
+            }
+        }
+        return new ArrayList<>(found.values());
+    }
+
+    /** Returns {@code start} and the chain of accepted items before and after it, with the shortest stops between. */
+    public List<T> findConsecutive(T start, Predicate<T> isAccepted) {
+        List<T> sections = new ArrayList<>(List.of(start));
+        for (boolean isForward : new boolean[] {true, false}) {
+            Optional<T> next = findAdjacent(start, isForward, isAccepted);
+            while (next.isPresent() && !sections.contains(next.get())) {
+                sections.add(next.get());
+                next = findAdjacent(next.get(), isForward, isAccepted);
+            }
+        }
+        return sections;
+    }
+
+    private Optional<T> findAdjacent(T item, boolean isForward, Predicate<T> isAccepted) {
+        Itinerary section = getItinerary.apply(item);
+        return findNear(section, Itinerary.MAX_JUNCTION_SECONDS).stream()
+                .filter(other -> isForward
+                        ? section.isContinuedBy(getItinerary.apply(other))
+                        : getItinerary.apply(other).isContinuedBy(section))
+                .filter(isAccepted)
+                .min(Comparator.comparingLong(
+                        other -> Math.abs(getItinerary.apply(other).getStartSeconds() - section.getStartSeconds())));
+    }
+
+    private static List<String> listKeys(Call call) {
+        Station station = call.station();
+        if (!call.hasTime()) {
+            return List.of();
+        }
+        return station.name().isEmpty() ? List.of(station.code()) : List.of(station.code(), station.name());
+    }
+}

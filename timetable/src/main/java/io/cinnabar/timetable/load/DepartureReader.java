@@ -1,0 +1,128 @@
+package io.cinnabar.timetable.load;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cinnabar.client.named.DepartureLister;
+import io.cinnabar.client.named.OperationSubmitter;
+import io.cinnabar.protocol.inventory.Booking;
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.Departure;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureFilter;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.DepartureSummary;
+import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Result;
+import io.cinnabar.timetable.gtfs.DateRange;
+import io.cinnabar.timetable.itinerary.Call;
+import io.cinnabar.timetable.itinerary.Itinerary;
+import io.cinnabar.timetable.match.LoadedDeparture;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the cluster's side of an import. */
+final class DepartureReader {
+    private final OperationSubmitter submitter;
+
+    /** A definition, and the live bookings that refer to its indexes. */
+    record Contents(DepartureDefinition definition, List<Booking> bookings) {}
+
+    DepartureReader(OperationSubmitter submitter) {
+        this.submitter = submitter;
+    }
+
+    List<DepartureSummary> listDepartures(DateRange dates) {
+        return new DepartureLister(submitter)
+                .listAll(new DepartureFilter(dates.first(), dates.last(), null))
+                .join();
+    }
+
+    List<LoadedDeparture> readDepartures(DateRange dates) {
+        List<LoadedDeparture> departures = new ArrayList<>();
+        Map<List<Call>, List<Call>> sharedCalls = new HashMap<>();
+        Pipeline.run(
+                listDepartures(dates).stream(),
+                Pipeline.WINDOW,
+                this::readDefinition,
+                (summary, result) -> result.ifPresent(definition -> {
+                    Itinerary itinerary = Itinerary.fromStops(definition.stops());
+                    List<Call> calls = sharedCalls.computeIfAbsent(itinerary.calls(), key -> key);
+                    departures.add(
+                            new LoadedDeparture(summary, definition, new Itinerary(itinerary.originSeconds(), calls)));
+                }));
+        return departures;
+    }
+
+    CompletableFuture<Contents> readContents(LoadedDeparture loaded) {
+        DepartureId id = loaded.getId();
+        int expectedHash = loaded.getState().definitionHash();
+        return readDeparture(id).thenCombine(readBookings(loaded), (result, bookings) -> {
+            if (!result.isAccepted()) {
+                throw createConcurrentChangeError(id);
+            }
+            requireHash(id, expectedHash, result.getValue().definitionHash());
+            bookings.forEach(
+                    booking -> booking.lines().forEach(line -> requireHash(id, expectedHash, line.definitionHash())));
+            return new Contents(result.getValue().definition(), bookings);
+        });
+    }
+
+    CompletableFuture<List<Booking>> readBookings(LoadedDeparture loaded) {
+        return loaded.hasBookings()
+                ? readBookings(loaded.getId(), null, new ArrayList<>())
+                : completedFuture(List.of());
+    }
+
+    static IllegalStateException createConcurrentChangeError(DepartureId id) {
+        return new IllegalStateException(
+                "departure=%s changed during the import, by a sale, an operator or another import; repeat the import"
+                        .formatted(id));
+    }
+
+    /** Returns nothing for a departure that has reached its retire time since the listing. */
+    private CompletableFuture<Optional<DepartureDefinition>> readDefinition(DepartureSummary summary) {
+        if (summary.retiredDefinition() != null) {
+            return completedFuture(Optional.of(summary.retiredDefinition()));
+        }
+        return readDeparture(summary.id()).thenApply(result -> {
+            if (!result.isAccepted()) {
+                return Optional.empty();
+            }
+            requireHash(
+                    summary.id(),
+                    summary.state().definitionHash(),
+                    result.getValue().definitionHash());
+            return Optional.of(result.getValue().definition());
+        });
+    }
+
+    private CompletableFuture<Result<Departure>> readDeparture(DepartureId id) {
+        return submitter.submit(new Query.GetDeparture(id), null);
+    }
+
+    private CompletableFuture<List<Booking>> readBookings(
+            DepartureId id, @Nullable BookingId cursor, List<Booking> bookings) {
+        return submitter
+                .submit(new Query.GetManifest(id, cursor, Limits.MAX_MANIFEST_PAGE_BOOKINGS, false), null)
+                .thenCompose(result -> {
+                    if (!result.isAccepted()) {
+                        return completedFuture(bookings);
+                    }
+                    bookings.addAll(result.getValue().bookings());
+                    BookingId nextCursor = result.getValue().nextCursor();
+                    return nextCursor == null ? completedFuture(bookings) : readBookings(id, nextCursor, bookings);
+                });
+    }
+
+    private static void requireHash(DepartureId id, int expectedHash, int hash) {
+        if (hash != expectedHash) {
+            throw createConcurrentChangeError(id);
+        }
+    }
+}

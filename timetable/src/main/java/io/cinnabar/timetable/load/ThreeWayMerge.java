@@ -1,0 +1,55 @@
+package io.cinnabar.timetable.load;
+
+import io.cinnabar.timetable.load.LoadOptions.Policy;
+import io.cinnabar.timetable.match.DefinitionPart;
+import io.cinnabar.timetable.match.ImportRecord;
+import io.cinnabar.timetable.match.LoadedDeparture;
+import java.util.EnumSet;
+import java.util.Set;
+
+/**
+ * Compares each part of a loaded definition with the feed's, and with what the previous import recorded.
+ *
+ * @param replacedParts differ, and take the feed's value
+ * @param keptParts differ, and keep the operator's value
+ * @param disputedParts differ, and need the operator's decision
+ */
+record ThreeWayMerge(
+        Set<DefinitionPart> replacedParts, Set<DefinitionPart> keptParts, Set<DefinitionPart> disputedParts) {
+
+    static ThreeWayMerge compare(LoadedDeparture loaded, ImportRecord next, Policy policy) {
+        ThreeWayMerge merge = new ThreeWayMerge(
+                EnumSet.noneOf(DefinitionPart.class),
+                EnumSet.noneOf(DefinitionPart.class),
+                EnumSet.noneOf(DefinitionPart.class));
+        ImportRecord previous = loaded.getRecord();
+        for (DefinitionPart part : DefinitionPart.values()) {
+            int loadedHash = loaded.getPartHashes().get(part.ordinal());
+            int nextHash = next.partHashes().get(part.ordinal());
+            if (loadedHash == nextHash) {
+                continue;
+            }
+            // Release 0.1 did not record who loaded a definition. Its stops count as the feed's, and its coaches as an
+            // operator's, because restoring a seat that was removed sells a seat that does not exist.
+            boolean isManual = previous == null
+                    ? loaded.isCreatedByOperator() || part == DefinitionPart.COACHES
+                    : previous.partHashes().get(part.ordinal()) != loadedHash;
+            boolean isFeedUnchanged = previous != null && previous.partHashes().get(part.ordinal()) == nextHash;
+            if (part == DefinitionPart.SCHEDULE && merge.keptParts.contains(DefinitionPart.STOPS)) {
+                // The feed's schedule is relative to the feed's times.
+                merge.keptParts.add(part);
+            } else if (policy == Policy.APPLY_FEED || !(isManual || loaded.belongsToOtherFeed(next.feedName()))) {
+                merge.replacedParts.add(part);
+            } else if (policy == Policy.KEEP_CLUSTER || isFeedUnchanged) {
+                merge.keptParts.add(part);
+            } else {
+                merge.disputedParts.add(part);
+            }
+        }
+        return merge;
+    }
+
+    boolean isEmpty() {
+        return replacedParts.isEmpty() && keptParts.isEmpty() && disputedParts.isEmpty();
+    }
+}

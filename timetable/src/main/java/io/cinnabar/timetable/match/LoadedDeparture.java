@@ -1,0 +1,122 @@
+package io.cinnabar.timetable.match;
+
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.DepartureState;
+import io.cinnabar.protocol.inventory.DepartureSummary;
+import io.cinnabar.timetable.csv.TrainNumbers;
+import io.cinnabar.timetable.itinerary.Itinerary;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What an import keeps in memory of a departure in the cluster. Compared by identity. */
+public final class LoadedDeparture {
+    private final DepartureSummary summary;
+    private final Itinerary itinerary;
+    private final List<Integer> partHashes;
+    private final @Nullable ImportRecord record;
+    private final Set<ImportRecord.Input> inputs;
+    private final List<String> numberKeys = new ArrayList<>(1);
+
+    /** {@code itinerary} is that of {@code definition}; the caller shares its calls between departures. */
+    public LoadedDeparture(DepartureSummary summary, DepartureDefinition definition, Itinerary itinerary) {
+        this.summary = summary;
+        this.itinerary = itinerary;
+        partHashes = DefinitionPart.computeHashes(definition);
+        record = ImportRecord.parse(summary.state().importSource());
+        inputs = record != null ? record.inputs() : inferInputs(definition);
+        if (record == null) {
+            // The name is a number or a trip id, which may have a suffix.
+            String name = getId().getTrain();
+            for (int end = name.length(); end > 0; end = name.lastIndexOf('-', end - 1)) {
+                numberKeys.add(TrainNumbers.toKey(name.substring(0, end)));
+            }
+        } else if (!record.number().isEmpty()) {
+            numberKeys.add(TrainNumbers.toKey(record.number()));
+        }
+    }
+
+    public DepartureId getId() {
+        return summary.id();
+    }
+
+    public DepartureState getState() {
+        return summary.state();
+    }
+
+    public boolean isOnSale() {
+        return summary.salesOpen();
+    }
+
+    public boolean hasBookings() {
+        return summary.hasBookings();
+    }
+
+    public boolean isRetired() {
+        return getState().status() == DepartureState.Status.RETIRED;
+    }
+
+    public Itinerary getItinerary() {
+        return itinerary;
+    }
+
+    public List<Integer> getPartHashes() {
+        return partHashes;
+    }
+
+    public @Nullable ImportRecord getRecord() {
+        return record;
+    }
+
+    /** Returns the optional inputs of the import that loaded it, as far as they are known. */
+    public Set<ImportRecord.Input> getInputs() {
+        return inputs;
+    }
+
+    public boolean isCreatedByOperator() {
+        return record == null && getState().origin() == DepartureState.Origin.OPERATOR;
+    }
+
+    /** Returns whether an operator has opened its sales after an import withdrew it. */
+    public boolean isReopened() {
+        return getState().status() == DepartureState.Status.OPEN && getState().removedFromTimetable();
+    }
+
+    /** A departure that was imported without a feed name belongs to every feed, until a named one loads it. */
+    public boolean belongsToOtherFeed(String feedName) {
+        return record != null
+                && !record.feedName().isEmpty()
+                && !record.feedName().equals(feedName);
+    }
+
+    boolean hasOperatorChanges() {
+        return isCreatedByOperator()
+                || isReopened()
+                || isRetired()
+                || getState().status() == DepartureState.Status.CLOSED
+                || (record != null && !record.partHashes().equals(partHashes));
+    }
+
+    /** Returns the keys of the numbers that it may have had in the feed; none if it had no number. */
+    List<String> getNumberKeys() {
+        return numberKeys;
+    }
+
+    long getTripHash() {
+        return record != null ? record.tripHash() : ImportRecord.hashTripId(getId().getTrain());
+    }
+
+    private Set<ImportRecord.Input> inferInputs(DepartureDefinition definition) {
+        Set<ImportRecord.Input> inferred = EnumSet.noneOf(ImportRecord.Input.class);
+        if (!isCreatedByOperator() && definition.salesCloseTime() != null) {
+            inferred.add(ImportRecord.Input.CLOSE_BEFORE);
+        }
+        if (!isCreatedByOperator() && definition.retireTime() != null) {
+            inferred.add(ImportRecord.Input.RETIRE_AFTER);
+        }
+        return inferred;
+    }
+}

@@ -1,0 +1,59 @@
+package io.cinnabar.timetable.load;
+
+import static io.cinnabar.timetable.load.ImportHarness.CLOSE_WITHDRAWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.timetable.load.Difference.Kind;
+import org.junit.jupiter.api.Test;
+
+/** Departures that release 0.1 imported have no import record, and their names are all that is left of their trips. */
+class FormerReleaseTests extends ImportTestBase {
+    @Test
+    void matchesTripIdsSuffixesAndUnnormalizedNumbers() {
+        loadWithoutRecord("t1", "A=8:00 B=9:00");
+        loadWithoutRecord("26-2120", "A=21:20 B=22:20");
+        loadWithoutRecord("4.8E+01", "C=8:00 D=9:00");
+        loadWithoutRecord("gone", "E=8:00 F=9:00");
+        sell("t1", "A", "B");
+        load(CLOSE_WITHDRAWN, "u1 - A=8:00 B=9:00", "u2 26 A=21:15 B=22:15", "u3 48 C=14:00 D=15:00");
+        assertOnSale("t1 AB 08:00", "26-2120 AB 21:15", "4.8E+01 CD 14:00");
+        assertSold("t1", "A", "B");
+    }
+
+    @Test
+    void keepsTheBookedOneOfTwoDeparturesOfOneTrain() {
+        loadWithoutRecord("412-A", "A=8:00 B=9:00 C=10:00");
+        loadWithoutRecord("412-B", "B=9:00 C=10:00");
+        sell("412-B", "B", "C");
+        load(CLOSE_WITHDRAWN, "t1 412 A=8:00 B=9:00 C=10:00", "t2 412 B=9:00 C=10:00");
+        assertOnSale("412-B ABC 08:00");
+        assertSold("412-B", "B", "C");
+    }
+
+    @Test
+    void reportsTwoBookedDeparturesOfOneTrain() {
+        loadWithoutRecord("t1", "A=8:00 B=9:00");
+        loadWithoutRecord("u1", "A=8:00 B=9:00");
+        sell("t1", "A", "B");
+        sell("u1", "A", "B");
+        assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "u1 - A=8:00 B=9:00"))
+                .contains("t1: ", "may duplicate u1@");
+    }
+
+    @Test
+    void asksBeforeItReplacesCoachesOfUnknownOrigin() {
+        loadWithoutRecord("412", "A=8:00 B=9:00");
+        harness.layouts = "layout,class,seat_count\nopen,standard,80";
+        assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.MANUAL, "t1 412 A=8:00 B=9:00"))
+                .contains("release 0.1", "(72 -> 80)");
+    }
+
+    private void loadWithoutRecord(String name, String calls) {
+        DepartureDefinition definition =
+                harness.readTimetable("t - " + calls).listDepartures().getFirst();
+        harness.execute(new Command.ImportDeparture(
+                new DepartureDefinition(createId(name), definition.stops(), definition.coaches()), "", null));
+    }
+}

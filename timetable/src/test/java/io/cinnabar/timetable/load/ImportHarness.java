@@ -1,0 +1,174 @@
+package io.cinnabar.timetable.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.client.named.DepartureLister;
+import io.cinnabar.client.named.OperationSubmitter;
+import io.cinnabar.engine.SynchronousEngine;
+import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Hashes;
+import io.cinnabar.protocol.Operation;
+import io.cinnabar.protocol.ResultCode;
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureFilter;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.DepartureSummary;
+import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Seat;
+import io.cinnabar.timetable.gtfs.AssignedNames;
+import io.cinnabar.timetable.gtfs.DateRange;
+import io.cinnabar.timetable.gtfs.Feed;
+import io.cinnabar.timetable.gtfs.GtfsImport;
+import io.cinnabar.timetable.gtfs.ImportSettings;
+import io.cinnabar.timetable.gtfs.Timetable;
+import io.cinnabar.timetable.load.LoadOptions.Policy;
+import io.cinnabar.timetable.rollingstock.RollingStock;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Imports feeds into the real state machine. A trip is written as {@code "ID NUMBER A=8:00 B=9:00"}, with {@code -} for
+ * no number, and runs daily.
+ */
+final class ImportHarness implements OperationSubmitter, AutoCloseable {
+    static final LocalDate DATE = LocalDate.of(2030, 3, 4);
+    static final LoadOptions DEFAULTS = new LoadOptions("", Policy.STOP, Policy.STOP, false);
+    static final LoadOptions CLOSE_WITHDRAWN = new LoadOptions("", Policy.APPLY_FEED, Policy.STOP, false);
+
+    private static final long NOW =
+            DATE.minusDays(10).atStartOfDay().toInstant(ZoneOffset.UTC).toEpochMilli();
+
+    DateRange dates = new DateRange(DATE, DATE);
+    DateRange serviceDates = new DateRange(DATE.minusDays(5), DATE.plusDays(20));
+    String layouts = "layout,class,seat_count\nopen,standard,72";
+    String compositions = "train,coach,layout\n*,1,open";
+    String trainNames = "trip_id,train,date";
+    String trainColumn;
+    String stopIdPrefix = "";
+
+    private final SynchronousEngine engine = new SynchronousEngine(InventoryStateMachine.create());
+    private final Path directory;
+    private long requestCount;
+
+    ImportHarness(Path directory) {
+        this.directory = directory;
+    }
+
+    @Override
+    public <R> CompletableFuture<R> submit(Operation<R> operation, UUID requestId) {
+        ByteWriter request = new ByteWriter();
+        requestCount++;
+        operation.encode(request, Hashes.mixBits(requestCount), requestCount, NOW + 1000);
+        ByteWriter result = new ByteWriter();
+        if (operation.isCommand()) {
+            engine.executeCommand(request.finish(), 0, NOW, result);
+        } else {
+            engine.executeRead(request.finish(), 0, NOW, result);
+        }
+        ByteReader reader = new ByteReader(result.finish());
+        assertThat(ResultCode.read(reader)).isEqualTo(ResultCode.EXECUTED);
+        return CompletableFuture.completedFuture(operation.decodeResult(reader));
+    }
+
+    <R> R execute(Operation<R> operation) {
+        return submit(operation, null).join();
+    }
+
+    TimetableLoader compare(LoadOptions options, String... trips) {
+        return TimetableLoader.compare(this, readTimetable(trips), options);
+    }
+
+    /** Loads the trips if the options decide every difference, as the command does. */
+    TimetableLoader importTrips(LoadOptions options, String... trips) {
+        TimetableLoader loader = compare(options, trips);
+        if (loader.canLoad()) {
+            loader.load();
+        }
+        return loader;
+    }
+
+    /** Buys a seat of the first coach, and returns whether it was free. */
+    boolean buy(DepartureId id, String from, String to, int seatIndex) {
+        DepartureDefinition definition = getDefinition(id);
+        LineRequest line = new LineRequest.NamedSeats(
+                id, definition.findStop(from, 0), definition.findStop(to, 0), List.of(new Seat(0, seatIndex)));
+        return execute(new Command.Buy(
+                        new BookingId(Hashes.mixBits(requestCount), requestCount), List.of(line), new byte[0]))
+                .isAccepted();
+    }
+
+    DepartureDefinition getDefinition(DepartureId id) {
+        return execute(new Query.GetDeparture(id)).getValue().definition();
+    }
+
+    List<DepartureSummary> listDepartures() {
+        return new DepartureLister(this).listAll(DepartureFilter.ALL).join();
+    }
+
+    Timetable readTimetable(String... trips) {
+        StringBuilder tripRows = new StringBuilder("route_id,service_id,trip_id,trip_short_name,run_code\n");
+        StringBuilder stopTimes = new StringBuilder("trip_id,stop_sequence,stop_id,arrival_time\n");
+        for (String trip : trips) {
+            String[] fields = trip.split(" ", -1);
+            tripRows.append("r,s,%s,%s,X%s\n".formatted(fields[0], fields[1].equals("-") ? "" : fields[1], fields[0]));
+            for (int index = 2; index < fields.length; index++) {
+                stopTimes.append(
+                        "%s,%d,%s%s\n".formatted(fields[0], index, stopIdPrefix, fields[index].replace('=', ',')));
+            }
+        }
+        StringBuilder stops = new StringBuilder("stop_id,stop_name\n");
+        "ABCDEFGH".chars().forEach(code -> stops.append("%s%c,Station %c\n".formatted(stopIdPrefix, code, code)));
+        writeFile("agency.txt", "agency_timezone\nUTC");
+        writeFile("routes.txt", "route_id,route_type,route_short_name\nr,2,R1");
+        writeFile("stops.txt", stops);
+        writeFile("trips.txt", tripRows);
+        writeFile("stop_times.txt", stopTimes);
+        writeFile(
+                "calendar.txt",
+                "service_id,monday,tuesday,wednesday,thursday,friday,saturday,sunday,start_date,end_date\ns,1,1,1,1,1,1,1,%s,%s"
+                        .formatted(serviceDates.first(), serviceDates.last()));
+        try (Feed feed = Feed.open(directory, UTF_8)) {
+            return GtfsImport.readTimetable(
+                    feed,
+                    new ImportSettings(
+                            dates,
+                            RollingStock.load(
+                                    layouts == null ? null : writeFile("layouts.csv", layouts),
+                                    compositions == null ? null : writeFile("compositions.csv", compositions),
+                                    UTF_8),
+                            ImportSettings.RAIL_ROUTE_TYPES,
+                            trainColumn,
+                            AssignedNames.load(writeFile("names.csv", trainNames), UTF_8),
+                            null,
+                            null));
+        }
+    }
+
+    private Path writeFile(String name, CharSequence content) {
+        try {
+            // Truncating a file makes some file systems flush it.
+            Files.deleteIfExists(directory.resolve(name));
+            return Files.writeString(directory.resolve(name), content);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        engine.close();
+    }
+}

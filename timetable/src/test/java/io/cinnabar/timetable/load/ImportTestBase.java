@@ -1,0 +1,89 @@
+package io.cinnabar.timetable.load;
+
+import static io.cinnabar.timetable.load.ImportHarness.DATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.DepartureSummary;
+import io.cinnabar.protocol.inventory.Stop;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+abstract class ImportTestBase {
+    ImportHarness harness;
+
+    @BeforeEach
+    void createHarness(@TempDir Path directory) {
+        harness = new ImportHarness(directory);
+    }
+
+    @AfterEach
+    void closeHarness() {
+        harness.close();
+    }
+
+    TimetableLoader.Report load(String... trips) {
+        return load(ImportHarness.DEFAULTS, trips);
+    }
+
+    TimetableLoader.Report load(LoadOptions options, String... trips) {
+        TimetableLoader loader = harness.importTrips(options, trips);
+        assertThat(loader.getReport().countUnresolved())
+                .as("unresolved in %s", loader.getReport())
+                .isZero();
+        assertThat(loader.canLoad()).as("can load %s", loader.getReport()).isTrue();
+        return loader.getReport();
+    }
+
+    /** Asserts that the import changes nothing, and returns its differences of {@code kind} as text. */
+    String assertRefused(LoadOptions options, Difference.Kind kind, String... trips) {
+        List<DepartureSummary> before = harness.listDepartures();
+        TimetableLoader loader = harness.importTrips(options, trips);
+        assertThat(loader.canLoad()).isFalse();
+        assertThat(harness.listDepartures()).isEqualTo(before);
+        return describe(loader.getReport(), kind);
+    }
+
+    static String describe(TimetableLoader.Report report, Difference.Kind kind) {
+        return report.differences().stream()
+                .filter(difference -> difference.kind() == kind)
+                .map(difference -> difference.train() + ": " + String.join("; ", difference.changes()))
+                .collect(Collectors.joining("\n"));
+    }
+
+    static DepartureId createId(String train) {
+        return new DepartureId(train, DATE);
+    }
+
+    void sell(String train, String from, String to) {
+        assertThat(harness.buy(createId(train), from, to, 0)).isTrue();
+    }
+
+    void assertSold(String train, String from, String to) {
+        assertThat(harness.buy(createId(train), from, to, 0)).isFalse();
+        assertThat(harness.buy(createId(train), from, to, 1)).isTrue();
+    }
+
+    /** Expects each departure on sale as its name, its stops and its start, such as {@code 412 ABC 08:00}. */
+    void assertOnSale(String... expected) {
+        assertThat(harness.listDepartures().stream()
+                        .filter(DepartureSummary::salesOpen)
+                        .map(summary -> {
+                            List<Stop> stops =
+                                    harness.getDefinition(summary.id()).stops();
+                            return "%s %s %s"
+                                    .formatted(
+                                            summary.id().getTrain(),
+                                            stops.stream().map(Stop::code).collect(Collectors.joining()),
+                                            stops.getFirst()
+                                                    .departureTime()
+                                                    .toString()
+                                                    .substring(11, 16));
+                        }))
+                .containsExactlyInAnyOrder(expected);
+    }
+}

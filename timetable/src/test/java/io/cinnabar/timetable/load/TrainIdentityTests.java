@@ -1,0 +1,240 @@
+package io.cinnabar.timetable.load;
+
+import static io.cinnabar.timetable.load.ImportHarness.CLOSE_WITHDRAWN;
+import static io.cinnabar.timetable.load.ImportHarness.DATE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinnabar.protocol.inventory.Coach;
+import io.cinnabar.timetable.gtfs.DateRange;
+import io.cinnabar.timetable.load.Difference.Kind;
+import io.cinnabar.timetable.load.LoadOptions.Policy;
+import org.junit.jupiter.api.Test;
+
+class TrainIdentityTests extends ImportTestBase {
+    private static final LoadOptions SKIP_CONFLICTS = new LoadOptions("", Policy.APPLY_FEED, Policy.STOP, true);
+
+    @Test
+    void keepsATrainWhoseTripIdChanges() {
+        load("t1 - A=8:00 B=9:00", "t2 - A=8:30 B=9:30");
+        sell("t1", "A", "B");
+        assertThat(load("t2 - A=8:00 B=9:00", "t1 - A=8:30 B=9:30").unchangedCount())
+                .isEqualTo(2);
+        load("u1 - A=8:05 B=9:05", "u2 - A=8:35 B=9:35");
+        assertOnSale("t1 AB 08:05", "t2 AB 08:35");
+        assertSold("t1", "A", "B");
+    }
+
+    @Test
+    void keepsATimeSuffixAndItsCoachesWhenTheTrainMoves() {
+        harness.compositions += "\n26-2120,NIGHT,open";
+        load("t1 26 A=8:00 B=9:00", "t2 26 A=21:20 B=22:20");
+        sell("26-2120", "A", "B");
+        load("u1 26 A=8:00 B=9:00", "u2 26 A=21:15 B=22:15");
+        assertOnSale("26-0800 AB 08:00", "26-2120 AB 21:15");
+        assertSold("26-2120", "A", "B");
+        assertThat(harness.getDefinition(createId("26-2120")).coaches())
+                .extracting(Coach::label)
+                .containsExactly("NIGHT");
+    }
+
+    @Test
+    void keepsANameWhenASuffixAppearsOrVanishes() {
+        load("t1 26 A=8:00 B=9:00");
+        sell("26", "A", "B");
+        load("u1 26 A=8:00 B=9:00", "u2 26 A=18:00 B=19:00");
+        sell("26-1800", "A", "B");
+        assertSold("26", "A", "B");
+        load(CLOSE_WITHDRAWN, "v2 26 A=18:10 B=19:10");
+        assertOnSale("26-1800 AB 18:10");
+        assertSold("26-1800", "A", "B");
+    }
+
+    @Test
+    void followsAUniqueNumberAcrossAnyShift() {
+        load("t1 412 A=6:00 B=7:00");
+        sell("412", "A", "B");
+        load("u1 412 A=20:00 B=21:00");
+        assertOnSale("412 AB 20:00");
+        assertSold("412", "A", "B");
+    }
+
+    @Test
+    void keepsARenumberedTrainAndReportsItsNewNumber() {
+        load("t1 412 A=8:00 B=9:00");
+        sell("412", "A", "B");
+        assertThat(describe(load("u1 4412 A=8:00 B=9:00"), Kind.KEPT)).contains("412: keeps its name", "4412@");
+        load("u1 4412 A=8:00 B=9:00", "u2 412 C=15:00 D=16:00");
+        assertOnSale("412 AB 08:00", "412-1500 CD 15:00");
+    }
+
+    @Test
+    void recognizesRenumberedStopsByName() {
+        load("t1 - A=8:00 B=9:00");
+        sell("t1", "A", "B");
+        harness.stopIdPrefix = "x";
+        assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.CONFLICT, "u1 - A=8:00 B=9:00"))
+                .contains("t1: stop A removed");
+    }
+
+    @Test
+    void followsATrainToTheNextServiceDate() {
+        load("t1 412 A=23:55 B=24:55");
+        sell("412", "A", "B");
+        harness.dates = new DateRange(DATE.plusDays(1), DATE.plusDays(1));
+        assertThat(load("u1 412 A=0:05 B=1:05").createdCount()).isZero();
+        assertOnSale("412 AB 00:05");
+        assertSold("412", "A", "B");
+    }
+
+    @Test
+    void mergesTripsThatOverlap() {
+        load(
+                "t1 412 B=9:00 C=10:00 D=11:00",
+                "t2 412 A=8:00 B=9:00 C=10:00 D=11:00",
+                "t3 - C=10:00 D=11:00 E=12:00",
+                "t4 7 A=23:00 B=24:30 C=25:00",
+                "t5 7 B=0:30 C=1:00");
+        assertOnSale("412 ABCDE 08:00", "7 ABC 23:00");
+    }
+
+    @Test
+    void keepsCoupledTrainsOfDifferentNumbersApart() {
+        String[] trips = {"t1 50 A=8:00 B=9:00 C=10:00", "t2 60 A=8:00 B=9:00 D=10:00"};
+        load(trips);
+        assertThat(load(trips).unchangedCount()).isEqualTo(2);
+        assertOnSale("50 ABC 08:00", "60 ABD 08:00");
+    }
+
+    @Test
+    void asksWhetherTripsThatDivideOrDifferByAMinuteAreOneTrain() {
+        String[] dividing = {"t1 412 A=8:00 B=9:00 C=10:00", "t2 412 A=8:00 B=9:00 D=10:00"};
+        String[] rounded = {"t1 412 A=8:00 B=9:00 C=10:00", "t2 412 B=9:01 C=10:01"};
+        assertThatThrownBy(() -> load(dividing)).hasMessageContainingAll("'t1'", "'t2'", "--train-names");
+        assertThatThrownBy(() -> load(rounded)).hasMessageContainingAll("'t1'", "'t2'");
+        harness.trainNames = "trip_id,train\nt1,412\nt2,412";
+        load(rounded);
+        assertOnSale("412 ABC 08:00");
+        harness.trainNames = "trip_id,train\nt1,412\nt2,1412";
+        load(dividing);
+        assertOnSale("412 ABC 08:00", "1412 ABD 08:00");
+    }
+
+    @Test
+    void keepsOneDepartureWhenItsTripIsSplit() {
+        load("t1 412 A=8:00 B=9:00 C=10:00");
+        sell("412", "A", "C");
+        load("u1 412 A=8:05 B=9:00", "u2 412 B=9:10 C=10:10");
+        assertOnSale("412 ABC 08:05");
+        assertSold("412", "B", "C");
+    }
+
+    @Test
+    void keepsTwoDeparturesWhenTheirTripsAreJoined() {
+        load("t1 412 A=8:00 B=9:00", "t2 412 B=9:00 C=10:00");
+        sell("412-B", "B", "C");
+        load("u1 412 A=8:00 B=9:00 C=10:00");
+        assertOnSale("412-A AB 08:00", "412-B BC 09:00");
+        harness.trainNames = "trip_id,train\nv1,412-A";
+        load("v1 412 A=12:00 B=13:00 C=14:00");
+        assertOnSale("412-A AB 12:00", "412-B BC 13:00");
+        assertSold("412-B", "B", "C");
+    }
+
+    @Test
+    void keepsABookedSectionThatAnotherNumberTakesOver() {
+        load("t1 412 A=8:00 B=9:00", "t2 413 B=9:00 C=10:00");
+        sell("413", "B", "C");
+        load(CLOSE_WITHDRAWN, "t1 412 A=8:00 B=9:00 C=10:00");
+        load(CLOSE_WITHDRAWN, "t1 412 A=8:00 B=9:00 C=10:00");
+        assertOnSale("412 AB 08:00", "413 BC 09:00");
+        assertSold("413", "B", "C");
+    }
+
+    @Test
+    void namesBothCandidatesAndAcceptsTheOperatorsChoice() {
+        load("t1 - A=8:00 B=9:00");
+        sell("t1", "A", "B");
+        String[] trips = {"u1 - A=7:50 B=8:50", "u2 - A=8:10 B=9:10"};
+        assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips)).contains("t1: ", "'u1'", "'u2'");
+        harness.importTrips(SKIP_CONFLICTS, trips);
+        assertOnSale("t1 AB 08:00");
+        harness.trainNames = "trip_id,train\nu2,t1";
+        load(trips);
+        harness.trainNames = "trip_id,train";
+        assertThat(load(trips).unchangedCount()).isEqualTo(2);
+        assertOnSale("u1 AB 07:50", "t1 AB 08:10");
+        assertSold("t1", "A", "B");
+    }
+
+    @Test
+    void asksWhenIdsAndTimesContradictEachOther() {
+        load("t1 1 A=8:00 B=9:00", "t2 2 A=10:00 B=11:00", "t3 - C=8:00 D=9:00", "t4 - C=8:30 D=9:30");
+        sell("1", "A", "B");
+        sell("t4", "C", "D");
+        assertThat(assertRefused(
+                        CLOSE_WITHDRAWN,
+                        Kind.AMBIGUOUS,
+                        "t1 2 A=8:00 B=9:00",
+                        "t2 1 A=10:00 B=11:00",
+                        "t3 - C=8:30 D=9:30",
+                        "t4 - C=9:00 D=10:00"))
+                .contains("1: A", "t4: C");
+    }
+
+    @Test
+    void asksOnlyAboutADistantTrainThatHasBookings() {
+        load("t1 - A=8:00 B=9:00");
+        load(CLOSE_WITHDRAWN, "u1 - A=12:00 B=13:00");
+        assertOnSale("u1 AB 12:00");
+        sell("u1", "A", "B");
+        // The first departure is withdrawn, and must not take the train back while the second has a booking.
+        assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "v1 - A=8:00 B=9:00"))
+                .contains("u1: ", "'v1'");
+        harness.trainNames = "trip_id,train\nv1,other";
+        load(CLOSE_WITHDRAWN, "v1 - A=8:00 B=9:00");
+        assertOnSale("other AB 08:00");
+    }
+
+    @Test
+    void doesNotSellASectionThatADepartureInConflictKeeps() {
+        load("t1 412 A=8:00 B=9:00 C=10:00");
+        sell("412", "B", "C");
+        TimetableLoader loader = harness.importTrips(
+                SKIP_CONFLICTS, "t1 412 A=8:00 B=9:00", "t2 413 B=9:00 C=10:00", "t3 9 E=9:00 F=10:00");
+        assertThat(describe(loader.getReport(), Kind.CONFLICT)).contains("413: not loaded", "412@");
+        assertOnSale("412 ABC 08:00", "9 EF 09:00");
+    }
+
+    @Test
+    void createsNothingIfADepartureGetsItsFirstBookingDuringTheImport() {
+        load("t1 - A=8:00 B=9:00");
+        TimetableLoader loader = harness.compare(CLOSE_WITHDRAWN, "u1 - A=12:00 B=13:00");
+        sell("t1", "A", "B");
+        assertThatThrownBy(loader::load).hasMessageContaining("t1@2030-03-04 changed during the import");
+        assertOnSale();
+        assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "u1 - A=12:00 B=13:00"))
+                .contains("t1: ");
+    }
+
+    @Test
+    void createsNothingAfterAnotherImportHasLoadedTheDate() {
+        TimetableLoader loader = harness.compare(CLOSE_WITHDRAWN, "t1 - A=8:00 B=9:00");
+        load("u1 - A=8:00 B=9:00");
+        assertThatThrownBy(loader::load).hasMessageContaining("changed during the import");
+        assertOnSale("u1 AB 08:00");
+    }
+
+    @Test
+    void readsTheNumberFromTheNamedColumnOfTripsOrRoutes() {
+        harness.trainColumn = "run_code";
+        load("t1 - A=8:00 B=9:00");
+        harness.trainColumn = "route_short_name";
+        load("t1 - A=8:00 B=9:00");
+        harness.dates = new DateRange(DATE.plusDays(3), DATE.plusDays(3));
+        load("t1 - A=8:00 B=9:00");
+        assertOnSale("Xt1 AB 08:00", "R1 AB 08:00");
+        harness.trainColumn = "train_no";
+        assertThatThrownBy(() -> load("t1 - A=8:00 B=9:00")).hasMessageContaining("'train_no' is a column of neither");
+    }
+}

@@ -1,0 +1,63 @@
+package io.cinnabar.timetable.load;
+
+import static io.cinnabar.timetable.load.ImportHarness.CLOSE_WITHDRAWN;
+import static io.cinnabar.timetable.load.ImportHarness.DATE;
+import static io.cinnabar.timetable.load.ImportHarness.DEFAULTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.timetable.gtfs.DateRange;
+import io.cinnabar.timetable.load.Difference.Kind;
+import io.cinnabar.timetable.load.LoadOptions.Policy;
+import org.junit.jupiter.api.Test;
+
+class WithdrawalTests extends ImportTestBase {
+    private static final String FIRST = "t1 1 A=8:00 B=9:00";
+    private static final String SECOND = "t2 2 C=8:00 D=9:00";
+    private static final LoadOptions KEEP_WITHDRAWN = new LoadOptions("", Policy.KEEP_CLUSTER, Policy.STOP, false);
+
+    @Test
+    void withdrawsANumberThatLeftTheFeedAndReopensItWhenItReturns() {
+        load(FIRST, SECOND);
+        sell("2", "C", "D");
+        assertThat(assertRefused(DEFAULTS, Kind.WITHDRAWN, FIRST)).isEqualTo("2: not in the feed");
+        load(CLOSE_WITHDRAWN, FIRST);
+        assertOnSale("1 AB 08:00");
+        assertThat(describe(load(FIRST, SECOND), Kind.CHANGED)).contains("2: in the feed again");
+        assertSold("2", "C", "D");
+    }
+
+    @Test
+    void withdrawsNothingOutsideTheDatesOrTheFeedsValidity() {
+        harness.dates = new DateRange(DATE, DATE.plusDays(2));
+        load(FIRST, SECOND);
+        harness.dates = new DateRange(DATE, DATE.plusDays(1));
+        harness.serviceDates = new DateRange(DATE.plusDays(1), DATE.plusDays(9));
+        TimetableLoader.Report report = load(CLOSE_WITHDRAWN, FIRST);
+        assertThat(describe(report, Kind.KEPT)).contains("1: not in the feed, but the feed is valid only from");
+        assertThat(harness.listDepartures().stream()
+                        .filter(summary -> !summary.salesOpen())
+                        .map(summary -> summary.id().toString()))
+                .containsExactly("2@2030-03-05");
+    }
+
+    @Test
+    void aPartialFeedNeitherReplacesNorDuplicatesATrainOnSale() {
+        load(FIRST, "t2 - C=8:00 D=9:00");
+        assertThat(load(KEEP_WITHDRAWN, FIRST).withdrawnCount()).isOne();
+        assertOnSale("1 AB 08:00", "t2 CD 08:00");
+        assertThat(assertRefused(KEEP_WITHDRAWN, Kind.AMBIGUOUS, "u2 - C=8:10 D=9:10"))
+                .contains("t2: ", "'u2'");
+    }
+
+    @Test
+    void aNamedFeedWithdrawsOnlyItsOwnDepartures() {
+        LoadOptions north = new LoadOptions("north", Policy.APPLY_FEED, Policy.STOP, false);
+        LoadOptions south = new LoadOptions("south", Policy.APPLY_FEED, Policy.STOP, false);
+        load(north, FIRST, SECOND);
+        load(south, "t1 1 E=8:00 F=9:00");
+        load(north, FIRST);
+        assertOnSale("1 AB 08:00", "1-0800 EF 08:00");
+        assertThat(assertRefused(south, Kind.MANUAL, "t1 1 E=8:00 F=9:00", "t9 1 A=8:05 B=9:05"))
+                .contains("stops of feed north");
+    }
+}
