@@ -145,6 +145,24 @@ class EndToEndTests {
     }
 
     @Test
+    void aReferenceSurvivesAnExchangeToAnotherTrain() {
+        String reference =
+                succeed("buy 10@ --class first --count 4 --details Ada").getText("/reference");
+        String exchange =
+                "exchange %s 20@ --expected-version 1 --request-id %s".formatted(reference, UUID.randomUUID());
+        Invocation exchanged = succeed(exchange);
+        assertThat(exchanged.getText("/added_lines/0/seats/3/travel_class")).isEqualTo("first");
+        assertThat(succeed(exchange).out()).isEqualTo(exchanged.out());
+        assertThat(run("booking " + reference).out()).contains("Ada", "20@");
+        succeed("erase-details " + reference);
+        assertThat(run("manifest 20@ --details").out())
+                .contains(exchanged.getText("/reference"))
+                .doesNotContain("Ada");
+        succeed("cancel " + reference);
+        assertThat(succeed("erase-details " + reference).getText("/status")).isEqualTo("CANCELLED");
+    }
+
+    @Test
     void departuresCanBeBlockedClosedAndRetired() {
         succeed("block 10@ 1/1,1/2 1/3");
         succeed("unblock 10@ 1/2");

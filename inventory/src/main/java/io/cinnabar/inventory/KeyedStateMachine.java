@@ -113,6 +113,16 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     }
 
     @Override
+    public boolean answerWithoutGrowth(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
+        if (!isKeyed(array, offset)) {
+            return delegate.answerWithoutGrowth(array, offset, context, result);
+        }
+        return hasCommand(array, offset)
+                && delegate.answerWithoutGrowth(
+                        array, getContentOffset(array, offset), new CommandContext(context), result.writeString(""));
+    }
+
+    @Override
     public int getFingerprint(byte[] array, int offset) {
         return isKeyed(array, offset)
                 ? Bytes.getInt(array, Envelope.getCommandBodyOffset(array, offset) + KeyedCommand.FINGERPRINT_OFFSET)

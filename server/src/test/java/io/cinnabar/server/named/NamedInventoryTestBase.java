@@ -46,6 +46,7 @@ abstract class NamedInventoryTestBase implements OperationSubmitter {
     final SynchronousEngine engine = new SynchronousEngine(InventoryStateMachine.create());
     long logTime = 1_800_000_000_000L;
     int definitionReadCount;
+    boolean isMemoryFull;
 
     private final StateMachine validator = InventoryStateMachine.create();
 
@@ -65,6 +66,9 @@ abstract class NamedInventoryTestBase implements OperationSubmitter {
         validator.validate(envelope, 0, operation.isCommand());
         ByteWriter result = new ByteWriter();
         if (operation.isCommand()) {
+            if (isMemoryFull) {
+                Envelope.setDeadline(envelope, 0, Envelope.LOOKUP_ONLY);
+            }
             engine.executeCommand(envelope, 0, logTime, result);
         } else {
             engine.executeRead(envelope, 0, logTime, result);

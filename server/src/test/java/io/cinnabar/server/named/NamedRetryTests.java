@@ -154,4 +154,30 @@ class NamedRetryTests extends NamedInventoryTestBase {
         assertThat(retried.rejection().cause()).isEqualTo(Cause.DUPLICATE_BOOKING);
         assertThat(retried.rejection().currentReference()).isEqualTo(sold.reference());
     }
+
+    @Test
+    void afterTheRetentionARetryLearnsThatItsBookingEndedOrMoved() {
+        UUID movedKey = UUID.randomUUID();
+        cancel(buy(first, key, createLine("1")).requireValue());
+        NamedReceipt moved = exchange(
+                        first, null, buy(first, movedKey, createLine("1")).requireValue(), createLine("2"))
+                .requireValue();
+        advanceTime(Duration.ofDays(31));
+        assertThat(buy(second, key, createLine("1")).rejection().cause()).isEqualTo(Cause.BOOKING_ENDED);
+        assertThat(buy(second, movedKey, createLine("1")).rejection())
+                .extracting("cause", "currentReference")
+                .containsExactly(Cause.BOOKING_MOVED, moved.reference());
+        assertThat(countBookings("1")).isZero();
+    }
+
+    @Test
+    void atTheMemoryLimitOnlyRetriesAreAnswered() {
+        NamedResult<NamedReceipt> sold = buy(first, key, createLine("1"));
+        isMemoryFull = true;
+        assertThat(buy(second, key, createLine("1"))).isEqualTo(sold);
+        assertThatThrownBy(() -> buy(createLine("1"))).hasMessageContaining("DEADLINE_EXCEEDED");
+        assertThatThrownBy(() -> buy(createLine("unknown"))).hasMessageContaining("DEADLINE_EXCEEDED");
+        advanceTime(Duration.ofDays(31));
+        assertThat(buy(second, key, createLine("1")).rejection().cause()).isEqualTo(Cause.DUPLICATE_BOOKING);
+    }
 }

@@ -131,7 +131,7 @@ paths:
     post:
       operationId: eraseDetails
       summary: Erase a purchased booking's details
-      description: For a cancelled booking the answer is `booking-not-found`, and its former details are erased too.
+      description: Only status 200 means that the details are gone. For a booking that has ended, the receipt is `CANCELLED` with version 0.
       security: [{token: [admin]}]
       parameters:
         - {$ref: '#/components/parameters/Key'}
@@ -739,7 +739,7 @@ components:
       properties:
         change: {type: string, enum: [UNCHANGED, CREATED, UPDATED, REMOVED]}
     Receipt:
-      description: An exchange or a cancellation may change the `reference`. Only a hold has an `expiry_time`.
+      description: An exchange or a cancellation may change the `reference`; earlier ones stay valid. Only a hold has an `expiry_time`.
       type: object
       additionalProperties: false
       required: [id, reference, status, version, added_lines]
@@ -747,7 +747,7 @@ components:
         id: {$ref: '#/components/schemas/BookingId'}
         reference: {type: string}
         status: {type: string, enum: [HELD, PURCHASED, RELEASED, CANCELLED]}
-        version: {$ref: '#/components/schemas/Version'}
+        version: {type: integer, minimum: 0, description: 0 only for an erasure after the booking has ended.}
         expiry_time: {$ref: '#/components/schemas/Time'}
         added_lines: {type: array, items: {$ref: '#/components/schemas/Line'}}
     Booking:

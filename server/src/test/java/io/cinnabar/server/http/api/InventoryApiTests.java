@@ -17,6 +17,7 @@ import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Limits;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
@@ -249,6 +250,56 @@ class InventoryApiTests {
                         .get("bookings")
                         .size())
                 .containsExactly(1, 0);
+    }
+
+    @Test
+    void everyReferenceLeadsToItsBookingAndErasureIsTruthful() {
+        List<String> departures = IntStream.range(0, 10)
+                .mapToObj(index -> client.loadDeparture("CHAIN" + index))
+                .toList();
+        JsonNode receipt = client.post(
+                        "/v1/bookings",
+                        "{'lines': [%s], 'details': 'QWRh'}"
+                                .formatted(formatLine("CHAIN0", "'travel_class': 'first', 'seat_count': 2")))
+                .expectStatus(201);
+        List<String> paths = new ArrayList<>(
+                List.of("/v1/bookings/" + receipt.get("reference").asString()));
+        for (int version = 1; version < departures.size(); version++) {
+            receipt = client.post(
+                            paths.getFirst() + "/exchange",
+                            "{'expected_version': %d, 'lines': [%s]}"
+                                    .formatted(version, formatLine("CHAIN" + version, "")))
+                    .expectStatus(200);
+            paths.add("/v1/bookings/" + receipt.get("reference").asString());
+        }
+        assertThat(receipt.findValuesAsString("travel_class")).containsExactly("first", "first");
+        client.send("PUT", departures.get(4) + "/sales", "{'open': false}", null)
+                .expectStatus(200);
+        client.send("DELETE", departures.get(4), null, null).expectStatus(200);
+        JsonNode booking = client.get(paths.getLast()).expectStatus(200);
+        paths.add(departures.getFirst() + "/bookings/" + receipt.get("id").asString());
+        assertThat(paths).map(path -> client.get(path).expectStatus(200)).containsOnly(booking);
+        assertThat(booking.get("details").asString()).isEqualTo("QWRh");
+
+        client.post(paths.getFirst() + "/erase-details", "{'expected_version': 1}")
+                .expectProblem(409, "version-mismatch");
+        client.post(paths.getFirst() + "/erase-details", "{}").expectStatus(200);
+        assertThat(client.get(departures.getLast() + "/manifest?details=true")
+                        .expectStatus(200)
+                        .toString())
+                .contains(receipt.get("id").asString())
+                .doesNotContain("QWRh");
+        client.post(paths.get(1) + "/cancel", "{'expected_version': 11, 'line_numbers': []}")
+                .expectProblem(400, "invalid-request");
+        client.post(paths.get(1) + "/cancel", "{'expected_version': 11}").expectStatus(200);
+        assertThat(client.post(paths.getFirst() + "/erase-details", "{}")
+                        .expectStatus(200)
+                        .get("status")
+                        .asString())
+                .isEqualTo("CANCELLED");
+        BookingReference unknown =
+                new BookingReference(BookingId.createRandom(), new DepartureId("CHAIN0", LocalDate.parse(DATE)));
+        client.post("/v1/bookings/" + unknown + "/erase-details", "{}").expectProblem(404, "booking-not-found");
     }
 
     @Test
