@@ -37,6 +37,7 @@ final class Leader implements RoleState {
     private long appendMillis;
     private long previousTickLastIndex;
     private long diskReadyMillis;
+    private long diskReadyIndex;
     private @Nullable FollowerProgress transferTarget;
     private long transferDeadlineMillis;
 
@@ -163,9 +164,10 @@ final class Leader implements RoleState {
         return context.getNowMillis() - timedRoundMillis;
     }
 
-    /** Hands over when only the local disk has kept this leader from accepting proposals for a long time. */
+    /** Hands over when the followers commit without this leader, whose disk has synced nothing for a long time. */
     private void transferIfDiskStalls() {
-        if (log.getCommitIndex() < log.getLastIndex() || context.hasRoomAfter(log.getSyncedIndex())) {
+        if (log.getCommitIndex() <= log.getSyncedIndex() || log.getSyncedIndex() != diskReadyIndex) {
+            diskReadyIndex = log.getSyncedIndex();
             diskReadyMillis = context.getNowMillis();
         } else if (context.getNowMillis() - diskReadyMillis >= 2L * context.settings.electionTimeoutMillis()) {
             for (FollowerProgress follower : followers) {

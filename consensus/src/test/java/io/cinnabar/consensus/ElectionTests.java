@@ -140,6 +140,18 @@ class ElectionTests {
     }
 
     @Test
+    void idleLeaderWhoseDiskStallsTransfersLeadership() {
+        TestCluster cluster = new TestCluster(3, 1, RaftSettings.DEFAULT);
+        TestReplica leader = cluster.waitUntilStable();
+        leader.syncMillis = Integer.MAX_VALUE;
+
+        assertThat(cluster.runUntil(() -> cluster.getLeader() != null && cluster.getLeader() != leader))
+                .isLessThan(4 * RaftSettings.DEFAULT.electionTimeoutMillis());
+
+        cluster.commit(cluster.getLeader());
+    }
+
+    @Test
     void transferMovesLeadershipWithoutLosingEntries() {
         TestCluster cluster = new TestCluster(5);
         TestReplica leader = cluster.waitUntilStable();
