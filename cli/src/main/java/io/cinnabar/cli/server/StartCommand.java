@@ -14,6 +14,7 @@ import io.cinnabar.server.http.HttpSettings;
 import io.cinnabar.server.replica.MaintenanceSettings;
 import io.cinnabar.server.replica.ReplicaSettings;
 import io.cinnabar.server.runtime.JavaHeapPrefaulter;
+import io.cinnabar.server.runtime.ProcessOutput;
 import io.cinnabar.storage.log.LogSettings;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -21,7 +22,9 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -34,6 +37,8 @@ import picocli.CommandLine.Option;
         description = "Runs one replica. A flag overrides CINNABAR_FLAG_NAME, which overrides cinnabar.properties.",
         defaultValueProvider = ConfigurationDefaults.class)
 public final class StartCommand implements Callable<Integer> {
+    private static final int SIGTERM_EXIT_CODE = 143;
+
     @Mixin
     ReplicaOptions replica;
 
@@ -85,25 +90,41 @@ public final class StartCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        ProcessOutput.install();
         LogLayout.selectFormat(logFormat, replica.replicaId);
         JavaHeapPrefaulter.start();
+        AtomicReference<Server> started = new AtomicReference<>();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownServer(started.get()), "shutdown"));
         Server server = startServer();
+        started.set(server);
         server.startHttp(HttpSettings.DEFAULT);
 
         // The disk is consistent at every instant, so the process ends without freeing anything.
-        server.getFailure().thenRun(() -> Runtime.getRuntime().halt(ExitCode.SOFTWARE));
-        Runtime.getRuntime().addShutdownHook(new Thread(server::drain, "shutdown"));
+        CompletableFuture<Void> halted = server.getFailure().thenRun(() -> haltProcess(ExitCode.SOFTWARE));
         if (exitsWithParent) {
             System.in.transferTo(OutputStream.nullOutputStream());
-            Runtime.getRuntime().halt(ExitCode.OK);
+            haltProcess(ExitCode.OK);
         }
-        server.getFailure().join();
+        halted.join();
         return ExitCode.SOFTWARE;
     }
 
     /** Starts the replica, and leaves the end of the process to the caller. */
     public Server startServer() throws IOException {
         return new Server(createConfiguration(), InventoryStateMachine::create);
+    }
+
+    /** {@code server} is null if the start has failed or not ended. */
+    private static void shutDownServer(@Nullable Server server) {
+        if (server != null) {
+            server.drain();
+        }
+        ProcessOutput.flushOrExit(server == null ? ExitCode.SOFTWARE : SIGTERM_EXIT_CODE);
+    }
+
+    private static void haltProcess(int exitCode) {
+        ProcessOutput.flushOrExit(exitCode);
+        Runtime.getRuntime().halt(exitCode);
     }
 
     private ServerConfiguration createConfiguration() {

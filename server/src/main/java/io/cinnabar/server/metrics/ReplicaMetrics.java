@@ -7,6 +7,7 @@ import io.cinnabar.protocol.admin.SalesState;
 import io.cinnabar.server.replica.LatencyHistogram;
 import io.cinnabar.server.replica.MemoryPressure;
 import io.cinnabar.server.replica.ReplicaDiagnostics;
+import io.cinnabar.server.runtime.ProcessOutput;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -103,6 +104,10 @@ public final class ReplicaMetrics {
         Instant expiryTime = health.getCertificateExpiryTime();
         return List.of(
                 sales.build(),
+                createCounter(
+                        "log_events_dropped",
+                        "Log events that standard error did not take.",
+                        ProcessOutput.getDroppedCount()),
                 createFlag("is_complete", "Whether the replica is a complete copy of the data.", health.isComplete()),
                 createFlag("is_disk_stalled", "Whether a sync hangs.", health.isDiskStalled()),
                 createGauge(

@@ -44,6 +44,7 @@ public final class MemoryFileSystem implements FileSystem {
 
     private long createdFileCount;
     private long operationCount;
+    private long accessCount;
     private long crashOperation = NEVER;
     private long failureOperation = NEVER;
     private long readsBeforeFailure = NEVER;
@@ -193,6 +194,11 @@ public final class MemoryFileSystem implements FileSystem {
         return operationCount;
     }
 
+    /** Returns a number that grows with every call that could block on a real disk, including reads. */
+    public synchronized long getAccessCount() {
+        return accessCount;
+    }
+
     public synchronized int getOpenHandleCount() {
         return openHandleCount;
     }
@@ -324,6 +330,7 @@ public final class MemoryFileSystem implements FileSystem {
     }
 
     private void checkRunning(String operation, String name) {
+        accessCount++;
         if (isCrashed) {
             throw new SimulatedCrashException(operation, getPath(name));
         }

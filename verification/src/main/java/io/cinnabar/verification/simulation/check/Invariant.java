@@ -23,6 +23,8 @@ public enum Invariant {
     NO_UNEXPLAINED_DAMAGE,
     /** A replica stops only for an injected crash, I/O error or full disk. */
     NO_UNEXPECTED_EXCEPTION,
+    /** The core executor never waits for the disk. */
+    NO_IO_ON_CORE,
     /** Once faults stop, every replica serves, votes and reaches the oracle's digest. */
     PROGRESS;
 

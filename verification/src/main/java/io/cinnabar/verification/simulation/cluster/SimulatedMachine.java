@@ -225,7 +225,7 @@ public final class SimulatedMachine {
     private void openReplica() {
         EventQueue events = context.events();
         long nanoOffset = context.random().nextLong(1_000_000 * EventQueue.SECOND);
-        SimulatedThreads threads = new SimulatedThreads(context, profile, this::runTask);
+        SimulatedThreads threads = new SimulatedThreads(context, profile, disk, this::runTask);
         ReplicaEnvironment environment = new ReplicaEnvironment(
                 identity,
                 () -> new InterceptedStateMachine(InventoryStateMachine.create(), this::interceptCommand),

@@ -1,6 +1,8 @@
 package io.cinnabar.verification.simulation.cluster;
 
 import io.cinnabar.server.replica.ReplicaExecutors;
+import io.cinnabar.storage.file.MemoryFileSystem;
+import io.cinnabar.verification.simulation.check.Invariant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +14,7 @@ import java.util.stream.IntStream;
 /** The executors of one process. Each task is one step of the simulation, after a delay drawn from the seed. */
 final class SimulatedThreads {
     private final SimulationContext context;
+    private final MemoryFileSystem disk;
     private final Consumer<Runnable> taskRunner;
     private final ReplicaExecutors executors;
     private final List<Runnable> metadataListeners = new ArrayList<>();
@@ -22,8 +25,10 @@ final class SimulatedThreads {
     private boolean isStopped;
 
     /** @param taskRunner runs a task and handles its failure */
-    SimulatedThreads(SimulationContext context, MachineProfile profile, Consumer<Runnable> taskRunner) {
+    SimulatedThreads(
+            SimulationContext context, MachineProfile profile, MemoryFileSystem disk, Consumer<Runnable> taskRunner) {
         this.context = context;
+        this.disk = disk;
         this.taskRunner = taskRunner;
         Executor metadata = new SerialExecutor(ExecutorKind.METADATA, profile.diskNanos());
         executors = new ReplicaExecutors(
@@ -103,7 +108,12 @@ final class SimulatedThreads {
         } else if (stallNanos > 0) {
             schedule(kind, stallNanos, task);
         } else {
+            long accessCount = disk.getAccessCount();
             taskRunner.accept(task);
+            if (kind == ExecutorKind.CORE && !isStopped && disk.getAccessCount() != accessCount) {
+                throw Invariant.NO_IO_ON_CORE.createViolation(
+                        "a core task accessed directory=%s", disk.getDirectoryPath());
+            }
             completedCounts[kind.ordinal()]++;
         }
     }

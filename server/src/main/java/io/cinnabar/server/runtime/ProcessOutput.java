@@ -1,0 +1,95 @@
+package io.cinnabar.server.runtime;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintStream;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a replica's process running, and able to end, while nothing reads its output. */
+public final class ProcessOutput {
+    private static final int CAPACITY_BYTES = 1024 * 1024;
+    private static final Duration BLOCKED_TIMEOUT = Duration.ofMillis(500);
+    private static final int STANDARD_OUTPUT_DESCRIPTOR = 1;
+
+    private static final NonBlockingOutput OUTPUT = new NonBlockingOutput(
+            new FileOutputStream(FileDescriptor.err),
+            CAPACITY_BYTES,
+            count -> LoggerFactory.getLogger(ProcessOutput.class)
+                    .warn("droppedCount={} log events, because standard error did not take them", count));
+
+    private ProcessOutput() {}
+
+    /** Replaces {@code System.err} and {@code System.out}, which covers libraries and uncaught exceptions too. */
+    public static void install() {
+        PrintStream stream = new PrintStream(OUTPUT, false, UTF_8);
+        System.setErr(stream);
+        System.setOut(stream);
+        OUTPUT.start();
+        Thread.ofPlatform().name("log-watchdog").daemon().start(ProcessOutput::discardJvmOutputWhileBlocked);
+    }
+
+    public static long getDroppedCount() {
+        return OUTPUT.getDroppedCount();
+    }
+
+    /**
+     * Gives the queued output a short time to be written, before the caller ends the process. If that fails, ends it
+     * with {@code exitCode} at once, because a regular exit waits for the JVM's own log.
+     */
+    public static void flushOrExit(int exitCode) {
+        try {
+            if (!OUTPUT.waitUntilDrained(BLOCKED_TIMEOUT)) {
+                callLibc("_exit", exitCode);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /**
+     * The JVM writes thread dumps and its message on an exhausted heap to descriptor 1, which is often the same pipe as
+     * standard error. A blocked write of those would suspend every thread, and keep the process from ending.
+     */
+    private static void discardJvmOutputWhileBlocked() {
+        waitUntilBlockedIs(true);
+        int originalDescriptor = callLibc("dup", STANDARD_OUTPUT_DESCRIPTOR);
+        // The JDK closes a standard descriptor by pointing it at /dev/null.
+        new PrintStream(new FileOutputStream(FileDescriptor.out), false, UTF_8).close();
+        int nullDescriptor = callLibc("dup", STANDARD_OUTPUT_DESCRIPTOR);
+        while (true) {
+            waitUntilBlockedIs(false);
+            callLibc("dup2", originalDescriptor, STANDARD_OUTPUT_DESCRIPTOR);
+            waitUntilBlockedIs(true);
+            callLibc("dup2", nullDescriptor, STANDARD_OUTPUT_DESCRIPTOR);
+        }
+    }
+
+    private static void waitUntilBlockedIs(boolean expected) {
+        while (OUTPUT.isBlocked(BLOCKED_TIMEOUT) != expected) {
+            LockSupport.parkNanos(BLOCKED_TIMEOUT.toNanos());
+        }
+    }
+
+    @SuppressWarnings("restricted")
+    private static int callLibc(String name, Integer... arguments) {
+        Linker linker = Linker.nativeLinker();
+        MemoryLayout[] layouts = new MemoryLayout[arguments.length];
+        Arrays.fill(layouts, JAVA_INT);
+        try {
+            return (int) linker.downcallHandle(
+                            linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, layouts))
+                    .invokeWithArguments(Arrays.asList(arguments));
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call function=" + name, e);
+        }
+    }
+}
