@@ -2,11 +2,15 @@
 groups:
   - name: cinnabar
     rules:
-      - alert: CinnabarNoLeader
-        expr: (max(cinnabar_has_leader) or vector(0)) == 0
+      # The reason is no label, because each change of it would restart the timer.
+      - alert: CinnabarSalesStopped
+        expr: (max(cinnabar_sales_state{state="running"}) or vector(0)) == 0
         for: 15s
         labels: {severity: page}
-        annotations: {summary: 'No replica knows a leader, so every request is refused.'}
+        annotations:
+          summary: >-
+            Sales have stopped:{{ range query "max by (state) (cinnabar_sales_state) == 1" }}
+            {{ .Labels.state }}{{ else }} no replica answers{{ end }}.
 
       - alert: CinnabarNoFailureTolerance
         expr: sum(cinnabar_is_voting) <= floor(max(cinnabar_replicas) / 2) + 1 and max(cinnabar_replicas) > 1
@@ -15,10 +19,16 @@ groups:
         annotations: {summary: 'Only {{ $value }} replicas vote. One more failure stops all sales.'}
 
       - alert: CinnabarReplicaNotServing
-        expr: up{job="cinnabar"} == 0 or cinnabar_is_serving == 0
+        expr: up{job="cinnabar"} == 0 or cinnabar_is_serving == 0 or cinnabar_is_complete == 0
         for: 2m
         labels: {severity: ticket}
-        annotations: {summary: '{{ $labels.instance }} is down or has not caught up.'}
+        annotations: {summary: '{{ $labels.instance }} is down, does not serve or is no complete copy.'}
+
+      - alert: CinnabarDiskStalled
+        expr: cinnabar_is_disk_stalled == 1
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: 'A sync hangs on {{ $labels.instance }}, so it does not vote.'}
 
       - alert: CinnabarStateRepaired
         expr: increase(cinnabar_repairs_total[1h]) > 0
@@ -62,7 +72,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: '{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory limit.'}
 
-      - alert: CinnabarMemoryFull
-        expr: max(cinnabar_is_memory_full) == 1
-        labels: {severity: page}
-        annotations: {summary: 'The state is at its memory limit, so sales are refused.'}
+      - alert: CinnabarCertificateExpiring
+        expr: cinnabar_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: 'A certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}.'}
+
+      - alert: CinnabarLogEventsDropped
+        expr: increase(cinnabar_log_events_dropped_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: 'Nothing reads the standard error of {{ $labels.instance }}.'}

@@ -9,11 +9,13 @@ import io.cinnabar.client.ClientSettings;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.localcluster.Directories;
 import io.cinnabar.localcluster.EmbeddedCluster;
+import io.cinnabar.protocol.SoftwareVersion;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.server.backup.BackupReader;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.ReplicaAddress;
 import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.verification.faults.workload.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -210,12 +212,23 @@ class DisasterRecoveryTests {
         Directories.delete(directory.resolve("replica-3/data"));
 
         Invocation degraded = Invocation.run("status", "--client", clientFile, "--wait", "--timeout", "3s");
-        assertThat(degraded.assertExitCode(1).out()).contains("replica 3: ");
+        assertThat(degraded.assertExitCode(1).out())
+                .contains("replica 3: ", "2 vote, 2 are complete copies", "Sales are running.");
 
         cluster.start(3, directory.resolve("replica-3"));
         Invocation healthy = Invocation.run("status", "--client", clientFile, "--wait", "--json");
         assertThat(healthy.assertExitCode(0).getText("/replicas/2/state")).isEqualTo("serving");
         assertThat(healthy.getNode("/replicas/2/voting").asBoolean()).isTrue();
+        assertThat(healthy.getNode("/replicas/2/complete").asBoolean()).isTrue();
+        assertThat(healthy.getText("/replicas/2/version")).isEqualTo(SoftwareVersion.CURRENT);
+        assertThat(healthy.getText("/sales")).isEqualTo("RUNNING");
+
+        cluster.stop(2);
+        cluster.stop(3);
+        Polling.waitUntil(
+                "the status reports a failure",
+                () -> Invocation.run("status", "--client", clientFile).exitCode() == 1);
+        assertThat(Invocation.run("status", "--client", clientFile).out()).contains("Sales have stopped");
     }
 
     @Test

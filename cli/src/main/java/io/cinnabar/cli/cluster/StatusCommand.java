@@ -4,8 +4,11 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.cinnabar.cli.support.Table;
 import io.cinnabar.client.admin.ClusterAdministrator;
 import io.cinnabar.client.admin.MemberStatus;
+import io.cinnabar.protocol.admin.ClusterHealth;
 import io.cinnabar.protocol.admin.RecoveryStatus;
+import io.cinnabar.protocol.admin.ReplicaHealth;
 import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.admin.SalesState;
 import io.cinnabar.protocol.admin.StateDigest;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -23,11 +26,15 @@ import picocli.CommandLine.Option;
 /** {@code cinnabar status}. */
 @Command(
         name = "status",
-        description = "Shows each replica's role, position, lag, digest and recovery. Exits with 1 without a leader.")
+        description = "Shows whether sales are running, and the state of each replica. Exits with 1 if they are not.")
 public final class StatusCommand extends AdminCommand {
     private static final Duration DEFAULT_WAIT_TIMEOUT = Duration.ofMinutes(10);
 
-    private record ClusterView(@Nullable Integer leaderId, int servingCount, List<ReplicaView> replicas) {}
+    private record ClusterView(
+            @Nullable Integer leaderId,
+            int servingCount,
+            @JsonUnwrapped ClusterHealth health,
+            List<ReplicaView> replicas) {}
 
     /** {@code lagCommands} is measured against the replica that is furthest ahead, which a cut-off one cannot know. */
     private record ReplicaView(
@@ -41,6 +48,11 @@ public final class StatusCommand extends AdminCommand {
             String role,
             long term,
             boolean voting,
+            boolean complete,
+            SalesState sales,
+            boolean diskStalled,
+            String version,
+            @Nullable Instant certificateExpiryTime,
             long commitIndex,
             long appliedIndex,
             long position,
@@ -57,7 +69,8 @@ public final class StatusCommand extends AdminCommand {
 
     @Option(
             names = "--wait",
-            description = "Wait until every replica serves and votes. Exits with 1 after --timeout, or 10 minutes.")
+            description =
+                    "Wait until every replica serves, votes and is a complete copy. Exits with 1 after --timeout, or 10 minutes.")
     boolean shouldWait;
 
     @Override
@@ -75,11 +88,15 @@ public final class StatusCommand extends AdminCommand {
                         .map(ReplicaStatus::replicaId)
                         .orElse(null),
                 (int) answers.stream().filter(ReplicaStatus::isServing).count(),
+                ClusterHealth.evaluate(answers, members.size(), Instant.now()),
                 members.stream()
                         .map(member -> describeReplica(member, maxPosition))
                         .toList());
         printValue(cluster, StatusCommand::printCluster);
-        boolean isSuccess = shouldWait ? ClusterAdministrator.isHealthy(members) : cluster.leaderId() != null;
+        // A rolling restart is how replicas get more memory or disk, so --wait does not require that sales run.
+        boolean isSuccess = shouldWait
+                ? ClusterAdministrator.isHealthy(members)
+                : cluster.health().sales() == SalesState.RUNNING;
         return isSuccess ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
@@ -88,6 +105,7 @@ public final class StatusCommand extends AdminCommand {
         if (status == null) {
             return new ReplicaView(member.replicaId(), member.address(), "unreachable", member.error(), null);
         }
+        ReplicaHealth health = status.health();
         StateDigest digest =
                 status.digests().isEmpty() ? null : status.digests().getLast();
         return new ReplicaView(
@@ -99,6 +117,11 @@ public final class StatusCommand extends AdminCommand {
                         Table.formatConstant(status.role()),
                         status.term(),
                         status.isVoting(),
+                        health.isComplete(),
+                        health.sales(),
+                        health.isDiskStalled(),
+                        health.version(),
+                        health.getCertificateExpiryTime(),
                         status.commitIndex(),
                         status.appliedIndex(),
                         status.position(),
@@ -118,8 +141,10 @@ public final class StatusCommand extends AdminCommand {
         Table table = new Table(
                 "REPLICA",
                 "ADDRESS",
-                "STATE",
+                "VERSION",
+                "SALES",
                 "ROLE",
+                "COPY",
                 "TERM",
                 "POSITION",
                 "LAG",
@@ -129,20 +154,22 @@ public final class StatusCommand extends AdminCommand {
         for (ReplicaView replica : cluster.replicas()) {
             Progress progress = replica.progress();
             if (progress == null) {
-                table.addRow(replica.replicaId(), replica.address(), replica.state());
+                table.addRow(replica.replicaId(), replica.address(), null, replica.state());
                 continue;
             }
             table.addRow(
                     replica.replicaId(),
                     replica.address(),
-                    replica.state(),
+                    progress.version(),
+                    Table.formatConstant(progress.sales()).replace('_', ' '),
                     progress.role() + (progress.voting() ? "" : " (not voting)"),
+                    progress.complete() ? "complete" : "incomplete",
                     progress.term(),
                     progress.position(),
                     progress.lagCommands(),
                     formatBytes(progress.stateBytes()),
                     progress.digest() == null ? null : progress.digest() + "@" + progress.digestPosition(),
-                    formatRecovery(progress.recovery()));
+                    formatRecovery(progress));
         }
         table.print(out);
         for (ReplicaView replica : cluster.replicas()) {
@@ -150,20 +177,24 @@ public final class StatusCommand extends AdminCommand {
                 out.printf("replica %d: %s%n", replica.replicaId(), Table.removeControlCharacters(replica.error()));
             }
         }
+        ClusterHealth health = cluster.health();
+        health.warnings().forEach(warning -> out.println("warning: " + warning));
         out.printf(
-                "%d of %d replicas serve%s%n",
-                cluster.servingCount(),
-                cluster.replicas().size(),
-                cluster.leaderId() == null ? "; there is no leader" : "");
+                "%d of %d replicas serve, %d vote, %d are complete copies%n",
+                cluster.servingCount(), cluster.replicas().size(), health.votingCount(), health.completeCount());
+        out.println(health.summary());
     }
 
-    private static @Nullable String formatRecovery(RecoveryStatus recovery) {
+    private static @Nullable String formatRecovery(Progress progress) {
+        RecoveryStatus recovery = progress.recovery();
         if (recovery.route().equals(RecoveryStatus.NONE.route())) {
             return null;
         }
         String text = "%s, %s received".formatted(recovery.route(), formatBytes(recovery.getBytesReceived()));
-        int pendingCount = recovery.pendingSegmentCount();
-        return pendingCount == 0 ? text : "%s, %d segments pending".formatted(text, pendingCount);
+        if (recovery.pendingSegmentCount() > 0) {
+            return "%s, %d segments pending".formatted(text, recovery.pendingSegmentCount());
+        }
+        return progress.complete() || progress.diskStalled() ? text : text + ", unfinished";
     }
 
     private static String formatBytes(long byteCount) {

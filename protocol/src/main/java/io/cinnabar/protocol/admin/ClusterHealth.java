@@ -33,16 +33,20 @@ public record ClusterHealth(
         int votingCount = countStatuses(statuses, ReplicaStatus::isVoting);
         // Commits prove that a majority votes, even if the observer does not reach it.
         int provenVotingCount = sales.isOperational() ? Math.max(votingCount, majorityCount) : votingCount;
+        List<String> warnings = new ArrayList<>();
+        if (statuses.size() < replicaCount && sales != SalesState.UNREACHABLE) {
+            warnings.add("Only %d of %d replicas answer.".formatted(statuses.size(), replicaCount));
+        }
+        statuses.stream()
+                .sorted(Comparator.comparingInt(ReplicaStatus::replicaId))
+                .forEach(status -> warnings.addAll(listWarnings(status, now)));
         return new ClusterHealth(
                 sales,
                 formatSummary(sales, statuses.size(), replicaCount),
                 votingCount,
                 countStatuses(statuses, status -> status.health().isComplete()),
                 provenVotingCount - majorityCount,
-                statuses.stream()
-                        .sorted(Comparator.comparingInt(ReplicaStatus::replicaId))
-                        .flatMap(status -> listWarnings(status, now).stream())
-                        .toList());
+                List.copyOf(warnings));
     }
 
     private static String formatSummary(SalesState sales, int answerCount, int replicaCount) {

@@ -13,16 +13,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Measures one replica, and exchanges pings and reports with its peers over the control connections. It loads no
  * library, so it exists from the start, and a peer's dashboard shows a recovery before this HTTP port opens. Thread-safe.
  */
 public final class ReplicaMonitor {
-    private static final long REPORT_TIMEOUT_MILLIS = 200;
 
     /** Follows {@link PeerMessageType#MONITORING}, before the requester's time. Constants may only be appended. */
     private enum MessageType {
@@ -32,19 +29,13 @@ public final class ReplicaMonitor {
         REPORT
     }
 
-    /** One request for every replica's report. */
-    private record Poll(
-            long startNanos,
-            Map<Integer, ReplicaReport> reports,
-            CompletableFuture<Map<Integer, ReplicaReport>> result) {}
-
     private final Replica replica;
     private final PeerTransport transport;
     private final int replicaId;
     private final int replicaCount;
     private final MeteredRequestHandler handler;
     private final Map<Integer, LatencyHistogram> roundTripsByPeerId = new ConcurrentHashMap<>();
-    private volatile @Nullable Poll poll;
+    private final ReportCollector collector;
 
     public ReplicaMonitor(Replica replica, PeerTransport transport, int replicaId, int replicaCount) {
         this.replica = replica;
@@ -52,6 +43,7 @@ public final class ReplicaMonitor {
         this.replicaId = replicaId;
         this.replicaCount = replicaCount;
         this.handler = new MeteredRequestHandler(replica);
+        this.collector = new ReportCollector(replicaCount, this::requestReports);
     }
 
     /** Returns the handler that front ends must use for their requests to be measured. */
@@ -66,18 +58,9 @@ public final class ReplicaMonitor {
         return diagnostics;
     }
 
-    /** Returns, by replica id, the reports that arrive in time. Concurrent callers share one round of messages. */
-    public synchronized CompletableFuture<Map<Integer, ReplicaReport>> collectReports() {
-        Poll running = poll;
-        if (running != null && !running.result().isDone()) {
-            return running.result();
-        }
-        Poll started = new Poll(System.nanoTime(), new ConcurrentHashMap<>(), new CompletableFuture<>());
-        poll = started;
-        started.result().completeOnTimeout(started.reports(), REPORT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-        replica.readDiagnostics(diagnostics -> addReport(replicaId, started.startNanos(), createReport(diagnostics)));
-        broadcast(MessageType.REPORT_REQUEST, started.startNanos());
-        return started.result();
+    /** Returns, by replica id, the reports of the replicas that answer. */
+    public CompletableFuture<Map<Integer, ReplicaReport>> collectReports() {
+        return collector.collectReports(System.nanoTime());
     }
 
     /** Returns the verdict that follows from the result of {@link #collectReports}. */
@@ -108,7 +91,7 @@ public final class ReplicaMonitor {
                         createReport(diagnostics)
                                 .encode(beginMessage(MessageType.REPORT, startNanos))
                                 .finish()));
-            case REPORT -> addReport(peerId, startNanos, ReplicaReport.decode(message));
+            case REPORT -> collector.addReport(peerId, startNanos, ReplicaReport.decode(message));
         }
     }
 
@@ -116,14 +99,9 @@ public final class ReplicaMonitor {
         return roundTripsByPeerId;
     }
 
-    private void addReport(int senderId, long startNanos, ReplicaReport report) {
-        Poll current = poll;
-        if (current != null && current.startNanos() == startNanos) {
-            current.reports().put(senderId, report);
-            if (current.reports().size() == replicaCount) {
-                current.result().complete(current.reports());
-            }
-        }
+    private void requestReports(long startNanos) {
+        replica.readDiagnostics(diagnostics -> collector.addReport(replicaId, startNanos, createReport(diagnostics)));
+        broadcast(MessageType.REPORT_REQUEST, startNanos);
     }
 
     private ReplicaReport createReport(ReplicaDiagnostics diagnostics) {

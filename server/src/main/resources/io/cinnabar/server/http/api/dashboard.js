@@ -5,6 +5,7 @@ const RECOVERY_POLL_INTERVAL_MILLIS = 200;
 const REQUEST_TIMEOUT_MILLIS = 3000;
 const RATE_WINDOW_MILLIS = 2000;
 const HISTORY_MILLIS = 60_000;
+const HTTP_PORT_OFFSET = 2;
 
 const integerFormat = new Intl.NumberFormat('en', { maximumFractionDigits: 0 });
 const decimalFormat = new Intl.NumberFormat('en', { maximumSignificantDigits: 3 });
@@ -63,34 +64,45 @@ function renderTile(id, time, value, formatValue) {
   getElement(`${id}-history`).setAttribute('points', points.join(' '));
 }
 
-function renderTolerance(cluster) {
-  const tolerance = cluster.failure_tolerance;
-  const votingCount = cluster.replicas.filter((member) => member.status?.voting).length;
-  const isComplete = votingCount === cluster.replicas.length;
-  getElement('tolerance').textContent = tolerance < 0 ? 'No quorum' : tolerance;
-  getElement('tolerance').className = `figure ${isComplete ? 'good' : tolerance > 0 ? 'warning' : 'bad'}`;
-  getElement('tolerance-note').textContent = `${votingCount} of ${cluster.replicas.length} replicas vote`;
+function renderVerdict({ sales, summary, warnings }) {
+  getElement('sales').textContent = summary;
+  getElement('verdict').className = `card wide ${sales !== 'RUNNING' ? 'bad' : warnings.length > 0 ? 'warning' : 'good'}`;
+  getElement('warnings').replaceChildren(...warnings.map((warning) => createElement('li', '', warning)));
 }
 
-/** Returns the text and the style class of a replica's state. */
-function describeState(status) {
+function renderTolerance({ sales, failure_tolerance, voting_count, complete_count, replicas }) {
+  const style = voting_count === replicas.length ? 'good' : failure_tolerance > 0 ? 'warning' : 'bad';
+  const shortfall = sales === 'UNREACHABLE' ? 'Unknown' : 'No quorum';
+  getElement('tolerance').textContent = failure_tolerance < 0 ? shortfall : failure_tolerance;
+  getElement('tolerance').className = `figure ${style}`;
+  getElement('tolerance-note').replaceChildren(
+    `${voting_count} of ${replicas.length} replicas vote`,
+    document.createElement('br'),
+    `${complete_count} of ${replicas.length} are complete copies`);
+}
+
+/** Returns the cells for a replica's sales, vote and copy. */
+function createHealthCells(status) {
   if (!status) {
-    return ['unreachable', 'bad'];
+    return [createElement('td', 'bad', '● unreachable'), createElement('td', '', '–'), createElement('td', '', '–')];
   }
-  if (status.serving) {
-    return [status.checkpointing ? 'serving, checkpointing' : 'serving', 'good'];
-  }
-  if (status.voting) {
-    return ['not serving', 'warning'];
-  }
-  return [status.leader_id || status.recovery.pending_segment_count > 0 ? 'recovering' : 'no leader', 'warning'];
+  const createCell = (isGood, text) => createElement('td', isGood ? 'good' : 'warning', text);
+  const copy = status.disk_stalled ? 'disk stalled' : status.complete ? 'complete' : 'incomplete';
+  return [
+    createCell(status.sales === 'RUNNING', `● ${status.sales.toLowerCase().replace('_', ' ')}`),
+    createCell(status.voting, status.voting ? 'yes' : 'no'),
+    createCell(status.complete, status.checkpointing ? `${copy}, checkpointing` : copy),
+  ];
+}
+
+/** A replica that is far behind may not know the commit index, so progress is measured against the highest one. */
+function findCommitIndex(cluster) {
+  return Math.max(...cluster.replicas.map((member) => member.status?.commit_index ?? 0));
 }
 
 function renderReplicas(cluster, requestRates) {
-  // A replica that is far behind may not know the commit index, so lag is measured against the highest one.
-  const commitIndex = Math.max(...cluster.replicas.map((member) => member.status?.commit_index ?? 0));
+  const commitIndex = findCommitIndex(cluster);
   getElement('replicas').replaceChildren(...cluster.replicas.map(({ replica_id, address, status }, index) => {
-    const [stateText, stateClass] = describeState(status);
     const numbers = status
       ? [status.term, status.applied_index, Math.max(0, commitIndex - status.applied_index), requestRates[index]]
         .map((value) => integerFormat.format(value)).concat(formatBytes(status.state_bytes))
@@ -98,36 +110,58 @@ function renderReplicas(cluster, requestRates) {
     return createElement('tr', '',
       createElement('td', '', replica_id),
       createElement('td', '', address),
+      createElement('td', '', status?.version ?? '–'),
       createElement('td', status?.role === 'LEADER' ? 'leader' : '', status?.role.toLowerCase() ?? '–'),
-      createElement('td', stateClass, `● ${stateText}`),
+      ...createHealthCells(status),
       ...numbers.map((text) => createElement('td', 'number', text)));
   }));
 }
 
-function describeRecovery({ replica_id, status, segment_map }) {
-  const { route, pending_segment_count, bytes_by_replica, timeline } = status.recovery;
+/** Returns the text and the graphic of a recovery's current step: loading segments, and then applying the log. */
+function describeProgress({ status, segment_map }, commitIndex) {
+  const { route, pending_segment_count } = status.recovery;
+  if (segment_map === '') {
+    return ['choosing how to recover', ''];
+  }
+  const backlog = `${integerFormat.format(Math.max(0, commitIndex - status.applied_index))} log entries to apply`;
+  if (route !== 'transfer' || pending_segment_count === 0) {
+    // A replay starts at the replica's checkpoint, and has all its segments from the start.
+    const bar = document.createElement('progress');
+    if (route === 'replay' && commitIndex > status.applied_index) {
+      bar.max = Math.max(1, commitIndex - status.checkpoint_index);
+      bar.value = Math.max(0, status.applied_index - status.checkpoint_index);
+    }
+    return [route === 'none' ? backlog : `${route}, ${backlog}`, bar];
+  }
   const cells = [...atob(segment_map)].map((percentage) => {
     const cell = document.createElement('div');
     cell.style.setProperty('--loaded', `${percentage.charCodeAt(0)}%`);
     return cell;
   });
   const loadedCount = integerFormat.format(status.segment_count - pending_segment_count);
+  return [
+    `${route}, ${loadedCount} of ${integerFormat.format(status.segment_count)} segments loaded, ${backlog}`,
+    createElement('div', 'segment-map', ...cells),
+  ];
+}
+
+function describeRecovery(member, commitIndex) {
+  const { bytes_by_replica, timeline } = member.status.recovery;
+  const [text, graphic] = describeProgress(member, commitIndex);
   const sources = bytes_by_replica.flatMap(
     (byteCount, index) => (byteCount > 0 ? [`${formatBytes(byteCount)} from replica ${index + 1}`] : []));
   const steps = timeline.map(({ name, millis }) => `${name.replaceAll('_', ' ')} ${decimalFormat.format(millis / 1000)} s`);
   return createElement('div', '',
-    createElement('p', '', `Replica ${replica_id}: `, cells.length === 0
-      ? 'choosing how to recover'
-      : `${route}, ${loadedCount} of ${integerFormat.format(status.segment_count)} segments loaded`),
-    createElement('div', 'segment-map', ...cells),
+    createElement('p', '', `Replica ${member.replica_id}: ${text}`),
+    graphic,
     createElement('p', 'note', sources.join(' · ')),
     createElement('p', 'note', steps.join(' · ')));
 }
 
 function renderRecoveries(cluster) {
-  const recovering = cluster.replicas.filter((member) => describeState(member.status)[0] === 'recovering');
+  const recovering = cluster.replicas.filter(({ status }) => status && !status.complete && !status.disk_stalled);
   getElement('recoveries').replaceChildren(...(recovering.length > 0
-    ? recovering.map(describeRecovery)
+    ? recovering.map((member) => describeRecovery(member, findCommitIndex(cluster)))
     : [createElement('p', 'note', 'No replica is recovering.')]));
 }
 
@@ -162,16 +196,18 @@ function renderCluster(cluster) {
     renderTile(`${kind}-p99`, time, computeP99(counts, cluster.latency_bounds_seconds), formatLatency);
   }
   getElement('identity').textContent = `Cluster ${cluster.cluster_id}, seen from replica ${cluster.replica_id}`;
+  renderVerdict(cluster);
   renderTolerance(cluster);
   renderReplicas(cluster, requestRates);
   renderRecoveries(cluster);
   renderHotTrains(cluster.hot_trains);
 }
 
+/** An error replaces the figures, which would otherwise describe a state that has passed. */
 function showError(message) {
   getElement('error').textContent = message;
   getElement('error').hidden = message === '';
-  getElement('cluster').classList.toggle('stale', message !== '');
+  getElement('cluster').hidden = message !== '';
 }
 
 function showSignIn(hadToken) {
@@ -200,12 +236,15 @@ async function pollCluster() {
     }
     renderCluster(body);
     showError('');
-    getElement('cluster').hidden = false;
-    if (body.replicas.some((member) => !member.status?.serving)) {
+    if (body.replicas.some((member) => !member.status?.complete)) {
       intervalMillis = RECOVERY_POLL_INTERVAL_MILLIS;
     }
   } catch (error) {
-    showError(`This replica does not answer (${error.message}). Any other replica serves the same page.`);
+    const others = samples.at(-1)?.cluster.replicas
+      .filter((member) => member.replica_id !== samples.at(-1).cluster.replica_id)
+      .map((member) => member.address.replace(/\d+$/, (port) => Number(port) + HTTP_PORT_OFFSET));
+    showError(`This replica does not answer (${error.message}), so it is unknown whether sales are running. `
+      + `Any other replica serves the same page${others?.length ? `: ${others.join(', ')}` : ''}.`);
   }
   setTimeout(pollCluster, intervalMillis);
 }

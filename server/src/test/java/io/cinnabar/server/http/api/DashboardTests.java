@@ -1,10 +1,12 @@
 package io.cinnabar.server.http.api;
 
+import static io.cinnabar.server.http.api.Statuses.createHealth;
+import static io.cinnabar.server.http.api.Statuses.createStatus;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.protocol.admin.ClusterHealth;
 import io.cinnabar.protocol.admin.RecoveryStatus;
-import io.cinnabar.protocol.admin.ReplicaHealth;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.admin.SalesState;
 import io.cinnabar.server.config.ClusterConfiguration;
@@ -18,6 +20,7 @@ import io.cinnabar.server.security.ServerSecurity;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -25,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -37,6 +39,8 @@ class DashboardTests {
 
     @TempDir
     Path directory;
+
+    private volatile List<ReplicaStatus> statuses = List.of();
 
     @Test
     void showsARealClusterAfterSignInAndFollowsItsFailures() throws Exception {
@@ -59,6 +63,7 @@ class DashboardTests {
             browser.submitText("#token", cluster.readToken("client-read.properties"));
 
             browser.waitForText("#tolerance", "^1$");
+            browser.waitForText("#sales", "Sales are running");
             browser.waitForText("#replicas", "leader");
             browser.waitForText("#command-rate", "^[1-9]");
             browser.waitForText("#command-p99", " ms$");
@@ -72,71 +77,100 @@ class DashboardTests {
             browser.waitForText("#replicas", "unreachable");
             browser.waitForText("#tolerance", "^0$");
             cluster.getServer(2).close();
-            browser.waitForText("#tolerance", "No quorum");
+            browser.waitForText("#sales", "Sales have stopped");
             cluster.getServer(1).close();
             browser.waitForText("#error", "does not answer");
+            browser.waitForText("#cluster", "^$");
         }
     }
 
-    /** A real recovery of a test's state ends within one poll, so the data of this one is scripted. */
+    /** A real recovery of a test's state ends within one poll, so the data of these states is scripted. */
     @Test
-    void theSegmentMapFollowsARecovery() throws Exception {
+    void showsRecoveriesAndEveryVerdict() throws Exception {
         ReplicaAddress address = FreePorts.findAddress();
         ClusterConfiguration cluster = new ClusterConfiguration(UUID.randomUUID(), List.of(address));
-        AtomicInteger pendingCount = new AtomicInteger(75);
         List<Route> routes = new ArrayList<>(StaticFiles.loadRoutes());
-        routes.add(new Route(
-                "GET",
-                "/v1/cluster",
-                null,
-                request -> CompletableFuture.completedFuture(describeRecovery(pendingCount.get()))));
+        routes.add(
+                new Route("GET", "/v1/cluster", null, request -> CompletableFuture.completedFuture(describeCluster())));
         try (HttpServer server =
                         new HttpServer(address, ServerSecurity.load(directory, cluster, 1, 0), HttpSettings.DEFAULT);
                 Browser browser = new Browser()) {
             server.listen(routes, (route, status) -> {});
+            statuses = List.of(
+                    createRecovering("transfer", 75, 1000),
+                    createComplete(2, SalesState.RUNNING),
+                    createComplete(3, SalesState.RUNNING));
             browser.openPage(URI.create(
                     "http://localhost:" + address.resolveHttpAddress().getPort() + "/"));
             String readCells =
                     "[...document.querySelectorAll('.segment-map div')].map(cell => cell.style.getPropertyValue('--loaded')).join()";
 
             browser.waitForText("#recoveries", "transfer, 125 of 200 segments");
+            browser.waitForText("#tolerance-note", "3 of 3 replicas vote\\s+2 of 3 are complete copies");
             assertThat(browser.evaluateScript(readCells).asString()).isEqualTo("100%,25%");
-            pendingCount.set(10);
+            setFirstStatus(createRecovering("transfer", 10, 1000));
             browser.waitForText("#recoveries", "190 of 200");
             assertThat(browser.evaluateScript(readCells).asString()).isEqualTo("100%,90%");
-            pendingCount.set(0);
+
+            setFirstStatus(createRecovering("replay", 0, 2000));
+            browser.waitForText("#recoveries", "replay, 3,000 log entries to apply");
+            assertThat(browser.evaluateScript("document.querySelector('progress').position")
+                            .asDouble())
+                    .isEqualTo(0.25);
+
+            setFirstStatus(createStatus(1, false, createHealth(SalesState.RUNNING, false, true)));
+            browser.waitForText("#warnings", "A sync hangs on replica 1");
             browser.waitForText("#recoveries", "No replica is recovering");
+
+            statuses = List.of(createComplete(1, SalesState.RUNNING));
+            browser.waitForText("#replicas", "unreachable");
+            browser.waitForText("#tolerance", "^0$");
+            browser.waitForText("#sales", "Sales are running");
+
+            for (SalesState sales : List.of(SalesState.MEMORY_FULL, SalesState.DISK_FULL, SalesState.STALLED)) {
+                statuses = List.of(createComplete(1, sales), createComplete(2, sales), createComplete(3, sales));
+                browser.waitForText("#sales", "Sales have stopped: " + sales.getDescription());
+            }
         }
     }
 
-    private static Response describeRecovery(int pendingCount) {
-        boolean isDone = pendingCount == 0;
-        RecoveryStatus recovery = new RecoveryStatus("transfer", pendingCount, List.of(1000L), 0, List.of());
-        ReplicaStatus status = new ReplicaStatus(
-                1,
-                ReplicaStatus.Role.FOLLOWER,
-                1,
-                2,
-                isDone,
-                isDone,
-                0,
-                0,
-                0,
-                0,
-                0,
-                0,
-                false,
-                0,
-                200,
-                0,
-                0,
-                List.of(),
-                recovery,
-                ReplicaHealth.fromFlags(isDone, isDone, "1.0.0"));
-        byte[] segmentMap = {100, (byte) (100 - pendingCount)};
-        ClusterEndpoint.Member member =
-                new ClusterEndpoint.Member(1, "a:1", StatusBody.from(status), List.of(), List.of(), segmentMap);
+    private void setFirstStatus(ReplicaStatus status) {
+        statuses = List.of(status, statuses.get(1), statuses.get(2));
+    }
+
+    private static ReplicaStatus createComplete(int replicaId, SalesState sales) {
+        return createStatus(replicaId, true, createHealth(sales, true, false));
+    }
+
+    private static ReplicaStatus createRecovering(String route, int pendingCount, long appliedIndex) {
+        RecoveryStatus recovery = new RecoveryStatus(route, pendingCount, List.of(0L, 1000L), 0, List.of());
+        return createStatus(1, true, createHealth(SalesState.RECOVERING, false, false), appliedIndex, recovery);
+    }
+
+    /** The replicas after the last of {@link #statuses} are unreachable. */
+    private Response describeCluster() {
+        List<ReplicaStatus> answers = statuses;
+        List<ClusterEndpoint.Member> members = new ArrayList<>();
+        for (ReplicaStatus status : answers) {
+            byte[] segmentMap = {100, (byte) (100 - status.recovery().pendingSegmentCount())};
+            members.add(new ClusterEndpoint.Member(
+                    status.replicaId(), "a:1", StatusBody.from(status), List.of(), List.of(), segmentMap));
+        }
+        while (members.size() < 3) {
+            members.add(new ClusterEndpoint.Member(members.size() + 1, "a:1", null, null, null, null));
+        }
+        ClusterHealth health = ClusterHealth.evaluate(answers, 3, Instant.now());
         return Response.createJson(new ClusterEndpoint.ClusterBody(
-                new UUID(0, 0), 1, SalesState.RUNNING, "", List.of(), 1, 1, 0, List.of(member), List.of(), List.of()));
+                new UUID(0, 0),
+                1,
+                health.sales(),
+                health.summary(),
+                health.warnings(),
+                health.votingCount(),
+                health.completeCount(),
+                health.failureTolerance(),
+                members,
+                List.of(),
+                List.of()));
     }
 }

@@ -1,0 +1,119 @@
+package io.cinnabar.protocol.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class HealthTests {
+    private static final Instant NOW = Instant.parse("2040-01-01T00:00:00Z");
+
+    @Test
+    void statusStartsWithTheBytesThatEarlierReleasesDecode() {
+        ByteWriter earlier =
+                new ByteWriter().writeByte(1).writeByte(0).writeLong(2).writeByte(3);
+        earlier.writeBoolean(true)
+                .writeBoolean(true)
+                .writeLong(4)
+                .writeLong(5)
+                .writeLong(6)
+                .writeLong(7);
+        earlier.writeLong(8)
+                .writeLong(9)
+                .writeBoolean(false)
+                .writeLong(10)
+                .writeInt(11)
+                .writeInt(12)
+                .writeLong(13);
+        earlier.writeList(List.<StateDigest>of(), StateDigest::encode);
+        RecoveryStatus.NONE.encode(earlier);
+        byte[] earlierBytes = earlier.finish();
+        ReplicaStatus status = createStatus(SalesState.MEMORY_FULL, true, NOW);
+        ByteWriter current = new ByteWriter();
+        status.encode(current);
+        byte[] currentBytes = current.finish();
+
+        assertThat(currentBytes).startsWith(earlierBytes);
+        assertThat(ReplicaStatus.decode(new ByteReader(currentBytes))).isEqualTo(status);
+        ReplicaStatus earlierStatus = ReplicaStatus.decode(new ByteReader(earlierBytes));
+        assertThat(earlierStatus.health().version()).isEqualTo("0.1.x");
+        assertThat(earlierStatus.isReady()).isTrue();
+    }
+
+    @Test
+    void oneReplicaThatSellsProvesAMajority() {
+        ClusterHealth health = evaluateFive(SalesState.RUNNING, SalesState.RECOVERING);
+
+        assertThat(health.sales()).isEqualTo(SalesState.RUNNING);
+        assertThat(health.failureTolerance()).isZero();
+        assertThat(health.warnings()).contains("Only 2 of 5 replicas answer.");
+    }
+
+    @Test
+    void observerOfAMinorityDoesNotClaimThatTheOthersAreDown() {
+        assertThat(evaluateFive().sales()).isEqualTo(SalesState.UNREACHABLE);
+        assertThat(evaluateFive(SalesState.NO_LEADER, SalesState.NO_LEADER).summary())
+                .contains("unless the 3 of 5");
+        assertThat(evaluateFive(SalesState.NO_LEADER, SalesState.RECOVERING, SalesState.NO_LEADER)
+                        .summary())
+                .isEqualTo("Sales have stopped: there is no leader.");
+    }
+
+    @Test
+    void votingReplicaIsNotReadyUntilItIsComplete() {
+        ReplicaStatus status = createStatus(SalesState.RUNNING, false, Instant.ofEpochMilli(Long.MAX_VALUE));
+        ClusterHealth health = ClusterHealth.evaluate(List.of(status), 1, NOW);
+
+        assertThat(status.isReady()).isFalse();
+        assertThat(health.votingCount()).isOne();
+        assertThat(health.completeCount()).isZero();
+    }
+
+    @Test
+    void certificateWarningStartsThirtyDaysBeforeTheExpiry() {
+        assertThat(listWarnings(Duration.ofDays(31))).isEmpty();
+        assertThat(listWarnings(Duration.ofDays(29)))
+                .containsExactly("A certificate of replica 1 expires at 2040-01-30T00:00:00Z.");
+        assertThat(listWarnings(Duration.ofDays(-1))).singleElement().asString().contains("expired at");
+    }
+
+    private static List<String> listWarnings(Duration validity) {
+        return ClusterHealth.evaluate(List.of(createStatus(SalesState.RUNNING, true, NOW.plus(validity))), 1, NOW)
+                .warnings();
+    }
+
+    private static ClusterHealth evaluateFive(SalesState... states) {
+        return ClusterHealth.evaluate(
+                Stream.of(states).map(sales -> createStatus(sales, true, NOW)).toList(), 5, NOW);
+    }
+
+    private static ReplicaStatus createStatus(SalesState sales, boolean isComplete, Instant expiryTime) {
+        boolean isServing = sales.isOperational();
+        return new ReplicaStatus(
+                1,
+                ReplicaStatus.Role.FOLLOWER,
+                2,
+                3,
+                isServing,
+                isServing,
+                4,
+                5,
+                6,
+                7,
+                8,
+                9,
+                false,
+                10,
+                11,
+                12,
+                13,
+                List.of(),
+                RecoveryStatus.NONE,
+                new ReplicaHealth(sales, isComplete, false, expiryTime.toEpochMilli(), "1.0.0"));
+    }
+}
