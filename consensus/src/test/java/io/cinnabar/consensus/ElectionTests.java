@@ -146,7 +146,7 @@ class ElectionTests {
         leader.syncMillis = Integer.MAX_VALUE;
 
         assertThat(cluster.runUntil(() -> cluster.getLeader() != null && cluster.getLeader() != leader))
-                .isLessThan(4 * RaftSettings.DEFAULT.electionTimeoutMillis());
+                .isLessThan(4L * RaftSettings.DEFAULT.electionTimeoutMillis());
 
         cluster.commit(cluster.getLeader());
     }
