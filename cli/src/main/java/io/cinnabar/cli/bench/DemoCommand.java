@@ -2,6 +2,8 @@ package io.cinnabar.cli.bench;
 
 import io.cinnabar.benchmark.demo.Demo;
 import io.cinnabar.benchmark.demo.DemoSize;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -23,7 +25,10 @@ public final class DemoCommand implements Callable<Integer> {
     public Integer call() {
         DemoSize size = DemoSize.chooseForThisMachine();
         boolean isVerified = Demo.run(
-                timetableOptions.readFeed(spec.commandLine().getErr()).orElseGet(() -> Demo.generateTimetable(size)),
+                timetableOptions
+                        .readFeed(spec.commandLine().getErr())
+                        .map(feed -> FutureDepartures.postponeAll(feed, LocalDate.now(ZoneOffset.UTC)))
+                        .orElseGet(() -> Demo.generateTimetable(size)),
                 size,
                 spec.commandLine().getOut()::println);
         return isVerified ? ExitCode.OK : ExitCode.SOFTWARE;

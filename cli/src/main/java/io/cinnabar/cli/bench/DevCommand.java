@@ -10,7 +10,10 @@ import io.cinnabar.protocol.inventory.DepartureDefinition;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -74,14 +77,20 @@ public final class DevCommand implements Callable<Integer> {
             out.printf("Replica %d: pid %d, log %s%n", index + 1, replica.getPid(), replica.getLogFile());
         }
         if (!timetable.isEmpty()) {
-            DepartureDefinition example = timetable.getFirst();
+            Optional<DepartureDefinition> future = FutureDepartures.findFirst(timetable, LocalDate.now(ZoneOffset.UTC));
+            DepartureDefinition example = future.orElseGet(timetable::getLast);
             out.printf(
                     "Loaded %d departures, such as %s from %s to %s%n",
                     timetable.size(),
                     example.id(),
                     example.stops().getFirst().code(),
                     example.stops().getLast().code());
-            out.printf("Try, in another terminal: cinnabar buy %s --details 'Ada Lovelace'%n", example.id());
+            if (future.isPresent()) {
+                out.printf("Try, in another terminal: cinnabar buy %s --details 'Ada Lovelace'%n", example.id());
+            } else {
+                out.println(
+                        "A train that has left is not on sale; `cinnabar departures` shows which are. --from selects later dates.");
+            }
         }
         out.printf("Client settings: %s%n", cluster.getClientPropertiesFile());
         out.println("Ready. A replica that you kill restarts within 10 s. Ctrl-C stops the cluster.");
