@@ -75,7 +75,7 @@ inline chooseAndFetch(p) {
     chooseEntry();
     if
     :: d_step { fetch(p, true) }
-    :: d_step { (UNSYNCED || gap[p] != 0) -> fetch(p, false) }
+    :: d_step { (isStalled[p] || gap[p] != 0) -> fetch(p, false) }
     fi
 }
 

@@ -44,8 +44,8 @@
 #ifndef READS
 #define READS 0 /* 0 or 1 */
 #endif
-#ifndef UNSYNCED
-#define UNSYNCED 0 /* 1: a log write and its sync are two steps */
+#ifndef STALLS
+#define STALLS 0 /* times that a disk stalls, so that its log writes stay unsynced for any number of steps */
 #endif
 #ifndef PARTIAL
 #define PARTIAL 0 /* 1: a leader may send the entries of earlier terms without its own */
@@ -78,6 +78,7 @@ short syncedLog[N] = 1, syncedGap[N];
 /* In memory; STALE and COPY also survive a restart. */
 short log[N] = 1;
 short gap[N]; /* the prefix of the log that the replica has skipped and does not store, or 0 */
+bool isStalled[N];
 mtype role[N] = FOLLOWER;
 mtype state[N] = CONFIRMED;
 byte probeAnswers[N];
@@ -99,7 +100,7 @@ byte rolledBack; /* those among them that cannot tell */
 byte intactProbeAnswers[N], intactVoteAnswers[N];
 bool hasRolledBackVote[N];
 byte usedCount = 1;
-byte electionCount, diskFaultCount, crashCount, appendCount, skipCount, fetchCount;
+byte electionCount, diskFaultCount, crashCount, appendCount, skipCount, fetchCount, stallCount;
 hidden int i, entries, holders, sentLog;
 
 /* What p may acknowledge. The intersection of two logs is their common prefix. */
@@ -110,14 +111,11 @@ hidden int i, entries, holders, sentLog;
 #endif
 
 inline syncLog(p) {
-    syncedLog[p] = log[p]; syncedGap[p] = gap[p]
+    syncedLog[p] = log[p]; syncedGap[p] = gap[p]; isStalled[p] = false
 }
 
-#if UNSYNCED
-#define WRITE_LOG(p, newLog) log[p] = newLog
-#else
-#define WRITE_LOG(p, newLog) log[p] = newLog; syncLog(p)
-#endif
+#define WRITE_LOG(p, newLog) log[p] = newLog; \
+    syncedLog[p] = (isStalled[p] -> syncedLog[p] : log[p]); syncedGap[p] = (isStalled[p] -> syncedGap[p] : gap[p])
 
 #ifdef STALE_REPLICA_VOTES
 #define IS_VOTING(p) (state[p] != PROBING)
@@ -385,7 +383,7 @@ inline restart(p, newState) {
 #ifdef NO_GAP_MARKER
     syncedLog[p] = (syncedGap[p] != 0 -> 1 : syncedLog[p]); syncedGap[p] = 0;
 #endif
-    log[p] = syncedLog[p]; gap[p] = syncedGap[p];
+    log[p] = syncedLog[p]; gap[p] = syncedGap[p]; isStalled[p] = false;
     setState(p, newState); joinLog[p] = 0
 }
 
@@ -484,6 +482,10 @@ end:
     :: d_step { MAY_USE(self) && MAY_CAMPAIGN(self) -> use(self); campaign(self) }
     :: d_step { IS_ELECTED(self) -> becomeLeader(self) }
     :: d_step { MAY_APPEND(self) -> append(self) }
+    :: d_step {
+        MAY_USE(self) && stallCount < STALLS && !isStalled[self] ->
+        use(self); stallCount++; isStalled[self] = true; printf("%d stalls\n", self)
+    }
     :: d_step { IS_UNSYNCED(self) -> completeSync(self) }
     :: d_step { IS_CAUGHT_UP(self) || MAY_CONFIRM_LEADER(self) -> confirm(self) }
     :: d_step { READS && MAY_START_READ(self) -> startRead(self) }
