@@ -3,6 +3,7 @@ package io.cinnabar.cli.server;
 import com.sun.security.auth.module.UnixSystem;
 import io.cinnabar.server.replica.ReplicaStorage;
 import io.cinnabar.storage.file.DiskFileSystem;
+import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,15 +34,27 @@ public final class ForceVoteCommand implements Callable<Integer> {
     @Option(names = "--accept-data-loss", description = "Confirms that " + CONSEQUENCE + ".")
     boolean acceptsDataLoss;
 
+    @Option(
+            names = "--discard-gap",
+            description = "If the replica has a gap, returns it to its checkpoint and loses every later command on it."
+                    + " Needed when no remaining disk can close the gap.")
+    boolean discardsGap;
+
     @Override
     public Integer call() throws IOException {
         if (!acceptsDataLoss) {
             throw new ParameterException(spec.commandLine(), CONSEQUENCE + "; confirm with --accept-data-loss");
         }
         requireReplicaUser();
-        ReplicaStorage.forceVoting(
-                new DiskFileSystem(replica.resolveDataDirectory()),
-                replica.getCluster().getIdentity(replica.replicaId));
+        DiskFileSystem fileSystem = new DiskFileSystem(replica.resolveDataDirectory());
+        DirectoryIdentity identity = replica.getCluster().getIdentity(replica.replicaId);
+        ReplicaStorage.forceVoting(fileSystem, identity);
+        if (discardsGap) {
+            String outcome = ReplicaStorage.discardGap(fileSystem, identity)
+                    ? "is back at its checkpoint"
+                    : "has no gap and keeps its log";
+            spec.commandLine().getOut().printf("Replica %d %s.%n", replica.replicaId, outcome);
+        }
         spec.commandLine().getOut().printf("Replica %d will vote when it starts.%n", replica.replicaId);
         return ExitCode.OK;
     }

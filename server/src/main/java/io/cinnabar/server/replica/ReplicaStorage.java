@@ -2,9 +2,12 @@ package io.cinnabar.server.replica;
 
 import io.cinnabar.consensus.RaftMetadata;
 import io.cinnabar.consensus.RestartState;
+import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.checkpoint.StoreSettings;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.log.Log;
+import io.cinnabar.storage.log.LogSettings;
 import io.cinnabar.storage.log.OpenedLog;
 import io.cinnabar.storage.metadata.DataDirectory;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
@@ -35,6 +38,26 @@ public record ReplicaStorage(DataDirectory directory, CheckpointStore checkpoint
                 Log.format(fileSystem);
             }
             directory.writeMetadata(RaftMetadata.forceVoting(directory.getMetadata(), identity.replicaCount()));
+        }
+    }
+
+    /**
+     * Returns a stopped replica with a gap to its checkpoint, which <b>loses its whole log</b>. Its log would otherwise
+     * win elections although no remaining disk can close the gap. Returns false, with nothing changed, without a gap.
+     */
+    public static boolean discardGap(FileSystem fileSystem, DirectoryIdentity identity) {
+        try (DataDirectory _ = DataDirectory.open(fileSystem, identity);
+                CheckpointStore checkpoints = CheckpointStore.open(fileSystem, StoreSettings.DEFAULT, _ -> {})) {
+            LogPoint checkpoint = checkpoints.getPoint();
+            OpenedLog opened = Log.open(fileSystem, LogSettings.DEFAULT, checkpoint);
+            try (Log log = opened.log()) {
+                if (opened.gapEnd().index() == 0) {
+                    return false;
+                }
+                log.reset(0, checkpoint.index(), checkpoint.term());
+                log.start(Runnable::run, Runnable::run, _ -> {});
+                return true;
+            }
         }
     }
 

@@ -1,0 +1,66 @@
+package io.cinnabar.server.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.consensus.RestartState;
+import io.cinnabar.storage.EntryType;
+import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.SkipPoint;
+import io.cinnabar.storage.file.MemoryFileSystem;
+import io.cinnabar.storage.log.Log;
+import io.cinnabar.storage.metadata.DirectoryIdentity;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class ReplicaStorageTests {
+    private static final DirectoryIdentity IDENTITY = new DirectoryIdentity(new UUID(1, 2), 1, 3);
+    private static final SkipPoint GAP_END = new SkipPoint(100, 2, 7);
+
+    private final MemoryFileSystem fileSystem = new MemoryFileSystem(1);
+
+    ReplicaStorageTests() {
+        ReplicaStorage.format(fileSystem, IDENTITY);
+    }
+
+    @Test
+    void discardGapDurablyReturnsToTheCheckpoint() {
+        writeLog(log -> log.skip(1, GAP_END));
+        assertThat(restart().gapEnd()).isEqualTo(GAP_END);
+
+        assertThat(ReplicaStorage.discardGap(fileSystem, IDENTITY)).isTrue();
+
+        RestartState state = restart();
+        assertThat(state.gapEnd()).isEqualTo(SkipPoint.NONE);
+        assertThat(state.baseIndex()).isZero();
+        assertThat(state.isDamaged()).isFalse();
+    }
+
+    @Test
+    void discardGapKeepsALogWithoutAGap() {
+        writeLog(log -> log.append(1, List.of(new LogEntry(1, 1, 0, EntryType.TIME, new byte[0])), 0));
+
+        assertThat(ReplicaStorage.discardGap(fileSystem, IDENTITY)).isFalse();
+
+        assertThat(restart().tail()).hasSize(1);
+    }
+
+    private void writeLog(Consumer<Log> operation) {
+        try (ReplicaStorage storage = openStorage()) {
+            operation.accept(storage.log());
+            storage.log().start(Runnable::run, Runnable::run, _ -> {});
+        }
+    }
+
+    private RestartState restart() {
+        fileSystem.losePower();
+        try (ReplicaStorage storage = openStorage()) {
+            return storage.restartState();
+        }
+    }
+
+    private ReplicaStorage openStorage() {
+        return ReplicaStorage.open(fileSystem, IDENTITY, ReplicaSettings.DEFAULT, Runnable::run);
+    }
+}
