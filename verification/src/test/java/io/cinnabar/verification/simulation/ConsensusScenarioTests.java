@@ -217,9 +217,10 @@ class ConsensusScenarioTests {
     }
 
     /** Returns the simulated time of 200 commands in a row. */
+    /** Takes enough commits that the few slow syncs among them do not decide the result. */
     private static long measureCommitNanos(Scenario scenario, SimulatedMachine machine) {
         long startNanos = scenario.context.events().getNanos();
-        for (int index = 0; index < 200; index++) {
+        for (int index = 0; index < 1000; index++) {
             scenario.execute(machine, scenario.createPurchase(0));
         }
         return scenario.context.events().getNanos() - startNanos;
