@@ -130,17 +130,20 @@ final class Follower implements RoleState {
     }
 
     /** Without this, a conflict above the point would make this follower resume below a leader's gap. */
-    private boolean acceptSkipPoint() {
-        if (!log.acceptSkipPoint(leaderSkipPoint)) {
-            return false;
+    private void acceptSkipPoint() {
+        if (log.holdsPoint(leaderSkipPoint)) {
+            log.acceptSkipPoint(leaderSkipPoint);
+            verifiedIndex = Math.max(verifiedIndex, leaderSkipPoint.index());
         }
-        verifiedIndex = Math.max(verifiedIndex, leaderSkipPoint.index());
-        return true;
     }
 
     /** A log that holds the point is kept, because it may be one of the majority on which the point relies. */
+    boolean canSkip() {
+        return isBehindLeaderTail() && !log.holdsPoint(leaderSkipPoint) && context.guard.maySkip();
+    }
+
     boolean trySkip() {
-        if (!isBehindLeaderTail() || acceptSkipPoint()) {
+        if (!canSkip()) {
             return false;
         }
         log.skip(leaderSkipPoint);

@@ -232,16 +232,16 @@ final class LogTail {
         return skipPoint;
     }
 
-    /** Commits through {@code point} and remembers it, if this log holds it. Returns whether it does. */
-    boolean acceptSkipPoint(SkipPoint point) {
-        if (point.index() > commitIndex && !contains(point.index(), point.term())) {
-            return false;
-        }
+    boolean holdsPoint(SkipPoint point) {
+        return point.index() <= commitIndex || contains(point.index(), point.term());
+    }
+
+    /** Commits through {@code point}, which this log holds, and remembers it. */
+    void acceptSkipPoint(SkipPoint point) {
         commitThrough(point.index());
         if (point.index() > skipPoint.index()) {
             skipPoint = point;
         }
-        return true;
     }
 
     /** Makes the entry at {@code index} the skip point, unless it is evicted or a higher one is known. */

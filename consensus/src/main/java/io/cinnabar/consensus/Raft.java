@@ -242,13 +242,20 @@ public final class Raft {
     }
 
     /**
-     * Continues the log after the leader's skip point, if this follower is behind the leader's tail, lacks the point
-     * and is neither a copy, forced nor awaiting a repair. Returns whether it did. The replica then has a gap, the
-     * entries from its checkpoint through {@link #getGapIndex}, and unless it is stale it counts in quorums without
-     * them. Call it just before {@link #flush}, when the point is newest.
+     * Returns whether this follower is behind the leader's tail, lacks its skip point, and is neither a copy, forced nor
+     * awaiting a repair.
+     */
+    public boolean canSkip() {
+        return context.getRole() instanceof Follower follower && follower.canSkip();
+    }
+
+    /**
+     * Continues the log after the leader's skip point if {@link #canSkip}, and returns whether it did. The replica then
+     * has a gap, the entries from its checkpoint through {@link #getGapIndex}, and unless it is stale it counts in
+     * quorums without them. Call it just before {@link #flush}, when the point is newest.
      */
     public boolean trySkip() {
-        return guard.maySkip() && context.getRole() instanceof Follower follower && follower.trySkip();
+        return context.getRole() instanceof Follower follower && follower.trySkip();
     }
 
     /** Returns whether the stored log starts above the checkpoint. Such a replica must not serve its state. */

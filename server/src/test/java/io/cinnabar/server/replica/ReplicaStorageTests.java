@@ -3,6 +3,8 @@ package io.cinnabar.server.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.consensus.RestartState;
+import io.cinnabar.engine.EngineSettings;
+import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.SkipPoint;
@@ -61,6 +63,8 @@ class ReplicaStorageTests {
     }
 
     private ReplicaStorage openStorage() {
-        return ReplicaStorage.open(fileSystem, IDENTITY, ReplicaSettings.DEFAULT, Runnable::run);
+        ReplicaSettings settings =
+                ReplicaSettings.create(EngineSettings.DEFAULT.scheduler(), 1, RouteChoice.AUTO, 1 << 20, 1 << 30);
+        return ReplicaStorage.open(fileSystem, IDENTITY, settings, Runnable::run);
     }
 }
