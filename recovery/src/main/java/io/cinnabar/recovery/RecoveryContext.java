@@ -1,5 +1,9 @@
 package io.cinnabar.recovery;
 
+import io.cinnabar.recovery.message.Message;
+import io.cinnabar.recovery.message.MessageCodec;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.log.Log;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
@@ -8,20 +12,29 @@ import java.util.function.LongSupplier;
  *
  * @param clock monotonic nanoseconds; read on the core thread
  * @param processStartNanos the clock's value when the process started, which is the origin of the timeline
- * @param nonce differs for every process start, so that a response to an earlier process matches no request
+ * @param ids never repeats a value, also across restarts, so that a late response matches no later request
  */
 public record RecoveryContext(
         int replicaId,
         int replicaCount,
         RecoverySettings settings,
         RecoveryHost host,
+        Log log,
+        CheckpointStore store,
         Executor core,
         Executor background,
         LongSupplier clock,
         long processStartNanos,
-        long nonce) {
-
+        LongSupplier ids) {
     public long getNanos() {
         return clock.getAsLong();
+    }
+
+    public long createId() {
+        return ids.getAsLong();
+    }
+
+    public void sendMessage(int peerId, Message message) {
+        host.sendControl(peerId, MessageCodec.encode(message));
     }
 }

@@ -1,77 +1,100 @@
 package io.cinnabar.recovery;
 
 import io.cinnabar.protocol.admin.RecoveryStatus;
-import io.cinnabar.recovery.fetch.SourceSet;
+import io.cinnabar.protocol.admin.RecoveryStatus.Event;
 import io.cinnabar.recovery.plan.Route;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import java.util.StringJoiner;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What the current or latest rejoin did. A rejoin may consist of several plans. Confined to the core thread. */
-final class RejoinReport {
+/** Records what one rejoin did, for the status and the log. No decision reads it. Confined to the core thread. */
+public final class RejoinReport {
     private static final Logger LOGGER = LoggerFactory.getLogger(RejoinReport.class);
 
-    private final SourceSet sources;
-    private final Timeline timeline;
+    private final RecoveryContext context;
+    private final List<Event> timeline = new ArrayList<>();
+    private final long[] receivedBytes;
     private Route route = Route.NONE;
     private long changedBytes;
-    private boolean isOpen = true;
 
-    RejoinReport(RecoveryContext context, SourceSet sources) {
-        this.sources = sources;
-        timeline = new Timeline(context);
+    RejoinReport(RecoveryContext context) {
+        this.context = context;
+        receivedBytes = new long[context.replicaCount()];
     }
 
-    Timeline getTimeline() {
-        return timeline;
-    }
-
-    boolean isOpen() {
-        return isOpen;
-    }
-
-    /** Returns whether the unfinished rejoin has already chosen a transfer. */
-    boolean isTransferOpen() {
-        return isOpen && route == Route.TRANSFER;
-    }
-
-    void recordPlan(Route plannedRoute) {
-        if (!isOpen) {
-            isOpen = true;
-            route = Route.NONE;
-            changedBytes = 0;
-            timeline.clear();
-            sources.resetReceivedBytes();
+    /** Keeps the time of the event's first occurrence. */
+    public void recordEvent(String name) {
+        for (Event event : timeline) {
+            if (event.name().equals(name)) {
+                return;
+            }
         }
-        // A replay that follows a transfer only finishes it.
-        route = route == Route.TRANSFER ? route : plannedRoute;
-        timeline.recordEvent("plan");
+        timeline.add(new Event(name, (context.getNanos() - context.processStartNanos()) / 1_000_000));
     }
 
-    void addChangedBytes(long byteCount) {
+    public void recordResponse(int peerId, int byteCount) {
+        receivedBytes[peerId - 1] += byteCount;
+        recordEvent("first_byte");
+    }
+
+    public void recordChangedBytes(long byteCount) {
         changedBytes += byteCount;
     }
 
-    void finish() {
-        isOpen = false;
+    void recordRoute(Route newRoute) {
+        // A replay that follows a transfer only finishes it.
+        route = route == Route.TRANSFER ? route : newRoute;
+        recordEvent("plan");
+    }
+
+    /** Records the events that a replica's views show. */
+    void recordProgress(LogView log, StateView state, boolean needsPeers) {
+        if (log.isVoting()) {
+            recordEvent("voting");
+        }
+        if (state.origin() != StateView.Origin.NONE) {
+            recordEvent("engine_started");
+            if (state.pendingSegmentCount() == 0) {
+                recordEvent("heads_loaded");
+            }
+            if (state.areDetailsLoaded()) {
+                recordEvent("details_loaded");
+            }
+        }
+        if (!needsPeers && route != Route.NONE) {
+            recordEvent("log_pulled");
+        }
+    }
+
+    boolean hasRoute() {
+        return route != Route.NONE;
+    }
+
+    void logSummary() {
+        StringJoiner events = new StringJoiner(" ");
+        timeline.forEach(event -> events.add(event.name() + "=" + event.millis()));
+        RecoveryStatus status = toStatus(0);
         LOGGER.info(
                 "rejoined: route={} bytesByReplica={} changedBytes={} millis: {}",
-                getRouteName(),
-                sources.getReceivedBytesByReplica(),
+                status.route(),
+                status.bytesByReplica(),
                 changedBytes,
-                timeline);
+                events);
     }
 
-    RecoveryStatus toStatus(int pendingSegmentCount, long transferringBytes) {
+    RecoveryStatus toStatus(int pendingSegmentCount) {
+        List<Long> bytesByReplica = new ArrayList<>();
+        for (long byteCount : receivedBytes) {
+            bytesByReplica.add(byteCount);
+        }
         return new RecoveryStatus(
-                getRouteName(),
+                route.name().toLowerCase(Locale.ROOT),
                 pendingSegmentCount,
-                sources.getReceivedBytesByReplica(),
-                changedBytes + transferringBytes,
-                timeline.getEvents());
-    }
-
-    private String getRouteName() {
-        return route.name().toLowerCase(Locale.ROOT);
+                bytesByReplica,
+                changedBytes,
+                List.copyOf(timeline));
     }
 }

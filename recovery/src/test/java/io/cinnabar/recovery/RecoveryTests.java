@@ -1,5 +1,6 @@
 package io.cinnabar.recovery;
 
+import static io.cinnabar.recovery.RecoverySettings.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.engine.Engine;
@@ -118,21 +119,6 @@ class RecoveryTests {
     }
 
     @Test
-    void replicaThatStaysBehindStillStoresCheckpoints() {
-        missEntries(17, RouteChoice.REPLAY, 500);
-        cluster.commitEntry(EntryType.CHECKPOINT, new byte[0]);
-        long markerIndex = cluster.entries.size();
-        cluster.commitCommands(2000);
-        limitLinks(30);
-        subject.maxUncheckpointedBytes = 10_000;
-        subject.start();
-        cluster.runUntil(() -> subject.getCheckpointIndex() == markerIndex || !subject.isRecovering());
-
-        assertThat(subject.getCheckpointIndex()).isEqualTo(markerIndex);
-        cluster.verifyConvergence();
-    }
-
-    @Test
     void newCommandsExecuteWhileSegmentsAreStillArriving() {
         missEntries(5, RouteChoice.TRANSFER, 300);
         subject.disk.erase();
@@ -164,7 +150,7 @@ class RecoveryTests {
         cluster.get(3).isPaused = true;
         long faultMillis = cluster.nowMillis;
         cluster.runUntil(() -> !subject.isRecovering());
-        assertThat(cluster.nowMillis - faultMillis).isLessThan(cluster.settings.leaseNanos() / 1_000_000);
+        assertThat(cluster.nowMillis - faultMillis).isLessThan(LEASE_NANOS / 1_000_000);
         assertThat(subject.installCount).isEqualTo(route == RouteChoice.REPLAY ? 0 : 1);
         cluster.get(3).isPaused = false;
         cluster.verifyConvergence();
@@ -364,31 +350,30 @@ class RecoveryTests {
         missEntries(14, RouteChoice.REPLAY, 0);
         restartUnderLoad();
         cluster.runUntil(() -> !subject.isRecovering());
-        subject.recovery.requestRepair();
+        subject.reportDamage(new IllegalStateException("injected"));
         assertThat(subject.isRecovering()).isTrue();
         cluster.verifyConvergence();
         assertThat(subject.installCount).isEqualTo(1);
         assertThat(subject.recovery.getStatus().changedBytes()).isGreaterThan(30_000);
     }
 
-    /** Installing the snapshot clears the host's repair mark, so the damage must be reported after it. */
+    /** Installing the snapshot clears the host's repair mark, so a snapshot from before the damage must not be. */
     @Test
     void damageFoundWhileATransferCommitsKeepsItsRepairMark() {
         missEntries(16, RouteChoice.TRANSFER, 600);
         subject.commitListener = () -> {
             subject.commitListener = () -> {};
             subject.reportDamage(new IllegalStateException("injected"));
-            subject.recovery.requestRepair();
         };
         restartUnderLoad();
 
-        cluster.runUntil(() -> subject.installCount == 1);
-        assertThat(subject.damageCount).isPositive();
-        assertThat(subject.isMarkedForRepair).isTrue();
-        assertThat(subject.isRecovering()).isTrue();
+        cluster.runUntil(() -> subject.damageCount > 0);
+        long suspectIndex = subject.getCheckpointIndex();
 
+        cluster.runUntil(() -> !subject.isMarkedForRepair);
+        assertThat(subject.getCheckpointIndex()).isGreaterThan(suspectIndex);
+        assertThat(subject.recovery.getStatus().changedBytes()).isGreaterThan(30_000);
         cluster.verifyConvergence();
-        assertThat(subject.installCount).isEqualTo(2);
         assertThat(subject.isMarkedForRepair).isFalse();
     }
 

@@ -3,14 +3,31 @@ package io.cinnabar.recovery;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.EngineExecutors;
 import io.cinnabar.engine.EngineSettings;
+import io.cinnabar.engine.SegmentSource;
+import io.cinnabar.engine.checkpoint.CheckpointLoader;
 import io.cinnabar.engine.checkpoint.CheckpointSettings;
 import io.cinnabar.engine.checkpoint.Checkpointer;
+import io.cinnabar.engine.segment.MemoryUsage;
 import io.cinnabar.engine.snapshot.HashMode;
+import io.cinnabar.engine.snapshot.Snapshot;
+import io.cinnabar.recovery.RecoveryEffect.AppendCommitted;
+import io.cinnabar.recovery.RecoveryEffect.DiscardState;
+import io.cinnabar.recovery.RecoveryEffect.Execute;
+import io.cinnabar.recovery.RecoveryEffect.InstallSnapshot;
+import io.cinnabar.recovery.RecoveryEffect.LoadCheckpoint;
+import io.cinnabar.recovery.RecoveryEffect.LoadSnapshot;
+import io.cinnabar.recovery.RecoveryEffect.ObserveTerm;
+import io.cinnabar.recovery.RecoveryEffect.ProposeSnapshot;
+import io.cinnabar.recovery.RecoveryEffect.SetCatchingUp;
+import io.cinnabar.recovery.RecoveryEffect.Skip;
+import io.cinnabar.recovery.RecoveryEffect.StoreCheckpoint;
+import io.cinnabar.recovery.StateView.Origin;
 import io.cinnabar.recovery.message.Message.LeaseOffer;
 import io.cinnabar.recovery.message.MessageCodec;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.StoreSettings;
 import io.cinnabar.storage.file.MemoryFileSystem;
@@ -18,10 +35,12 @@ import io.cinnabar.storage.file.SimulatedCrashException;
 import io.cinnabar.storage.log.Log;
 import io.cinnabar.storage.log.LogSettings;
 import io.cinnabar.storage.log.OpenedLog;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /** One replica of a {@link TestCluster}: the host of the recovery under test. */
@@ -33,7 +52,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     Recovery recovery;
     Engine engine;
     boolean isPaused;
-    long maxUncheckpointedBytes = Long.MAX_VALUE;
+
     double latencyRatio = 1;
     double linkBytesPerMillisecond = Double.POSITIVE_INFINITY;
     int installCount;
@@ -51,6 +70,9 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     private final TreeMap<Long, Long> lastIndexBySequence = new TreeMap<>();
     private final List<Runnable> backgroundQueue = new ArrayList<>();
     private final Executor background = backgroundQueue::add;
+    private final ArrayDeque<LogEntry> queuedEntries = new ArrayDeque<>();
+    private Origin origin;
+    private CheckpointLoader loader;
     private Executor core;
     private Log log;
     private CheckpointStore store;
@@ -77,7 +99,10 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
                 commitListener.run();
             }
             task.run();
-            recovery.poll();
+            for (List<RecoveryEffect> effects = recovery.poll(); !effects.isEmpty(); effects = recovery.poll()) {
+                effects.forEach(this::applyEffect);
+            }
+            dispatchEntries();
         });
         store = CheckpointStore.open(disk, StoreSettings.TINY, background);
         OpenedLog opened = Log.open(disk, LOG_SETTINGS, store.getPoint());
@@ -88,18 +113,19 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
         log.start(createSerialExecutor(), background, synced -> core.execute(() -> recordSync(synced)));
         checkpointer = new Checkpointer(store, CheckpointSettings.TINY, core, background, this);
         isCatchingUp = false;
-        RecoveryContext context = new RecoveryContext(
+        origin = Origin.NONE;
+        recovery = new Recovery(new RecoveryContext(
                 replicaId,
                 replicaCount,
                 cluster.settings,
                 this,
+                log,
+                store,
                 core,
                 background,
                 this::getNanos,
                 getNanos(),
-                cluster.random.nextLong());
-        recovery = new Recovery(context, log, store, CheckpointSettings.TINY);
-        core.execute(recovery::start);
+                new AtomicLong(cluster.random.nextLong())::getAndIncrement));
     }
 
     void crash() {
@@ -120,7 +146,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     }
 
     boolean isRecovering() {
-        return recovery.isRecovering() || isBehindLeaderTail();
+        return recovery.getReadiness() != Readiness.COMPLETE || isBehindLeaderTail();
     }
 
     boolean hasApplied(long index) {
@@ -181,122 +207,47 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     }
 
     @Override
-    public void proposeSnapshotMarker(byte[] payload) {
-        if (cluster.hasLeader) {
-            cluster.commitEntry(EntryType.SNAPSHOT, payload);
+    public LogView getLogView() {
+        return new LogView(
+                1,
+                cluster.hasLeader ? TestCluster.LEADER_ID : 0,
+                commitIndex,
+                syncedIndex,
+                0,
+                isBehindLeaderTail(),
+                !isBehindLeaderTail(),
+                false,
+                canAppend());
+    }
+
+    @Override
+    public StateView getStateView() {
+        if (engine == null) {
+            return new StateView(origin, 1, 0, 0, false, 0, false, new MemoryUsage(0, 0, 0, 0, 0));
         }
+        return new StateView(
+                origin,
+                engine.getDispatchedPoint().index() + queuedEntries.size() + 1,
+                queuedEntries.stream().mapToLong(LogEntry::getEncodedLength).sum(),
+                engine.getAppliedPoint().index(),
+                false,
+                engine.getPendingSegmentCount(),
+                loader.isComplete(),
+                engine.getMemoryUsage());
     }
 
     @Override
-    public long getTerm() {
-        return 1;
-    }
-
-    @Override
-    public int getLeaderId() {
-        return cluster.hasLeader ? TestCluster.LEADER_ID : NO_LEADER;
-    }
-
-    @Override
-    public long getCommitIndex() {
-        return commitIndex;
-    }
-
-    @Override
-    public long getLeaderCommitIndex() {
-        return cluster.hasLeader ? cluster.entries.size() : commitIndex;
-    }
-
-    @Override
-    public boolean isBehindLeaderTail() {
-        return getLeaderCommitIndex() - commitIndex > cluster.leaderTailLength;
-    }
-
-    @Override
-    public LogEntry getCachedEntry(long index) {
-        boolean isCached = index > syncedIndex - TestCluster.TAIL_LENGTH && index <= commitIndex;
-        return isCached ? cluster.entries.get((int) index - 1) : null;
-    }
-
-    @Override
-    public long getSyncedIndex() {
-        return syncedIndex;
-    }
-
-    @Override
-    public void observeTerm(long term) {}
-
-    @Override
-    public boolean appendCommitted(long sourceTerm, List<LogEntry> entries) {
-        if (entries.getFirst().index() != commitIndex + 1) {
-            throw new AssertionError(
-                    "index=%d after commitIndex=%d".formatted(entries.getFirst().index(), commitIndex));
-        }
-        if (log.getQueuedBytes() > 8L * cluster.settings.chunkBytes()) {
-            return false;
-        }
-        commitIndex = entries.getLast().index();
-        log.append(++sequence, List.copyOf(entries), commitIndex);
-        lastIndexBySequence.put(sequence, commitIndex);
-        return true;
-    }
-
-    @Override
-    public void installSnapshot(long sourceTerm, LogPoint point) {
-        installCount++;
-        isMarkedForRepair = false;
-        commitIndex = point.index();
-        syncedIndex = point.index();
-        lastIndexBySequence.clear();
-        log.reset(++sequence, point.index(), point.term());
-    }
-
-    @Override
-    public void setCatchingUp(boolean newIsCatchingUp) {
-        isCatchingUp = newIsCatchingUp;
-    }
-
-    @Override
-    public void dispatch(LogEntry entry) {
-        Engine target = engine;
-        target.dispatch(entry, _ -> overtakingCommandCount += target.getPendingSegmentCount() > 0 ? 1 : 0);
-        if (entry.type() == EntryType.SNAPSHOT) {
-            recovery.onSnapshotMarker(entry);
-        } else if (entry.type() == EntryType.CHECKPOINT
-                && recovery.isCheckpointAllowed(maxUncheckpointedBytes)
-                && !checkpointer.isRunning()) {
-            checkpointer.start(target.openSnapshot());
-        }
-    }
-
-    @Override
-    public Engine replaceEngine() {
-        checkpointer.cancel();
-        if (engine != null) {
-            engine.close();
-        }
-        List<Executor> workers = IntStream.range(0, EngineSettings.TINY.workerCount())
-                .mapToObj(_ -> createSerialExecutor())
-                .toList();
-        engine = new Engine(
-                AppendingStateMachine::new, EngineSettings.TINY, new EngineExecutors(core, workers, background));
-        return engine;
+    public Snapshot openSnapshot() {
+        return engine.openSnapshot();
     }
 
     @Override
     public void reportDamage(RuntimeException damage) {
         damageCount++;
         isMarkedForRepair = true;
-    }
-
-    @Override
-    public boolean arePeersOnThisMachine() {
-        return false;
-    }
-
-    @Override
-    public double getLatencyRatio() {
-        return latencyRatio;
+        origin = Origin.NONE;
+        checkpointer.cancel();
+        recovery.startRepair();
     }
 
     @Override
@@ -307,15 +258,113 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
         throw cause;
     }
 
+    private long getLeaderCommitIndex() {
+        return cluster.hasLeader ? cluster.entries.size() : commitIndex;
+    }
+
+    private boolean isBehindLeaderTail() {
+        return getLeaderCommitIndex() - commitIndex > cluster.leaderTailLength;
+    }
+
+    private boolean canAppend() {
+        return log.getQueuedBytes() <= 8L * cluster.settings.chunkBytes();
+    }
+
+    private void applyEffect(RecoveryEffect effect) {
+        switch (effect) {
+            case ObserveTerm _ -> {}
+            case SetCatchingUp(boolean newIsCatchingUp) -> isCatchingUp = newIsCatchingUp;
+            case Skip _, StoreCheckpoint _ ->
+                throw new AssertionError("effect=%s needs a skip point".formatted(effect));
+            case AppendCommitted append -> appendEntries(append.entries());
+            case ProposeSnapshot(byte[] payload) -> {
+                if (cluster.hasLeader) {
+                    cluster.commitEntry(EntryType.SNAPSHOT, payload);
+                }
+            }
+            case LoadCheckpoint _ -> {
+                try (Checkpoint checkpoint = store.acquire()) {
+                    replaceEngine(Origin.CHECKPOINT, checkpoint);
+                    loader.start(engine.start(checkpoint.getPoint(), loader.getKeys(), loader::demand, loader));
+                }
+            }
+            case LoadSnapshot snapshot -> {
+                replaceEngine(Origin.TRANSFER, snapshot.base());
+                SegmentSource source = (key, _) -> snapshot.demandListener().accept(key);
+                snapshot.startListener()
+                        .accept(engine.start(snapshot.point(), snapshot.keys(), source, loader), loader);
+            }
+            case InstallSnapshot install -> installSnapshot(install.point());
+            case DiscardState _ -> origin = Origin.NONE;
+            case Execute execute -> queuedEntries.addAll(execute.entries());
+        }
+    }
+
+    private void appendEntries(List<LogEntry> entries) {
+        if (entries.getFirst().index() != commitIndex + 1) {
+            throw new AssertionError(
+                    "index=%d after commitIndex=%d".formatted(entries.getFirst().index(), commitIndex));
+        }
+        commitIndex = entries.getLast().index();
+        log.append(++sequence, List.copyOf(entries), commitIndex);
+        lastIndexBySequence.put(sequence, commitIndex);
+    }
+
+    private void installSnapshot(LogPoint point) {
+        installCount++;
+        isMarkedForRepair = false;
+        origin = Origin.CHECKPOINT;
+        commitIndex = point.index();
+        syncedIndex = point.index();
+        lastIndexBySequence.clear();
+        log.reset(++sequence, point.index(), point.term());
+    }
+
+    private void replaceEngine(Origin newOrigin, Checkpoint checkpoint) {
+        checkpointer.cancel();
+        if (engine != null) {
+            engine.close();
+            loader.close();
+        }
+        List<Executor> workers = IntStream.range(0, EngineSettings.TINY.workerCount())
+                .mapToObj(_ -> createSerialExecutor())
+                .toList();
+        engine = new Engine(
+                AppendingStateMachine::new, EngineSettings.TINY, new EngineExecutors(core, workers, background));
+        loader = new CheckpointLoader(store, checkpoint, CheckpointSettings.TINY, core, background, this::reportDamage);
+        origin = newOrigin;
+        queuedEntries.clear();
+    }
+
+    private void dispatchEntries() {
+        while (origin != Origin.NONE && engine.hasCapacity()) {
+            long index = engine.getDispatchedPoint().index() + 1;
+            if (queuedEntries.isEmpty() && (index > commitIndex || isMarkedForRepair)) {
+                return;
+            }
+            LogEntry entry = queuedEntries.isEmpty() ? cluster.entries.get((int) index - 1) : queuedEntries.remove();
+            Engine target = engine;
+            target.dispatch(entry, _ -> overtakingCommandCount += target.getPendingSegmentCount() > 0 ? 1 : 0);
+            if (entry.type() == EntryType.SNAPSHOT) {
+                recovery.onSnapshotMarker(entry);
+            } else if (entry.type() == EntryType.CHECKPOINT && !isRecovering() && !checkpointer.isRunning()) {
+                checkpointer.start(target.openSnapshot());
+            }
+        }
+    }
+
     private long getNanos() {
         return cluster.nowMillis * 1_000_000;
     }
 
     private void tick() {
-        if (!isCatchingUp && !isBehindLeaderTail() && getLeaderCommitIndex() > commitIndex) {
-            appendCommitted(1, cluster.entries.subList((int) commitIndex, cluster.entries.size()));
+        if (!isCatchingUp && !isBehindLeaderTail() && getLeaderCommitIndex() > commitIndex && canAppend()) {
+            appendEntries(cluster.entries.subList((int) commitIndex, cluster.entries.size()));
         }
-        recovery.tick();
+        recovery.tick(latencyRatio);
+        if (origin != Origin.NONE) {
+            loader.tick(getNanos());
+        }
         checkpointer.tick(getNanos());
         log.discardBefore(getCheckpointIndex(), recovery.getRetainIndex());
     }

@@ -8,7 +8,7 @@ import io.cinnabar.protocol.Varints;
 
 /**
  * Encodes one head against the signature of a {@link BaseHead}. The delta is a sequence of steps, each: the number of
- * literal bytes, those bytes, the number of the base's pieces to skip, and the number to copy. Numbers are varints.
+ * literal bytes, those bytes, the number of the base's chunks to skip, and the number to copy. Numbers are varints.
  *
  * <p>A table keeps its records in order of insertion, so one pass over both sides finds the surviving ones.
  */
@@ -19,13 +19,13 @@ public final class DeltaEncoder {
     private final byte[] head;
     private final ByteWriter target;
 
-    // The step being collected: literal bytes up to copyOffset, then the base's pieces from firstPiece to endPiece.
+    // The step being collected: literal bytes up to copyOffset, then the base's chunks from firstChunk to endChunk.
     private int literalOffset;
     private int copyOffset;
     private int copyEnd;
-    private int firstPiece;
-    private int endPiece;
-    private int previousEndPiece;
+    private int firstChunk;
+    private int endChunk;
+    private int previousEndChunk;
 
     private DeltaEncoder(byte[] head, ByteWriter target) {
         this.head = head;
@@ -39,37 +39,37 @@ public final class DeltaEncoder {
      */
     public static void encode(byte[] head, int headLength, byte[] signature, ByteWriter target) {
         DeltaEncoder encoder = new DeltaEncoder(head, target);
-        Pieces pieces = new Pieces(head, SegmentHead.parsePartOffsets(head, 0, headLength));
+        HeadChunks chunks = new HeadChunks(head, SegmentHead.parsePartOffsets(head, 0, headLength));
         long partMask = SegmentHead.getPartMask(head, 0);
         ByteReader reader = new ByteReader(signature);
-        int firstPiece = 0;
+        int firstChunk = 0;
         for (long baseMask = reader.readLong(); baseMask != 0; baseMask &= baseMask - 1) {
             long partBit = Long.lowestOneBit(baseMask);
-            int pieceCount = reader.readCount(Pieces.HASH_BYTES);
-            int hashesOffset = reader.skip(pieceCount * Pieces.HASH_BYTES);
+            int chunkCount = reader.readCount(HeadChunks.HASH_BYTES);
+            int hashesOffset = reader.skip(chunkCount * HeadChunks.HASH_BYTES);
             if ((partMask & partBit) != 0) {
                 int index = Long.bitCount(partMask & (partBit - 1));
-                encoder.matchPart(pieces, index, signature, hashesOffset, firstPiece, pieceCount);
+                encoder.matchPart(chunks, index, signature, hashesOffset, firstChunk, chunkCount);
             }
-            firstPiece += pieceCount;
+            firstChunk += chunkCount;
         }
-        encoder.startStep(headLength, encoder.endPiece);
+        encoder.startStep(headLength, encoder.endChunk);
         encoder.writeStep();
     }
 
     private void matchPart(
-            Pieces pieces, int partIndex, byte[] signature, int hashesOffset, int firstBasePiece, int baseCount) {
-        byte[] hashes = pieces.hashes;
+            HeadChunks chunks, int partIndex, byte[] signature, int hashesOffset, int firstBaseChunk, int baseCount) {
+        byte[] hashes = chunks.hashes;
         int nextIndex = 0;
-        for (int piece = pieces.firstPieces[partIndex]; piece < pieces.firstPieces[partIndex + 1]; piece++) {
-            int offset = piece * Pieces.HASH_BYTES;
+        for (int chunk = chunks.firstChunks[partIndex]; chunk < chunks.firstChunks[partIndex + 1]; chunk++) {
+            int offset = chunk * HeadChunks.HASH_BYTES;
             int endIndex = Math.min(baseCount, nextIndex + 1 + MAX_SKIPPED_PIECES);
             for (int index = nextIndex; index < endIndex; index++) {
-                int baseOffset = hashesOffset + index * Pieces.HASH_BYTES;
+                int baseOffset = hashesOffset + index * HeadChunks.HASH_BYTES;
                 if (signature[baseOffset] == hashes[offset]
                         && signature[baseOffset + 1] == hashes[offset + 1]
                         && signature[baseOffset + 2] == hashes[offset + 2]) {
-                    addMatch(pieces.offsets[piece], pieces.offsets[piece + 1], firstBasePiece + index);
+                    addMatch(chunks.offsets[chunk], chunks.offsets[chunk + 1], firstBaseChunk + index);
                     nextIndex = index + 1;
                     break;
                 }
@@ -77,29 +77,29 @@ public final class DeltaEncoder {
         }
     }
 
-    private void addMatch(int offset, int end, int piece) {
-        if (offset != copyEnd || piece != endPiece) {
-            startStep(offset, piece);
+    private void addMatch(int offset, int end, int chunk) {
+        if (offset != copyEnd || chunk != endChunk) {
+            startStep(offset, chunk);
         }
         copyEnd = end;
-        endPiece++;
+        endChunk++;
     }
 
-    private void startStep(int offset, int piece) {
-        if (endPiece > firstPiece) {
+    private void startStep(int offset, int chunk) {
+        if (endChunk > firstChunk) {
             writeStep();
         }
         literalOffset = copyEnd;
         copyOffset = offset;
-        firstPiece = piece;
-        endPiece = piece;
+        firstChunk = chunk;
+        endChunk = chunk;
     }
 
     private void writeStep() {
         Varints.write(target, copyOffset - literalOffset);
         target.writeBytes(head, literalOffset, copyOffset - literalOffset);
-        Varints.write(target, firstPiece - previousEndPiece);
-        Varints.write(target, endPiece - firstPiece);
-        previousEndPiece = endPiece;
+        Varints.write(target, firstChunk - previousEndChunk);
+        Varints.write(target, endChunk - firstChunk);
+        previousEndChunk = endChunk;
     }
 }

@@ -7,7 +7,7 @@ import io.cinnabar.protocol.Bytes;
 import java.util.SplittableRandom;
 
 /**
- * Gets the loops over pieces compiled while a starting replica's compiler is still idle. Later they would wait for
+ * Gets the loops over chunks compiled while a starting replica's compiler is still idle. Later they would wait for
  * seconds in its queue, while several threads contend for their profile counters. See journal/rejoin-delta.md.
  */
 public final class DeltaWarmUp {

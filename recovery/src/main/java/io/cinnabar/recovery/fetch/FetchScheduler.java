@@ -1,7 +1,13 @@
 package io.cinnabar.recovery.fetch;
 
+import static io.cinnabar.recovery.RecoverySettings.MAX_STALL_NANOS;
+import static io.cinnabar.recovery.RecoverySettings.MAX_WINDOW;
+import static io.cinnabar.recovery.RecoverySettings.PROBE_INTERVAL_NANOS;
+import static io.cinnabar.recovery.RecoverySettings.RESPONSE_TIMEOUT_NANOS;
+
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.recovery.RecoveryContext;
+import io.cinnabar.recovery.RejoinReport;
 import io.cinnabar.recovery.message.FetchResponse;
 import io.cinnabar.recovery.message.Message.FetchRefusal;
 import io.cinnabar.recovery.message.Message.FetchRequest;
@@ -28,34 +34,26 @@ public final class FetchScheduler {
 
     private final RecoveryContext context;
     private final SourceSet sources;
+    private final RejoinReport report;
     private final Map<Long, Request> requestsById = new LinkedHashMap<>();
     private final ArrayDeque<Job> retryQueue = new ArrayDeque<>();
-    private List<Fetch.Supplier> suppliers = List.of();
-    private int processingCount;
-    private long nextRequestId;
 
-    public FetchScheduler(RecoveryContext context, SourceSet sources) {
+    private int processingCount;
+
+    public FetchScheduler(RecoveryContext context, SourceSet sources, RejoinReport report) {
         this.context = context;
         this.sources = sources;
-        nextRequestId = context.nonce();
+        this.report = report;
     }
 
-    /** Sets where work comes from, in order of priority. */
-    public void setSuppliers(List<Fetch.Supplier> newSuppliers) {
-        suppliers = newSuppliers;
-    }
-
-    /** Sends requests until the windows are full or no work is left. */
-    public void sendRequests() {
-        if (suppliers.isEmpty()) {
-            return;
-        }
+    /** Sends requests until the windows are full or no work is left. The suppliers are in order of priority. */
+    public void sendRequests(List<Fetch.Supplier> suppliers) {
         long nowNanos = context.getNanos();
         boolean isSent = true;
-        while (isSent && processingCount < 2 * context.settings().maxWindow()) {
+        while (isSent && processingCount < 2 * MAX_WINDOW) {
             isSent = false;
             for (Source source : sources.listCandidates(nowNanos)) {
-                Job job = pollJob(source);
+                Job job = pollJob(source, suppliers);
                 if (job != null) {
                     sendRequest(job, source, nowNanos);
                     isSent = true;
@@ -71,9 +69,8 @@ public final class FetchScheduler {
             return;
         }
         long nowNanos = context.getNanos();
-        long timeoutNanos =
-                Math.max(context.settings().requestTimeoutNanos(), TIMEOUT_FACTOR * sources.getBestLatencyNanos());
-        long maxAgeNanos = Math.max(timeoutNanos, context.settings().maxStallNanos());
+        long timeoutNanos = Math.max(RESPONSE_TIMEOUT_NANOS, TIMEOUT_FACTOR * sources.getBestLatencyNanos());
+        long maxAgeNanos = Math.max(timeoutNanos, MAX_STALL_NANOS);
         for (Iterator<Request> iterator = requestsById.values().iterator(); iterator.hasNext(); ) {
             Request request = iterator.next();
             long ageNanos = nowNanos - request.sentNanos;
@@ -102,7 +99,7 @@ public final class FetchScheduler {
     public void handleRefusal(int peerId, FetchRefusal refusal) {
         Request request = removeRequest(peerId, refusal.requestId());
         if (request != null && request.isInFlight) {
-            request.source.recordFailure(context.getNanos(), context.settings().probeIntervalNanos());
+            request.source.recordFailure(context.getNanos(), PROBE_INTERVAL_NANOS);
             abandon(request);
         }
     }
@@ -115,6 +112,7 @@ public final class FetchScheduler {
         if (request.isInFlight) {
             request.source.recordRequestEnd();
         }
+        report.recordResponse(peerId, response.getLength());
         long latencyNanos = context.getNanos() - request.sentNanos;
         Job job = request.job;
         if (job.isObsolete()) {
@@ -141,8 +139,7 @@ public final class FetchScheduler {
         } catch (MalformedMessageException e) {
             completion = () -> {
                 LOGGER.warn("invalid response from peerId={}: {}", request.source.getPeerId(), e.getMessage());
-                request.source.recordFailure(
-                        context.getNanos(), context.settings().requestTimeoutNanos());
+                request.source.recordFailure(context.getNanos(), RESPONSE_TIMEOUT_NANOS);
                 request.job.isAnswered = false;
                 retry(request.job);
             };
@@ -172,7 +169,7 @@ public final class FetchScheduler {
         }
     }
 
-    private @Nullable Job pollJob(Source source) {
+    private @Nullable Job pollJob(Source source, List<Fetch.Supplier> suppliers) {
         for (Iterator<Job> iterator = retryQueue.iterator(); iterator.hasNext(); ) {
             Job job = iterator.next();
             if (job.isObsolete()) {
@@ -192,7 +189,7 @@ public final class FetchScheduler {
     }
 
     private void sendRequest(Job job, Source source, long nowNanos) {
-        long requestId = nextRequestId++;
+        long requestId = context.createId();
         int streamIndex = source.recordRequest();
         requestsById.put(requestId, new Request(job, source, nowNanos));
         byte[] message = MessageCodec.encode(new FetchRequest(requestId, streamIndex, job.fetch.getQuery()));

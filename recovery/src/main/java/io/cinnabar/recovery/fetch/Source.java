@@ -1,6 +1,9 @@
 package io.cinnabar.recovery.fetch;
 
-import io.cinnabar.recovery.RecoverySettings;
+import static io.cinnabar.recovery.RecoverySettings.LEASE_NANOS;
+import static io.cinnabar.recovery.RecoverySettings.MAX_WINDOW;
+import static io.cinnabar.recovery.RecoverySettings.STREAM_COUNT;
+
 import io.cinnabar.recovery.message.Message.StatusResponse;
 import org.jspecify.annotations.Nullable;
 
@@ -10,18 +13,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Source {
     private static final int MIN_WINDOW = 2;
-    private static final int INITIAL_WINDOW = 8;
+    private static final int INITIAL_WINDOW = MAX_WINDOW / 2;
     private static final int MAX_BACKOFF_SHIFT = 3;
 
     /** The window shrinks while requests queue for longer than this, since queued work cannot move elsewhere. */
     private static final long MAX_QUEUE_DELAY_NANOS = 80_000_000;
 
     private final int peerId;
-    private final RecoverySettings settings;
+
     private @Nullable StatusResponse status;
     private long statusNanos;
     private long commitIndex;
-    private int window;
+    private int window = INITIAL_WINDOW;
     private int inFlightCount;
     private int processingCount;
     private int nextStreamIndex;
@@ -31,10 +34,8 @@ public final class Source {
     private int failureCount;
     private long resumeNanos;
 
-    Source(int peerId, RecoverySettings settings) {
+    Source(int peerId) {
         this.peerId = peerId;
-        this.settings = settings;
-        window = Math.min(INITIAL_WINDOW, settings.maxWindow());
     }
 
     public int getPeerId() {
@@ -46,7 +47,7 @@ public final class Source {
         return status;
     }
 
-    public void setStatus(StatusResponse newStatus, long nowNanos) {
+    void setStatus(StatusResponse newStatus, long nowNanos) {
         status = newStatus;
         statusNanos = nowNanos;
         commitIndex = newStatus.commitIndex();
@@ -58,7 +59,7 @@ public final class Source {
 
     /** Forgets what a silent peer has, so that nothing waits for it. */
     public void expireStatus(long nowNanos) {
-        if (nowNanos - statusNanos > settings.leaseNanos() / 3) {
+        if (nowNanos - statusNanos > LEASE_NANOS / 3) {
             clearStatus();
         }
     }
@@ -71,7 +72,7 @@ public final class Source {
         return status != null && status.firstIndex() <= index && index <= commitIndex;
     }
 
-    public long getReceivedBytes() {
+    long getReceivedBytes() {
         return receivedBytes;
     }
 
@@ -101,7 +102,7 @@ public final class Source {
     /** Counts a request as in flight, and returns the stream for it. */
     int recordRequest() {
         inFlightCount++;
-        nextStreamIndex = (nextStreamIndex + 1) % settings.streamCount();
+        nextStreamIndex = (nextStreamIndex + 1) % STREAM_COUNT;
         return nextStreamIndex;
     }
 
@@ -116,7 +117,7 @@ public final class Source {
         latencyNanos = latencyNanos == 0 ? Math.max(1, sampleNanos) : (3 * latencyNanos + sampleNanos) / 4;
         minLatencyNanos = Math.min(minLatencyNanos, sampleNanos);
         boolean isQueueing = sampleNanos - minLatencyNanos > MAX_QUEUE_DELAY_NANOS;
-        window = Math.min(settings.maxWindow(), isQueueing ? Math.max(MIN_WINDOW, window - 1) : window + 1);
+        window = Math.min(MAX_WINDOW, isQueueing ? Math.max(MIN_WINDOW, window - 1) : window + 1);
     }
 
     /** Suspends the source, for longer after each consecutive failure, until it responds. */
@@ -126,9 +127,5 @@ public final class Source {
             failureCount++;
             window = Math.max(1, window / 2);
         }
-    }
-
-    void resetReceivedBytes() {
-        receivedBytes = 0;
     }
 }

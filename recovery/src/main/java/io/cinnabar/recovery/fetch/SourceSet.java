@@ -1,7 +1,7 @@
 package io.cinnabar.recovery.fetch;
 
-import io.cinnabar.recovery.RecoverySettings;
 import io.cinnabar.recovery.message.Message.StatusResponse;
+import io.cinnabar.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,12 +11,13 @@ public final class SourceSet {
     private final int replicaId;
     private final List<Source> sources = new ArrayList<>();
     private long highestTerm;
+    private long entryBytes = LogEntry.HEADER_BYTES;
 
-    public SourceSet(int replicaId, int replicaCount, RecoverySettings settings) {
+    public SourceSet(int replicaId, int replicaCount) {
         this.replicaId = replicaId;
         for (int peerId = 1; peerId <= replicaCount; peerId++) {
             if (peerId != replicaId) {
-                sources.add(new Source(peerId, settings));
+                sources.add(new Source(peerId));
             }
         }
     }
@@ -27,6 +28,19 @@ public final class SourceSet {
 
     public Source get(int peerId) {
         return sources.get(peerId < replicaId ? peerId - 1 : peerId - 2);
+    }
+
+    public void setStatus(int peerId, StatusResponse status, long nowNanos) {
+        get(peerId).setStatus(status, nowNanos);
+        observeTerm(status.term());
+        if (status.logEntryCount() > 0) {
+            entryBytes = Math.max(LogEntry.HEADER_BYTES, status.logBytes() / status.logEntryCount());
+        }
+    }
+
+    /** Returns the mean size of the missed entries, by the latest status that counted any. */
+    public long getEntryBytes() {
+        return entryBytes;
     }
 
     /** Returns the highest current term that any source has reported. */
@@ -64,35 +78,6 @@ public final class SourceSet {
             }
         }
         return false;
-    }
-
-    /** Returns the mean size of the peers' entries from {@code nextIndex}, which their statuses were asked for. */
-    public double estimateEntryBytes(long nextIndex) {
-        double entryBytes = 0;
-        for (Source source : sources) {
-            StatusResponse status = source.getStatus();
-            if (status != null) {
-                long entryCount = status.commitIndex() + 1 - Math.max(nextIndex, status.firstIndex());
-                entryBytes = Math.max(entryBytes, (double) status.logBytes() / (double) Math.max(1, entryCount));
-            }
-        }
-        return entryBytes;
-    }
-
-    public void clearStatuses() {
-        sources.forEach(Source::clearStatus);
-    }
-
-    /** Returns the bytes received from each replica, this one included; element 0 is replica 1. */
-    public List<Long> getReceivedBytesByReplica() {
-        List<Long> byteCounts = new ArrayList<>();
-        sources.forEach(source -> byteCounts.add(source.getReceivedBytes()));
-        byteCounts.add(replicaId - 1, 0L);
-        return byteCounts;
-    }
-
-    public void resetReceivedBytes() {
-        sources.forEach(Source::resetReceivedBytes);
     }
 
     /** Returns the response time of the fastest connected source, or 0 if none has responded. */

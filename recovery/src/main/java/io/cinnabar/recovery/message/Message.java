@@ -4,8 +4,12 @@ import io.cinnabar.storage.LogPoint;
 
 /** The small messages of recovery. Any may be lost, repeated or reordered. See also {@link FetchResponse}. */
 public sealed interface Message {
-    /** Asks what the peer has, and leases its log from {@code nextIndex} on. */
-    record StatusRequest(long roundId, long nextIndex) implements Message {}
+    /**
+     * Asks what the peer has, and leases its log from {@code nextIndex} on.
+     *
+     * @param isCatchingUp whether the sender takes no entries from the leader, and so needs no payloads
+     */
+    record StatusRequest(long roundId, long nextIndex, boolean isCatchingUp) implements Message {}
 
     /**
      * What the peer can serve.
@@ -13,8 +17,8 @@ public sealed interface Message {
      * @param firstIndex the first entry that the peer can serve
      * @param commitIndex the last entry that the peer can serve
      * @param logBytes the size of its entries from the requested index on
-     * @param position the number of commands that it has applied
-     * @param isCommitting whether it follows a leader that has just committed an entry
+     * @param logEntryCount the number of those entries
+     * @param headBytes the part of {@code stateBytes} that commands overwrite
      */
     record StatusResponse(
             long roundId,
@@ -22,10 +26,10 @@ public sealed interface Message {
             long firstIndex,
             long commitIndex,
             long logBytes,
+            long logEntryCount,
             long stateBytes,
-            long position,
-            boolean canServeSnapshot,
-            boolean isCommitting)
+            long headBytes,
+            boolean canServeSnapshot)
             implements Message {}
 
     /** Is answered by a {@link FetchResponse} on bulk stream {@code streamIndex}, or by a {@link FetchRefusal}. */

@@ -44,7 +44,8 @@ public final class MessageCodec {
             case StatusRequest request ->
                 Frame.begin(writer, Frame.Type.STATUS_REQUEST)
                         .writeLong(request.roundId())
-                        .writeLong(request.nextIndex());
+                        .writeLong(request.nextIndex())
+                        .writeBoolean(request.isCatchingUp());
             case StatusResponse response ->
                 Frame.begin(writer, Frame.Type.STATUS_RESPONSE)
                         .writeLong(response.roundId())
@@ -52,10 +53,10 @@ public final class MessageCodec {
                         .writeLong(response.firstIndex())
                         .writeLong(response.commitIndex())
                         .writeLong(response.logBytes())
+                        .writeLong(response.logEntryCount())
                         .writeLong(response.stateBytes())
-                        .writeLong(response.position())
-                        .writeBoolean(response.canServeSnapshot())
-                        .writeBoolean(response.isCommitting());
+                        .writeLong(response.headBytes())
+                        .writeBoolean(response.canServeSnapshot());
             case FetchRequest request -> {
                 Frame.begin(writer, Frame.Type.FETCH_REQUEST)
                         .writeLong(request.requestId())
@@ -88,7 +89,7 @@ public final class MessageCodec {
         Frame.Type type = Frame.getType(frame);
         ByteReader reader = Frame.open(frame);
         Message message = switch (type) {
-            case STATUS_REQUEST -> new StatusRequest(reader.readLong(), readIndex(reader));
+            case STATUS_REQUEST -> new StatusRequest(reader.readLong(), readIndex(reader), reader.readBoolean());
             case STATUS_RESPONSE ->
                 new StatusResponse(
                         reader.readLong(),
@@ -98,7 +99,7 @@ public final class MessageCodec {
                         readIndex(reader),
                         readIndex(reader),
                         readIndex(reader),
-                        reader.readBoolean(),
+                        readIndex(reader),
                         reader.readBoolean());
             case FETCH_REQUEST -> new FetchRequest(reader.readLong(), reader.readUnsignedByte(), decodeQuery(reader));
             case FETCH_RESPONSE -> throw new MalformedMessageException("a response is not a small message");

@@ -1,17 +1,20 @@
 package io.cinnabar.recovery.plan;
 
+import static io.cinnabar.recovery.RecoverySettings.PROBE_INTERVAL_NANOS;
+import static io.cinnabar.recovery.RecoverySettings.RESPONSE_TIMEOUT_NANOS;
+
 import io.cinnabar.recovery.RecoveryContext;
 import io.cinnabar.recovery.fetch.Source;
 import io.cinnabar.recovery.fetch.SourceSet;
 import io.cinnabar.recovery.message.Message.StatusRequest;
 import io.cinnabar.recovery.message.Message.StatusResponse;
-import io.cinnabar.recovery.message.MessageCodec;
 
-/** Keeps the sources' statuses current. Each request also leases the peer's log. Confined to the core thread. */
+/** Keeps the sources' statuses current. A plan uses only the answers of one round. Confined to the core thread. */
 public final class PeerProbe {
     private final RecoveryContext context;
     private final SourceSet sources;
     private long roundId;
+    private boolean isRoundPending;
     private long roundStartNanos;
     private long requestNanos;
     private long majorityNanos;
@@ -19,28 +22,32 @@ public final class PeerProbe {
     public PeerProbe(RecoveryContext context, SourceSet sources) {
         this.context = context;
         this.sources = sources;
-        roundId = context.nonce();
     }
 
-    /** Forgets the statuses, and ignores the answers to earlier requests. */
-    public void startRound(long nextIndex) {
-        roundId++;
-        roundStartNanos = context.getNanos();
-        majorityNanos = roundStartNanos;
-        sources.clearStatuses();
-        sendRequests(nextIndex);
+    /** Forgets the statuses, and ignores the answers to earlier requests. The next requests begin the round. */
+    public void startRound() {
+        roundId = context.createId();
+        isRoundPending = true;
+        sources.getAll().forEach(Source::clearStatus);
     }
 
-    public void tick(long nextIndex) {
-        long nowNanos = context.getNanos();
-        sources.getAll().forEach(source -> source.expireStatus(nowNanos));
-        if (nowNanos - requestNanos >= context.settings().probeIntervalNanos()) {
-            sendRequests(nextIndex);
+    public boolean isRoundPending() {
+        return isRoundPending;
+    }
+
+    public boolean isRequestDue() {
+        return context.getNanos() - requestNanos >= PROBE_INTERVAL_NANOS;
+    }
+
+    public void sendRequests(long nextIndex, boolean isCatchingUp) {
+        requestNanos = context.getNanos();
+        if (isRoundPending) {
+            isRoundPending = false;
+            roundStartNanos = requestNanos;
+            majorityNanos = requestNanos;
         }
-    }
-
-    public void sendRequest(int peerId, long nextIndex) {
-        context.host().sendControl(peerId, MessageCodec.encode(new StatusRequest(roundId, nextIndex)));
+        StatusRequest request = new StatusRequest(roundId, nextIndex, isCatchingUp);
+        sources.getAll().forEach(source -> context.sendMessage(source.getPeerId(), request));
     }
 
     public void handleResponse(int peerId, StatusResponse response) {
@@ -50,17 +57,20 @@ public final class PeerProbe {
         if (!hasMajority()) {
             majorityNanos = context.getNanos();
         }
-        sources.get(peerId).setStatus(response, context.getNanos());
-        sources.observeTerm(response.term());
+        sources.setStatus(peerId, response, context.getNanos());
+    }
+
+    public void expireStatuses() {
+        sources.getAll().forEach(source -> source.expireStatus(context.getNanos()));
     }
 
     /** Returns whether all peers have answered, or the rest are not worth waiting for. */
     public boolean isRoundComplete() {
         long nowNanos = context.getNanos();
-        return countStatuses() == sources.getAll().size()
-                || (hasMajority()
-                        && nowNanos - majorityNanos >= context.settings().probeIntervalNanos())
-                || nowNanos - roundStartNanos >= context.settings().planTimeoutNanos();
+        return !isRoundPending
+                && (countStatuses() == sources.getAll().size()
+                        || (hasMajority() && nowNanos - majorityNanos >= PROBE_INTERVAL_NANOS)
+                        || nowNanos - roundStartNanos >= RESPONSE_TIMEOUT_NANOS);
     }
 
     private boolean hasMajority() {
@@ -73,10 +83,5 @@ public final class PeerProbe {
             count += source.getStatus() == null ? 0 : 1;
         }
         return count;
-    }
-
-    public void sendRequests(long nextIndex) {
-        requestNanos = context.getNanos();
-        sources.getAll().forEach(source -> sendRequest(source.getPeerId(), nextIndex));
     }
 }

@@ -1,8 +1,8 @@
 package io.cinnabar.recovery.plan;
 
-/** How a replica closes the gap to its peers. */
+/** How a replica's state catches up with its peers'. */
 public enum Route {
-    /** No peer has more than the local disk. */
+    /** No peer can supply anything that the local disk lacks. */
     NONE,
     REPLAY,
     TRANSFER

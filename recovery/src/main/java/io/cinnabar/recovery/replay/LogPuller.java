@@ -1,20 +1,17 @@
 package io.cinnabar.recovery.replay;
 
+import static io.cinnabar.recovery.RecoverySettings.MAX_STALL_NANOS;
+
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.recovery.RecoveryContext;
-import io.cinnabar.recovery.RecoveryHost;
 import io.cinnabar.recovery.RecoverySettings;
-import io.cinnabar.recovery.Timeline;
-import io.cinnabar.recovery.feed.EntryFeed;
-import io.cinnabar.recovery.feed.EntryQueue;
 import io.cinnabar.recovery.fetch.Fetch;
 import io.cinnabar.recovery.fetch.Source;
 import io.cinnabar.recovery.fetch.SourceSet;
 import io.cinnabar.recovery.message.Query;
 import io.cinnabar.recovery.message.Query.LogQuery;
 import io.cinnabar.storage.LogEntry;
-import io.cinnabar.storage.file.StorageException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,202 +19,161 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pulls committed entries in stripes from all peers, and passes them in order to the feed and to Raft. It follows the
- * peers' commit index until it is closed. Confined to the core thread.
+ * Pulls a range of committed entries in stripes from all peers, and hands them out in order. Its consumer states the
+ * range before each use, so the puller follows whatever else supplies or discards entries. Confined to the core thread.
  */
 public final class LogPuller implements Fetch.Supplier {
-    /** A stripe is sized from an estimate; a source cuts it short only above this many chunks. */
-    private static final int MAX_STRIPE_CHUNKS = 2;
-
-    /** While clients wait for the entries, this many requests are sent without waiting for a full stripe. */
-    private static final int MAX_SHORT_STRIPE_COUNT = 4;
-
     private final RecoveryContext context;
     private final SourceSet sources;
-    private final EntryFeed feed;
-    private final Timeline timeline;
-    private final EntryQueue unappendedEntries = new EntryQueue();
-    private final TreeMap<Long, Stripe> completeStripes = new TreeMap<>();
-
-    /** The unanswered ends of stripes that were cut short: last index by first index. */
-    private final TreeMap<Long, Long> remainders = new TreeMap<>();
-
-    private long nextRequestIndex;
-    private long nextOrderedIndex;
-    private int requestedStripeCount;
-    private long completeStripeBytes;
-    private long progressNanos;
-    private long requestNanos;
-    private double entryBytes;
-    private @Nullable EntrySpool spool;
-    private boolean isAppendEnabled;
-    private boolean isClosed;
+    private Window window;
+    private long lastIndex;
 
     private record Stripe(List<LogEntry> entries, int byteCount) {}
 
-    /** @param entryBytes an estimate of the mean size of an entry */
-    public LogPuller(
-            RecoveryContext context,
-            SourceSet sources,
-            EntryFeed feed,
-            Timeline timeline,
-            long firstIndex,
-            double entryBytes) {
+    public LogPuller(RecoveryContext context, SourceSet sources) {
         this.context = context;
         this.sources = sources;
-        this.feed = feed;
-        this.timeline = timeline;
-        progressNanos = context.getNanos();
-        requestNanos = progressNanos - context.settings().probeIntervalNanos();
-        this.entryBytes = Math.max(LogEntry.HEADER_BYTES, entryBytes);
-        nextRequestIndex = firstIndex;
-        nextOrderedIndex = firstIndex;
+        window = new Window(1);
     }
 
-    /** Lets entries reach Raft. Until then they are only executed, because the log has a gap before them. */
-    public void enableAppend() {
-        isAppendEnabled = true;
-    }
-
-    /** Keeps execution current for however long the log has its gap, by passing the entries through {@code newSpool}. */
-    public void enableSpool(EntrySpool newSpool) {
-        spool = newSpool;
-    }
-
-    public boolean hasSpool() {
-        return spool != null;
-    }
-
-    /** Returns why the spool has lost entries, which then never reach the log. */
-    public @Nullable StorageException getSpoolFailure() {
-        return spool == null ? null : spool.getFailure();
-    }
-
-    /** Returns the lowest index that has not arrived. */
-    public long getNextIndex() {
-        return nextOrderedIndex;
-    }
-
-    /** Estimates the bytes that the peers are known to have committed, and that have not arrived. */
-    public long estimateMissingBytes() {
-        return (long) (entryBytes * (double) Math.max(0, sources.getHighestCommitIndex() + 1 - nextOrderedIndex));
-    }
-
-    /** Appends the entries that have arrived, as far as the log has room, or else spools them. */
-    public void appendEntries() {
-        RecoveryHost host = context.host();
-        if (spool != null) {
-            spool.moveEntries(unappendedEntries);
+    /** Sets the entries that are needed, and drops the others. An empty range stops the puller. */
+    public void setRange(long firstIndex, long newLastIndex) {
+        if (firstIndex > newLastIndex || firstIndex < window.firstIndex || firstIndex > window.nextOrderedIndex) {
+            window = new Window(firstIndex);
         }
-        while (isAppendEnabled) {
-            List<LogEntry> entries = unappendedEntries.listFrom(
-                    host.getCommitIndex() + 1, context.settings().chunkBytes());
-            if (entries.isEmpty() || !host.appendCommitted(sources.getHighestTerm(), entries)) {
-                return;
-            }
-            if (spool != null) {
-                unappendedEntries.skipTo(host.getCommitIndex() + 1);
-                spool.moveEntries(unappendedEntries);
-            }
-        }
+        window.dropEntriesBefore(firstIndex);
+        lastIndex = newLastIndex;
     }
 
-    public boolean hasUnappendedEntries() {
-        return unappendedEntries.skipTo(context.host().getCommitIndex() + 1) != null
-                || (spool != null && !spool.isEmpty());
+    public void stop() {
+        setRange(1, 0);
     }
 
-    /** Returns whether peers claim the next entry but have long failed to send it. Call it regularly. */
-    public boolean isStalled() {
-        boolean isConsumerBehind = feed.getPulledBytes() > 0 || unappendedEntries.getByteCount() > 0;
-        if (isConsumerBehind || !sources.hasEntry(nextOrderedIndex)) {
-            progressNanos = context.getNanos();
+    /** Returns consecutive entries from {@code index} on, or none if that has not arrived. They stay in the buffer. */
+    public List<LogEntry> getEntries(long index) {
+        if (index < window.firstIndex || index >= window.nextOrderedIndex) {
+            return List.of();
         }
-        return context.getNanos() - progressNanos > context.settings().maxStallNanos();
+        List<LogEntry> entries = window.stripes.floorEntry(index).getValue().entries();
+        return entries.subList((int) (index - entries.getFirst().index()), entries.size());
     }
 
-    public void close() {
-        isClosed = true;
-        if (spool != null) {
-            spool.close();
+    public boolean hasEntries() {
+        return window.hasEntries();
+    }
+
+    /** Returns whether the peers have discarded the next entry, or claim it but have long failed to send it. */
+    public boolean isStuck() {
+        long nextIndex = window.nextOrderedIndex;
+        if (nextIndex > Math.min(lastIndex, sources.getHighestCommitIndex()) || hasEntries()) {
+            window.progressNanos = context.getNanos();
+            return false;
         }
+        return !sources.hasEntry(nextIndex) || context.getNanos() - window.progressNanos > MAX_STALL_NANOS;
     }
 
     @Override
     public @Nullable Fetch pollFetch(Source source) {
         // Remainders ignore the memory limit, because the stripes that fill the memory wait for them.
-        Map.Entry<Long, Long> remainder = remainders.firstEntry();
-        if (remainder != null && source.hasEntry(remainder.getKey())) {
-            remainders.pollFirstEntry();
-            long firstIndex = remainder.getKey();
-            long lastIndex = Math.min(remainder.getValue(), estimateLastIndex(firstIndex));
-            if (lastIndex < remainder.getValue()) {
-                remainders.put(lastIndex + 1, remainder.getValue());
-            }
-            return new StripeFetch(firstIndex, lastIndex);
+        Map.Entry<Long, Long> remainder = window.remainders.firstEntry();
+        if (remainder != null) {
+            return source.hasEntry(remainder.getKey()) ? fetchRemainder(remainder.getKey()) : null;
         }
-        if (remainder != null || !source.hasEntry(nextRequestIndex) || !hasRoom()) {
+        long firstIndex = window.nextRequestIndex;
+        if (firstIndex > lastIndex || !source.hasEntry(firstIndex) || !hasRoom()) {
             return null;
         }
-        long firstIndex = nextRequestIndex;
-        long lastIndex = Math.min(source.getCommitIndex(), estimateLastIndex(firstIndex));
-        // Following the commit index closely takes many small requests, which a transfer has better uses for.
-        boolean isRecent =
-                context.getNanos() - requestNanos < context.settings().probeIntervalNanos();
-        boolean isBatching = hasSpool() ? requestedStripeCount >= MAX_SHORT_STRIPE_COUNT : !isAppendEnabled;
-        if (isBatching && isRecent && lastIndex < estimateLastIndex(firstIndex)) {
+        long fullIndex = Math.min(lastIndex, estimateStripeEnd(firstIndex));
+        // Following the commit index closely would take many small requests, so a short stripe goes alone.
+        if (source.getCommitIndex() < fullIndex && window.requestCount > 0) {
             return null;
         }
-        requestNanos = context.getNanos();
-        nextRequestIndex = lastIndex + 1;
-        return new StripeFetch(firstIndex, lastIndex);
+        window.nextRequestIndex = Math.min(fullIndex, source.getCommitIndex()) + 1;
+        return new StripeFetch(firstIndex, window.nextRequestIndex - 1);
     }
 
-    private long estimateLastIndex(long firstIndex) {
-        return firstIndex + Math.max(0, (long) (context.settings().chunkBytes() / entryBytes) - 1);
+    private Fetch fetchRemainder(long firstIndex) {
+        long endIndex = window.remainders.pollFirstEntry().getValue();
+        long stripeEndIndex = Math.min(endIndex, estimateStripeEnd(firstIndex));
+        if (stripeEndIndex < endIndex) {
+            window.remainders.put(stripeEndIndex + 1, endIndex);
+        }
+        return new StripeFetch(firstIndex, stripeEndIndex);
+    }
+
+    private long estimateStripeEnd(long firstIndex) {
+        long entryBytes = window.entryBytes > 0 ? window.entryBytes : sources.getEntryBytes();
+        return firstIndex + Math.max(0, context.settings().chunkBytes() / entryBytes - 1);
     }
 
     private boolean hasRoom() {
         RecoverySettings settings = context.settings();
-        // The two queues hold the same objects.
-        long unappendedBytes = unappendedEntries.getByteCount() + (spool == null ? 0 : spool.getInputBytes());
-        long orderedBytes = Math.max(feed.getPulledBytes(), unappendedBytes);
-        long requestedBytes = (long) requestedStripeCount * settings.chunkBytes();
-        return orderedBytes + completeStripeBytes + requestedBytes < settings.pullBufferBytes();
+        return window.stripeBytes + (long) window.requestCount * settings.chunkBytes() < settings.getPullBufferBytes();
     }
 
-    private void acceptStripe(Stripe stripe, long requestedLastIndex) {
-        requestedStripeCount--;
-        timeline.recordEvent("first_byte");
-        List<LogEntry> entries = stripe.entries();
-        entryBytes = (entryBytes + (double) stripe.byteCount() / entries.size()) / 2;
-        if (entries.getLast().index() < requestedLastIndex) {
-            remainders.put(entries.getLast().index() + 1, requestedLastIndex);
+    /** The progress since the range last jumped. Replacing it cancels its fetches. */
+    private final class Window {
+        private final TreeMap<Long, Stripe> stripes = new TreeMap<>();
+
+        /** The unanswered ends of stripes that were cut short: last index by first index. */
+        private final TreeMap<Long, Long> remainders = new TreeMap<>();
+
+        private long firstIndex;
+
+        /** The lowest index that has not arrived. */
+        private long nextOrderedIndex;
+
+        private long nextRequestIndex;
+        private int requestCount;
+        private long stripeBytes;
+
+        /** The mean size of the latest stripe's entries, or 0. */
+        private long entryBytes;
+
+        private long progressNanos = context.getNanos();
+
+        Window(long firstIndex) {
+            this.firstIndex = firstIndex;
+            nextOrderedIndex = firstIndex;
+            nextRequestIndex = firstIndex;
         }
-        completeStripes.put(entries.getFirst().index(), stripe);
-        completeStripeBytes += stripe.byteCount();
-        for (Stripe next; (next = completeStripes.remove(nextOrderedIndex)) != null; ) {
-            progressNanos = context.getNanos();
-            completeStripeBytes -= next.byteCount();
-            nextOrderedIndex += next.entries().size();
-            feed.addPulledEntries(next.entries());
-            if (spool == null) {
-                unappendedEntries.addAll(next.entries());
-            } else {
-                spool.addEntries(next.entries());
+
+        boolean hasEntries() {
+            return firstIndex < nextOrderedIndex;
+        }
+
+        void dropEntriesBefore(long index) {
+            firstIndex = index;
+            while (!stripes.isEmpty()
+                    && stripes.firstEntry().getValue().entries().getLast().index() < index) {
+                stripeBytes -= stripes.pollFirstEntry().getValue().byteCount();
+            }
+        }
+
+        void addStripe(Stripe stripe, long requestedLastIndex) {
+            List<LogEntry> entries = stripe.entries();
+            requestCount--;
+            entryBytes = stripe.byteCount() / entries.size();
+            if (entries.getLast().index() < requestedLastIndex) {
+                remainders.put(entries.getLast().index() + 1, requestedLastIndex);
+            }
+            stripes.put(entries.getFirst().index(), stripe);
+            stripeBytes += stripe.byteCount();
+            for (Stripe next; (next = stripes.get(nextOrderedIndex)) != null; ) {
+                progressNanos = context.getNanos();
+                nextOrderedIndex += next.entries().size();
             }
         }
     }
 
     private final class StripeFetch implements Fetch {
+        private final Window target = window;
         private final LogQuery query;
 
-        StripeFetch(long firstIndex, long lastIndex) {
-            query = new LogQuery(
-                    firstIndex,
-                    lastIndex,
-                    MAX_STRIPE_CHUNKS * context.settings().chunkBytes());
-            requestedStripeCount++;
+        StripeFetch(long firstIndex, long endIndex) {
+            // A stripe is sized from an estimate, so it gets slack before the source cuts it short.
+            query = new LogQuery(firstIndex, endIndex, 2 * context.settings().chunkBytes());
+            target.requestCount++;
         }
 
         @Override
@@ -232,7 +188,7 @@ public final class LogPuller implements Fetch.Supplier {
 
         @Override
         public boolean isCancelled() {
-            return isClosed;
+            return target != window;
         }
 
         @Override
@@ -247,7 +203,7 @@ public final class LogPuller implements Fetch.Supplier {
                 }
                 entries.add(entry);
             } while (body.getRemaining() > 0);
-            return () -> acceptStripe(new Stripe(entries, byteCount), query.lastIndex());
+            return () -> target.addStripe(new Stripe(entries, byteCount), query.lastIndex());
         }
     }
 }

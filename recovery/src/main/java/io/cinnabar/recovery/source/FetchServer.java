@@ -1,6 +1,11 @@
 package io.cinnabar.recovery.source;
 
+import static io.cinnabar.recovery.RecoverySettings.LEASE_NANOS;
+import static io.cinnabar.recovery.RecoverySettings.MAX_WINDOW;
+import static io.cinnabar.recovery.RecoverySettings.PROBE_INTERVAL_NANOS;
+
 import io.cinnabar.engine.segment.DamagedSegmentException;
+import io.cinnabar.engine.segment.MemoryUsage;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.engine.snapshot.SnapshotReleasedException;
 import io.cinnabar.protocol.ByteWriter;
@@ -9,7 +14,8 @@ import io.cinnabar.recovery.RecoveryContext;
 import io.cinnabar.recovery.message.FetchResponse;
 import io.cinnabar.recovery.message.Message.FetchRefusal;
 import io.cinnabar.recovery.message.Message.FetchRequest;
-import io.cinnabar.recovery.message.MessageCodec;
+import io.cinnabar.recovery.message.Message.StatusRequest;
+import io.cinnabar.recovery.message.Message.StatusResponse;
 import io.cinnabar.recovery.message.Query.LogQuery;
 import io.cinnabar.recovery.message.Query.SnapshotQuery;
 import io.cinnabar.storage.file.DamagedFileException;
@@ -18,7 +24,6 @@ import io.cinnabar.storage.log.Log;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,12 +34,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class FetchServer {
     private static final Logger LOGGER = LoggerFactory.getLogger(FetchServer.class);
-    private static final int MAX_PROBE_AGE_INTERVALS = 2;
+    /** The most background tasks that serve peers at once. */
+    private static final int MAX_TASK_COUNT = 2;
 
     private final RecoveryContext context;
-    private final Log log;
+
     private final SnapshotLeases snapshotLeases;
-    private final Consumer<RuntimeException> stateDamageHandler;
+
     private final Pacer pacer;
     private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
     private final ArrayDeque<ByteWriter> idleBuffers = new ArrayDeque<>();
@@ -46,33 +52,42 @@ public final class FetchServer {
 
     private record QueuedRequest(int peerId, FetchRequest request) {}
 
-    private record LogLease(long firstIndex, long renewalNanos) {}
+    private record LogLease(long firstIndex, boolean isCatchingUp, long renewalNanos) {}
 
-    /** @param stateDamageHandler is told when serving finds this replica's own state damaged */
-    public FetchServer(
-            RecoveryContext context,
-            Log log,
-            SnapshotLeases snapshotLeases,
-            Consumer<RuntimeException> stateDamageHandler) {
+    public FetchServer(RecoveryContext context, SnapshotLeases snapshotLeases) {
         this.context = context;
-        this.log = log;
         this.snapshotLeases = snapshotLeases;
-        this.stateDamageHandler = stateDamageHandler;
         tickNanos = context.getNanos();
-        pacer = new Pacer(context.settings(), tickNanos);
+        pacer = new Pacer(tickNanos);
     }
 
-    /** Keeps the log from {@code firstIndex} on, until the peer falls silent. */
-    public void leaseLog(int peerId, long firstIndex) {
-        logLeasesByPeerId.put(peerId, new LogLease(firstIndex, context.getNanos()));
+    /** Tells the peer what this replica has, and keeps the log that it needs until it falls silent. */
+    public void handleStatusRequest(int peerId, StatusRequest request, boolean canServeLog, boolean canServeState) {
+        logLeasesByPeerId.put(peerId, new LogLease(request.nextIndex(), request.isCatchingUp(), context.getNanos()));
+        Log log = context.log();
+        long firstIndex = log.getFirstIndex();
+        long commitIndex = canServeLog ? log.getLastReadableIndex() : 0;
+        MemoryUsage usage = context.host().getStateView().memoryUsage();
+        context.sendMessage(
+                peerId,
+                new StatusResponse(
+                        request.roundId(),
+                        context.host().getLogView().term(),
+                        firstIndex,
+                        commitIndex,
+                        log.estimateBytes(request.nextIndex(), commitIndex),
+                        Math.max(0, commitIndex + 1 - Math.max(firstIndex, request.nextIndex())),
+                        canServeState ? usage.getStateBytes() : 0,
+                        canServeState ? usage.mutableBytes() : 0,
+                        canServeState));
     }
 
     /** A peer that catches up renews its lease on every replica at each probe interval. */
     public boolean isPeerCatchingUp(int peerId) {
         LogLease lease = logLeasesByPeerId.get(peerId);
         return lease != null
-                && context.getNanos() - lease.renewalNanos()
-                        <= MAX_PROBE_AGE_INTERVALS * context.settings().probeIntervalNanos();
+                && lease.isCatchingUp()
+                && context.getNanos() - lease.renewalNanos() <= 2 * PROBE_INTERVAL_NANOS;
     }
 
     /** Returns the first entry that a recovering peer needs, or {@code Long.MAX_VALUE}. */
@@ -85,7 +100,7 @@ public final class FetchServer {
     }
 
     public void handleRequest(int peerId, FetchRequest request) {
-        if (queue.size() >= context.settings().maxWindow() * context.replicaCount()) {
+        if (queue.size() >= MAX_WINDOW * context.replicaCount()) {
             refuse(peerId, request);
             return;
         }
@@ -97,11 +112,11 @@ public final class FetchServer {
         queue.removeIf(queued -> queued.peerId() == peerId);
     }
 
-    public void tick() {
+    public void tick(double latencyRatio) {
         long nowNanos = context.getNanos();
-        pacer.tick(nowNanos, context.host().getLatencyRatio());
+        pacer.tick(nowNanos, latencyRatio);
         if (!logLeasesByPeerId.isEmpty()) {
-            long leaseNanos = context.settings().leaseNanos();
+            long leaseNanos = LEASE_NANOS;
             logLeasesByPeerId.values().removeIf(lease -> nowNanos - lease.renewalNanos() > leaseNanos);
             minBytesPerSecond = Math.min(minBytesPerSecond, pacer.getBytesPerSecond());
             pacedNanos += queue.isEmpty() || pacer.isSendAllowed() ? 0 : nowNanos - tickNanos;
@@ -125,12 +140,12 @@ public final class FetchServer {
     }
 
     private void startTasks() {
-        while (!queue.isEmpty() && activeTaskCount < context.settings().maxSourceTasks() && pacer.isSendAllowed()) {
+        while (!queue.isEmpty() && activeTaskCount < MAX_TASK_COUNT && pacer.isSendAllowed()) {
             QueuedRequest queued = queue.remove();
             switch (queued.request().query()) {
                 case LogQuery query -> {
                     // Read before the term, so that the term is at least that of every commit that is served.
-                    long lastIndex = Math.min(query.lastIndex(), log.getLastReadableIndex());
+                    long lastIndex = Math.min(query.lastIndex(), context.log().getLastReadableIndex());
                     startTask(queued, body -> encodeEntries(query, lastIndex, body));
                 }
                 case SnapshotQuery query -> {
@@ -146,7 +161,11 @@ public final class FetchServer {
         FetchRequest request = queued.request();
         ByteWriter buffer = idleBuffers.isEmpty() ? new ByteWriter() : idleBuffers.pop();
         buffer.truncate(0);
-        FetchResponse.begin(buffer, request.requestId(), context.host().getTerm(), log.getLastReadableIndex());
+        FetchResponse.begin(
+                buffer,
+                request.requestId(),
+                context.host().getLogView().term(),
+                context.log().getLastReadableIndex());
         activeTaskCount++;
         context.background().execute(() -> {
             boolean isServed = bodyEncoder.test(buffer);
@@ -170,7 +189,7 @@ public final class FetchServer {
 
     private boolean encodeEntries(LogQuery query, long lastIndex, ByteWriter body) {
         try {
-            EncodedEntries entries = log.read(query.firstIndex(), lastIndex, query.maxBytes());
+            EncodedEntries entries = context.log().read(query.firstIndex(), lastIndex, query.maxBytes());
             body.writeBytes(entries.bytes());
             return !entries.isEmpty();
         } catch (DamagedFileException e) {
@@ -189,7 +208,7 @@ public final class FetchServer {
         } catch (DamagedFileException | DamagedSegmentException e) {
             context.core().execute(() -> {
                 if (!snapshot.isClosed()) {
-                    stateDamageHandler.accept(e);
+                    context.host().reportDamage(e);
                 }
             });
             return false;
@@ -197,6 +216,6 @@ public final class FetchServer {
     }
 
     private void refuse(int peerId, FetchRequest request) {
-        context.host().sendControl(peerId, MessageCodec.encode(new FetchRefusal(request.requestId())));
+        context.sendMessage(peerId, new FetchRefusal(request.requestId()));
     }
 }

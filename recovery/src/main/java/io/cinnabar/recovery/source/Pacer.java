@@ -1,13 +1,15 @@
 package io.cinnabar.recovery.source;
 
 import io.cinnabar.engine.checkpoint.TokenBucket;
-import io.cinnabar.recovery.RecoverySettings;
 
 /**
  * A token bucket whose rate follows the source's own commit latency: it falls while the latency is raised and rises
  * again when it is not, between a floor and a ceiling. Confined to the core thread.
  */
 final class Pacer {
+    static final long MIN_BYTES_PER_SECOND = 48L << 20;
+    static final long MAX_BYTES_PER_SECOND = 1L << 30;
+
     /** Above this ratio a queue is building up, and the rate falls to the floor. */
     private static final double OVERLOAD_LATENCY_RATIO = 8;
 
@@ -27,17 +29,14 @@ final class Pacer {
     private static final double INCREASE_FACTOR = 1.2;
 
     private final TokenBucket bucket = new TokenBucket();
-    private final double minBytesPerSecond;
-    private final double maxBytesPerSecond;
+
     private double bytesPerSecond;
     private long sentBytes;
     private long adjustmentNanos;
     private boolean isUsedSinceAdjustment;
 
-    Pacer(RecoverySettings settings, long nowNanos) {
-        minBytesPerSecond = (double) settings.minSourceBytesPerSecond();
-        maxBytesPerSecond = (double) settings.maxSourceBytesPerSecond();
-        bytesPerSecond = maxBytesPerSecond;
+    Pacer(long nowNanos) {
+        bytesPerSecond = MAX_BYTES_PER_SECOND;
         bucket.refill(nowNanos, (long) bytesPerSecond);
         adjustmentNanos = nowNanos;
     }
@@ -46,7 +45,7 @@ final class Pacer {
         bucket.refill(nowNanos, (long) bytesPerSecond);
         if (nowNanos - adjustmentNanos >= ADJUSTMENT_INTERVAL_NANOS) {
             // Latency that rises while nothing is sent has another cause.
-            double targetRate = isUsedSinceAdjustment ? getTargetRate(latencyRatio) : maxBytesPerSecond;
+            double targetRate = isUsedSinceAdjustment ? getTargetRate(latencyRatio) : MAX_BYTES_PER_SECOND;
             bytesPerSecond = Math.clamp(targetRate, bytesPerSecond * DECREASE_FACTOR, bytesPerSecond * INCREASE_FACTOR);
             adjustmentNanos = nowNanos;
             isUsedSinceAdjustment = !bucket.hasCredit();
@@ -79,11 +78,11 @@ final class Pacer {
 
     private double getTargetRate(double latencyRatio) {
         if (latencyRatio > OVERLOAD_LATENCY_RATIO) {
-            return minBytesPerSecond;
+            return MIN_BYTES_PER_SECOND;
         }
-        boolean isYielding = latencyRatio > RAISED_LATENCY_RATIO && sentBytes >= maxBytesPerSecond * INITIAL_SECONDS;
+        boolean isYielding = latencyRatio > RAISED_LATENCY_RATIO && sentBytes >= MAX_BYTES_PER_SECOND * INITIAL_SECONDS;
         return isYielding
-                ? Math.max(minBytesPerSecond, RAISED_LATENCY_RATE_SHARE * maxBytesPerSecond)
-                : maxBytesPerSecond;
+                ? Math.max(MIN_BYTES_PER_SECOND, RAISED_LATENCY_RATE_SHARE * MAX_BYTES_PER_SECOND)
+                : MAX_BYTES_PER_SECOND;
     }
 }

@@ -1,12 +1,16 @@
 package io.cinnabar.recovery.source;
 
+import static io.cinnabar.recovery.RecoverySettings.LEASE_NANOS;
+
 import io.cinnabar.engine.snapshot.HashMode;
 import io.cinnabar.engine.snapshot.Snapshot;
+import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.recovery.RecoveryContext;
 import io.cinnabar.recovery.message.Message.LeaseDenial;
 import io.cinnabar.recovery.message.Message.LeaseOffer;
 import io.cinnabar.recovery.message.Message.LeaseRenewal;
-import io.cinnabar.recovery.message.MessageCodec;
+import io.cinnabar.recovery.message.SnapshotMarker;
+import io.cinnabar.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -34,8 +38,20 @@ public final class SnapshotLeases {
         this.snapshotOpener = snapshotOpener;
     }
 
+    public void handleMarker(LogEntry entry) {
+        try {
+            SnapshotMarker marker = SnapshotMarker.decode(entry.payload());
+            int requesterId = marker.requesterId();
+            if (requesterId != context.replicaId() && requesterId >= 1 && requesterId <= context.replicaCount()) {
+                open(requesterId, marker.sessionId());
+            }
+        } catch (MalformedMessageException e) {
+            LOGGER.warn("ignored the snapshot marker at index={}: {}", entry.index(), e.getMessage());
+        }
+    }
+
     /** Holds the current state for the peer, unless a snapshot is already held for this session. */
-    public void open(int peerId, long sessionId) {
+    private void open(int peerId, long sessionId) {
         if (findLease(peerId, sessionId) != null) {
             return;
         }
@@ -56,7 +72,7 @@ public final class SnapshotLeases {
         }
         Lease lease = findLease(peerId, renewal.sessionId());
         if (lease == null) {
-            context.host().sendControl(peerId, MessageCodec.encode(new LeaseDenial(renewal.sessionId())));
+            context.sendMessage(peerId, new LeaseDenial(renewal.sessionId()));
             return;
         }
         if (!lease.isRenewed) {
@@ -149,9 +165,9 @@ public final class SnapshotLeases {
 
         void sendOffer() {
             if (snapshot.isReady()) {
-                LeaseOffer offer =
-                        new LeaseOffer(sessionId, context.host().getTerm(), snapshot.getPoint(), hasDigest, digest);
-                context.host().sendControl(peerId, MessageCodec.encode(offer));
+                LeaseOffer offer = new LeaseOffer(
+                        sessionId, context.host().getLogView().term(), snapshot.getPoint(), hasDigest, digest);
+                context.sendMessage(peerId, offer);
             }
         }
 
@@ -174,8 +190,7 @@ public final class SnapshotLeases {
         boolean isOverLimit() {
             long idleNanos = context.getNanos() - renewalNanos;
             long retainedBytes = snapshot.getRetainedBytes();
-            if (idleNanos <= context.settings().leaseNanos()
-                    && retainedBytes <= context.settings().maxSnapshotRetainedBytes()) {
+            if (idleNanos <= LEASE_NANOS && retainedBytes <= context.settings().maxSnapshotRetainedBytes()) {
                 return false;
             }
             LOGGER.info(

@@ -42,7 +42,6 @@ final class DetailsFetcher implements Fetch.Supplier {
     private int maxBackgroundFetchCount = YIELDING_FETCH_COUNT;
     private int backgroundFetchCount;
     private int pendingCount;
-    private long receivedBytes;
 
     private record Chunk(int keyIndex, MissingSuffix suffix, DetailsChunk range) {}
 
@@ -81,10 +80,6 @@ final class DetailsFetcher implements Fetch.Supplier {
 
     long getFirstNeededKey() {
         return pendingCount == 0 ? Long.MAX_VALUE : keys[incomplete.nextSetBit(0)];
-    }
-
-    long getReceivedBytes() {
-        return receivedBytes;
     }
 
     @Override
@@ -188,7 +183,7 @@ final class DetailsFetcher implements Fetch.Supplier {
 
         private void recordArrival() {
             backgroundFetchCount -= isUrgent ? 0 : 1;
-            receivedBytes += byteCount;
+            session.recordChangedBytes(byteCount);
             for (Chunk chunk : chunks) {
                 pendingChunkCounts[chunk.keyIndex()]--;
                 finishIfComplete(chunk.keyIndex());

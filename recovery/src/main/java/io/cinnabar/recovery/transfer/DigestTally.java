@@ -42,7 +42,7 @@ final class DigestTally {
     }
 
     /** Returns whether the peer has reported another digest than the agreed one. */
-    boolean isOutvoted(int peerId) {
+    boolean isInMinority(int peerId) {
         Long digest = digestsByPeerId.get(peerId);
         return digest != null && findAgreedDigest().orElse(digest) != digest;
     }

@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param details has no keys unless the transfer is heads-first
  */
-record Download(SegmentFetcher segments, DetailsFetcher details, CheckpointWriter writer, long startNanos)
-        implements Fetch.Supplier {
+record Download(SegmentFetcher segments, DetailsFetcher details, CheckpointWriter writer) implements Fetch.Supplier {
 
     boolean hasAllHeads() {
         return segments.getPendingCount() == 0;
@@ -24,10 +23,6 @@ record Download(SegmentFetcher segments, DetailsFetcher details, CheckpointWrite
 
     long getFirstNeededKey() {
         return Math.min(segments.getFirstNeededKey(), details.getFirstNeededKey());
-    }
-
-    long getChangedBytes() {
-        return segments.getChangedBytes() + details.getReceivedBytes();
     }
 
     @Override

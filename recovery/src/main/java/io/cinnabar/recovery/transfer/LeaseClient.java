@@ -1,17 +1,21 @@
 package io.cinnabar.recovery.transfer;
 
+import static io.cinnabar.recovery.RecoverySettings.LEASE_NANOS;
+import static io.cinnabar.recovery.RecoverySettings.MARKER_TIMEOUT_NANOS;
+import static io.cinnabar.recovery.RecoverySettings.PROBE_INTERVAL_NANOS;
+import static io.cinnabar.recovery.RecoverySettings.RESPONSE_TIMEOUT_NANOS;
+
 import io.cinnabar.recovery.RecoveryContext;
-import io.cinnabar.recovery.RecoverySettings;
+import io.cinnabar.recovery.RecoveryEffect;
 import io.cinnabar.recovery.fetch.Source;
 import io.cinnabar.recovery.fetch.SourceSet;
-import io.cinnabar.recovery.message.Message;
 import io.cinnabar.recovery.message.Message.LeaseOffer;
 import io.cinnabar.recovery.message.Message.LeaseRelease;
 import io.cinnabar.recovery.message.Message.LeaseRenewal;
 import io.cinnabar.recovery.message.Message.StatusResponse;
-import io.cinnabar.recovery.message.MessageCodec;
 import io.cinnabar.recovery.message.SnapshotMarker;
 import io.cinnabar.storage.LogPoint;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -23,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeaseClient {
     private final RecoveryContext context;
+    private final List<RecoveryEffect> effects;
     private final SourceSet sources;
     private final long sessionId;
     private final long minIndex;
@@ -35,12 +40,13 @@ final class LeaseClient {
     private long lastHeldNanos;
     private long firstDigestNanos;
 
-    /** @param minIndex a snapshot below this index is useless */
-    LeaseClient(RecoveryContext context, SourceSet sources, long sessionId, long minIndex) {
+    LeaseClient(RecoveryContext context, List<RecoveryEffect> effects, SourceSet sources) {
         this.context = context;
+        this.effects = effects;
         this.sources = sources;
-        this.sessionId = sessionId;
-        this.minIndex = minIndex;
+        sessionId = context.createId();
+        // An older snapshot could not be continued by the local log, if that log is kept.
+        minIndex = context.store().getPoint().index();
         startNanos = context.getNanos();
         renewalNanos = startNanos;
         lastHeldNanos = startNanos;
@@ -54,12 +60,12 @@ final class LeaseClient {
     }
 
     boolean isHeldBy(Source source) {
-        return offerNanosByPeerId.containsKey(source.getPeerId()) && !digests.isOutvoted(source.getPeerId());
+        return offerNanosByPeerId.containsKey(source.getPeerId()) && !digests.isInMinority(source.getPeerId());
     }
 
     /** Returns whether no peer has held the snapshot for so long that a new session should start. */
     boolean isLost() {
-        long timeoutNanos = context.settings().markerTimeoutNanos();
+        long timeoutNanos = MARKER_TIMEOUT_NANOS;
         return context.getNanos() - lastHeldNanos > (point == null ? 2 * timeoutNanos : timeoutNanos / 2);
     }
 
@@ -70,8 +76,7 @@ final class LeaseClient {
     /** Returns whether the peers' digests differ, and no further report has decided between them. */
     boolean isDisputed() {
         return digests.isTied()
-                && (digests.getReportCount() == sources.getAll().size()
-                        || isDigestOverdue(context.settings().markerTimeoutNanos()));
+                && (digests.getReportCount() == sources.getAll().size() || isDigestOverdue(MARKER_TIMEOUT_NANOS));
     }
 
     private boolean isDigestOverdue(long timeoutNanos) {
@@ -109,32 +114,32 @@ final class LeaseClient {
     }
 
     void tick(long firstNeededKey) {
-        RecoverySettings settings = context.settings();
+
         long nowNanos = context.getNanos();
-        offerNanosByPeerId.values().removeIf(offerNanos -> nowNanos - offerNanos > settings.leaseNanos());
+        offerNanosByPeerId.values().removeIf(offerNanos -> nowNanos - offerNanos > LEASE_NANOS);
         if (!offerNanosByPeerId.isEmpty()) {
             lastHeldNanos = nowNanos;
         }
-        if (isDigestOverdue(offerNanosByPeerId.size() > 1 ? settings.leaseNanos() : settings.planTimeoutNanos())) {
+        if (isDigestOverdue(offerNanosByPeerId.size() > 1 ? LEASE_NANOS : RESPONSE_TIMEOUT_NANOS)) {
             digests.acceptSingleReport();
         }
-        if (nowNanos - renewalNanos < settings.probeIntervalNanos()) {
+        if (nowNanos - renewalNanos < PROBE_INTERVAL_NANOS) {
             return;
         }
         renewalNanos = nowNanos;
         // Peers ignore further markers of a session, so repeating the proposal costs only an entry.
-        if (point == null && nowNanos - proposalNanos >= 2 * settings.probeIntervalNanos()) {
+        if (point == null && nowNanos - proposalNanos >= 2 * PROBE_INTERVAL_NANOS) {
             proposeMarker();
         }
-        boolean isMarkerOverdue = point == null && nowNanos - startNanos > settings.markerTimeoutNanos();
+        boolean isMarkerOverdue = point == null && nowNanos - startNanos > MARKER_TIMEOUT_NANOS;
         Source fallback = isMarkerOverdue ? findMostAdvancedSource() : null;
         for (Source source : sources.getAll()) {
-            send(source.getPeerId(), new LeaseRenewal(sessionId, firstNeededKey, source == fallback));
+            context.sendMessage(source.getPeerId(), new LeaseRenewal(sessionId, firstNeededKey, source == fallback));
         }
     }
 
     void release() {
-        sources.getAll().forEach(source -> send(source.getPeerId(), new LeaseRelease(sessionId)));
+        sources.getAll().forEach(source -> context.sendMessage(source.getPeerId(), new LeaseRelease(sessionId)));
     }
 
     private @Nullable Source findMostAdvancedSource() {
@@ -152,10 +157,6 @@ final class LeaseClient {
 
     private void proposeMarker() {
         proposalNanos = context.getNanos();
-        context.host().proposeSnapshotMarker(new SnapshotMarker(context.replicaId(), sessionId).encode());
-    }
-
-    private void send(int peerId, Message message) {
-        context.host().sendControl(peerId, MessageCodec.encode(message));
+        effects.add(new RecoveryEffect.ProposeSnapshot(new SnapshotMarker(context.replicaId(), sessionId).encode()));
     }
 }

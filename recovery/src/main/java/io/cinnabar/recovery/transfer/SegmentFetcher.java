@@ -49,7 +49,7 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
     private final CheckpointLoader loader;
     private final int chunkBytes;
     private final long maxLargeHeadBytes;
-    private final boolean areDeltasAllowed;
+
     private final boolean includesDetails;
     private final long[] keys;
     private final BitSet unrequested = new BitSet();
@@ -72,7 +72,6 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
     private double segmentBytes;
     private int pendingCount;
     private long digest;
-    private long changedBytes;
 
     SegmentFetcher(
             SnapshotFetch.Session session,
@@ -82,14 +81,14 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
             RecoverySettings settings,
             long[] keys,
             Transfer.Plan plan) {
-        this.areDeltasAllowed = plan.usesDeltas();
+
         this.includesDetails = !plan.isHeadsFirst();
         this.session = session;
         this.sink = sink;
         this.baseHeads = baseHeads;
         this.loader = loader;
         this.chunkBytes = settings.chunkBytes();
-        this.maxLargeHeadBytes = settings.pullBufferBytes() / 2;
+        this.maxLargeHeadBytes = settings.getPullBufferBytes() / 2;
         this.keys = keys;
         pendingCount = keys.length;
         unrequested.set(0, keys.length);
@@ -118,10 +117,6 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
         return digest;
     }
 
-    long getChangedBytes() {
-        return changedBytes;
-    }
-
     @Override
     public @Nullable Fetch pollFetch(Source source) {
         if (!session.isHeldBy(source)) {
@@ -136,7 +131,7 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
             return rangeFetches.remove();
         }
         while (preparedBatches.size() + preparingCount < MAX_PREPARED_BATCH_COUNT && !unrequested.isEmpty()) {
-            prepareBatch(areDeltasAllowed && !source.isLocallyBound());
+            prepareBatch(!source.isLocallyBound());
         }
         return preparedBatches.poll();
     }
@@ -176,7 +171,7 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
 
     @Override
     public void onRangeReceived(int byteCount, List<Fetch> nextFetches) {
-        changedBytes += byteCount;
+        session.recordChangedBytes(byteCount);
         rangeFetches.addAll(nextFetches);
     }
 
@@ -299,7 +294,7 @@ final class SegmentFetcher implements Fetch.Supplier, LargeSegment.Listener {
 
     private void acceptResult(BatchResult result, int bodyBytes) {
         segmentBytes = 0.8 * segmentBytes + 0.2 * bodyBytes / result.answeredCount;
-        changedBytes += result.inlineBytes;
+        session.recordChangedBytes(result.inlineBytes);
         largeSegments.addAll(result.largeSegments);
         if (!result.unchangedKeys.isEmpty()) {
             loader.loadHeads(result.unchangedKeys.toLongArray());

@@ -20,6 +20,9 @@ abstract class SnapshotFetch implements Fetch {
 
         void recordProgress();
 
+        /** Counts bytes that differed from the local checkpoint. */
+        void recordChangedBytes(long byteCount);
+
         void fail(RuntimeException cause);
     }
 

@@ -1,18 +1,23 @@
 package io.cinnabar.recovery.transfer;
 
+import static io.cinnabar.recovery.RecoverySettings.MAX_STALL_NANOS;
+
+import io.cinnabar.engine.checkpoint.CheckpointLoader;
 import io.cinnabar.engine.segment.DamagedSegmentException;
-import io.cinnabar.recovery.LocalState;
+import io.cinnabar.engine.segment.SegmentInstaller;
 import io.cinnabar.recovery.RecoveryContext;
-import io.cinnabar.recovery.Timeline;
+import io.cinnabar.recovery.RecoveryEffect;
+import io.cinnabar.recovery.RecoveryEffect.LoadSnapshot;
+import io.cinnabar.recovery.RejoinReport;
 import io.cinnabar.recovery.fetch.Fetch;
 import io.cinnabar.recovery.fetch.Source;
 import io.cinnabar.recovery.fetch.SourceSet;
 import io.cinnabar.recovery.message.Message.LeaseOffer;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
-import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.CheckpointWriter;
 import io.cinnabar.storage.file.StorageException;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -26,14 +31,14 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
     private static final long MAX_YIELD_NANOS = 10_000_000_000L;
 
     private final RecoveryContext context;
-    private final LocalState.Factory stateFactory;
-    private final Timeline timeline;
+    private final List<RecoveryEffect> effects;
+    private final RejoinReport report;
     private final Plan plan;
-    private final Listener listener;
     private final LeaseClient leases;
     private final KeyLister keyLister;
+    private long @Nullable [] listedKeys;
     private @Nullable Download download;
-    private Phase phase = Phase.FETCHING;
+    private Status status = new Fetching();
     private long progressNanos;
     private long saveNanos;
     private long lastHeadPendingNanos;
@@ -47,54 +52,43 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
      * @param isHeadsFirst whether details are fetched only after all heads
      * @param expectedBytes an estimate of the bytes that arrive with the heads
      */
-    public record Plan(
-            long sessionId,
-            boolean isCheckpointTrusted,
-            boolean usesDeltas,
-            boolean isHeadsFirst,
-            long expectedBytes) {}
+    public record Plan(boolean isCheckpointTrusted, boolean isHeadsFirst, long expectedBytes) {}
 
-    /** Called on the core thread. Exactly one of the last two methods ends a transfer that is not cancelled. */
-    public interface Listener {
-        /** The new engine is ready for the entries after the snapshot. */
-        void onStateStarted(LocalState state);
+    public sealed interface Status {}
 
-        /** The snapshot is now the durable checkpoint. */
-        void onTransferCommitted(LogPoint point);
+    public record Fetching() implements Status {}
 
-        /** The transfer is over; {@code cause} is null unless the bytes or the disk are at fault. */
-        void onTransferFailed(String reason, @Nullable RuntimeException cause);
-    }
+    /** The checkpoint may be replaced at any moment. */
+    public record Committing() implements Status {}
 
-    private enum Phase {
-        FETCHING,
-        COMMITTING,
-        ENDED
-    }
+    /** The snapshot is the durable checkpoint. */
+    public record Committed(LogPoint point) implements Status {}
+
+    /**
+     * The previous checkpoint remains.
+     *
+     * @param cause null unless the bytes or the disk are at fault
+     * @param isDisputed whether the peers' digests differ and none has a majority
+     */
+    public record Failed(String reason, @Nullable RuntimeException cause, boolean isDisputed) implements Status {}
 
     public Transfer(
-            LocalState.Factory stateFactory, SourceSet sources, Timeline timeline, Plan plan, Listener listener) {
-        this.context = stateFactory.context();
-        this.stateFactory = stateFactory;
-        this.timeline = timeline;
+            RecoveryContext context, List<RecoveryEffect> effects, SourceSet sources, RejoinReport report, Plan plan) {
+        this.context = context;
+        this.effects = effects;
+        this.report = report;
         this.plan = plan;
-        this.listener = listener;
-        // An older snapshot could not be continued by the local log, if that log is kept.
-        leases = new LeaseClient(
-                context,
-                sources,
-                plan.sessionId(),
-                stateFactory.store().getPoint().index());
-        keyLister = new KeyLister(this, context.settings().chunkBytes(), this::startDownload);
+        leases = new LeaseClient(context, effects, sources);
+        keyLister = new KeyLister(this, context.settings().chunkBytes(), keys -> listedKeys = keys);
         progressNanos = context.getNanos();
         lastHeadPendingNanos = progressNanos;
     }
 
     /** Returns false if the offered snapshot is not needed. */
     public boolean handleOffer(int peerId, LeaseOffer offer) {
-        boolean isAccepted = phase == Phase.FETCHING && leases.acceptOffer(peerId, offer);
+        boolean isAccepted = isFetching() && leases.acceptOffer(peerId, offer);
         if (isAccepted) {
-            timeline.recordEvent("snapshot_leased");
+            report.recordEvent("snapshot_leased");
         }
         return isAccepted;
     }
@@ -107,80 +101,61 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         leases.handleDisconnection(peerId);
     }
 
-    public boolean isHeadsFirst() {
-        return plan.isHeadsFirst();
-    }
-
     /** Returns whether all heads have arrived, and have the peers' digest. */
     public boolean isStateVerified() {
         return isStateVerified;
+    }
+
+    public boolean isHeadsFirst() {
+        return plan.isHeadsFirst();
     }
 
     public boolean isDigestAgreed() {
         return leases.findAgreedDigest().isPresent();
     }
 
-    /** Returns whether the peers' digests differ and none has a majority. */
-    public boolean isDisputed() {
-        return leases.isDisputed();
-    }
-
-    public long getChangedBytes() {
-        return download == null ? 0 : download.getChangedBytes();
-    }
-
-    /** Returns the fraction of the segments that have arrived. */
-    public double getInstalledShare() {
-        return download == null
-                ? 0
-                : 1
-                        - (double) download.segments().getPendingCount()
-                                / Math.max(1, download.segments().getTotalCount());
-    }
-
-    /** Returns for how long segments have been requested. */
-    public long getDownloadNanos() {
-        return download == null ? 0 : context.getNanos() - download.startNanos();
-    }
-
-    /** Reports whether a backlog of entries still keeps the replica from serving. Call it regularly. */
-    public void setExecutingBacklog(boolean isExecutingBacklog) {
+    /** Handles timeouts. While a backlog keeps the replica from serving, details yield to the entries. */
+    public void tick(boolean isExecutingBacklog) {
+        if (!isFetching()) {
+            return;
+        }
         if (download == null || !download.hasAllHeads()) {
             lastHeadPendingNanos = context.getNanos();
         } else {
             download.details()
                     .setYielding(isExecutingBacklog && context.getNanos() - lastHeadPendingNanos < MAX_YIELD_NANOS);
         }
-    }
-
-    public void tick() {
-        if (phase != Phase.FETCHING) {
-            return;
-        }
         leases.tick(download == null ? Long.MIN_VALUE : download.getFirstNeededKey());
         boolean isComplete = download != null && download.getPendingCount() == 0 && isDigestAgreed();
         if (isComplete) {
             return;
         }
-        if (isDisputed()) {
+        if (leases.isDisputed()) {
             endWithFailure("the peers' digests differ, and none has a majority", null);
         } else if (leases.isLost()) {
             endWithFailure("no peer holds the snapshot", null);
-        } else if (context.getNanos() - progressNanos > context.settings().maxStallNanos()) {
+        } else if (context.getNanos() - progressNanos > MAX_STALL_NANOS) {
             endWithFailure("no peer has sent anything for too long", null);
         } else if (download != null) {
             saveProgressIfDue(download);
         }
     }
 
-    /** Compares the digest once every head has arrived, and commits the checkpoint once all details have too. */
-    public void commitIfComplete() {
-        if (phase != Phase.FETCHING || download == null || !download.hasAllHeads()) {
-            return;
+    /** Takes the step that is due, if any. */
+    public Status poll() {
+        if (isFetching() && download != null && download.hasAllHeads()) {
+            commitIfComplete(download);
+        } else if (isFetching() && download == null && listedKeys != null) {
+            requestEngine(listedKeys);
         }
+        return status;
+    }
+
+    /** Compares the digest once every head has arrived, and commits the checkpoint once all details have too. */
+    private void commitIfComplete(Download download) {
         boolean isComplete = download.getPendingCount() == 0;
         if (isComplete) {
-            timeline.recordEvent("segments_received");
+            report.recordEvent("segments_received");
         }
         isStateVerified = false; // A further report can undo an agreement.
         OptionalLong agreedDigest = leases.findAgreedDigest();
@@ -195,29 +170,26 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         }
         isStateVerified = true;
         if (plan.isHeadsFirst()) {
-            timeline.recordEvent("heads_verified");
+            report.recordEvent("heads_verified");
         }
         if (!isComplete || isSaving) {
             return;
         }
-        phase = Phase.COMMITTING;
+        status = new Committing();
         leases.release();
         LogPoint point = getPoint();
         CheckpointWriter writer = download.writer();
         context.background().execute(() -> commit(writer, point, digest));
     }
 
-    /** Returns false if it is too late, because the checkpoint may already be replaced. */
-    public boolean cancel() {
-        if (phase == Phase.FETCHING) {
-            end();
-        }
-        return phase == Phase.ENDED;
+    /** A transfer that is committing may still store its checkpoint. */
+    public void cancel() {
+        endWithFailure("cancelled", null);
     }
 
     @Override
     public @Nullable Fetch pollFetch(Source source) {
-        if (phase != Phase.FETCHING) {
+        if (!isFetching()) {
             return null;
         }
         return download == null ? keyLister.pollFetch(source) : download.pollFetch(source);
@@ -240,13 +212,17 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
 
     @Override
     public boolean isEnded() {
-        return phase == Phase.ENDED;
+        return status instanceof Committed || status instanceof Failed;
     }
 
     @Override
     public void recordProgress() {
         progressNanos = context.getNanos();
-        timeline.recordEvent("first_byte");
+    }
+
+    @Override
+    public void recordChangedBytes(long byteCount) {
+        report.recordChangedBytes(byteCount);
     }
 
     @Override
@@ -258,28 +234,32 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         return Objects.requireNonNull(leases.getPoint());
     }
 
-    private void startDownload(long[] keys) {
-        CheckpointStore store = stateFactory.store();
-        try (Checkpoint base = store.acquireReusable()) {
-            LocalState state = stateFactory.startFromSnapshot(
-                    getPoint(), keys, base, key -> context.core().execute(() -> demand(key)));
-            state.getLoader().attach(state.getInstaller(), plan.isCheckpointTrusted() ? keys : new long[0]);
-            CheckpointWriter writer = store.createWriter(base);
-            SegmentSink sink = new SegmentSink(
-                    state.getInstaller(),
-                    writer,
-                    base,
-                    plan.isCheckpointTrusted(),
-                    plan.isHeadsFirst() ? this::demandDetails : null);
-            SegmentFetcher fetcher = new SegmentFetcher(
-                    this, sink, new BaseHeadReader(context, base), state.getLoader(), context.settings(), keys, plan);
-            DetailsFetcher details = new DetailsFetcher(
-                    this, sink, context.settings().chunkBytes(), plan.isHeadsFirst() ? keys : new long[0]);
-            download = new Download(fetcher, details, writer, context.getNanos());
-            saveNanos = context.getNanos();
-            timeline.recordEvent("engine_started");
-            listener.onStateStarted(state);
-        }
+    private boolean isFetching() {
+        return status instanceof Fetching;
+    }
+
+    private void requestEngine(long[] keys) {
+        Checkpoint base = context.store().acquireReusable();
+        effects.add(new LoadSnapshot(
+                getPoint(), keys, base, key -> context.core().execute(() -> demand(key)), (installer, loader) -> {
+                    try (base) {
+                        download = createDownload(keys, base, installer, loader);
+                    }
+                }));
+        saveNanos = context.getNanos();
+    }
+
+    private Download createDownload(long[] keys, Checkpoint base, SegmentInstaller installer, CheckpointLoader loader) {
+        loader.attach(installer, plan.isCheckpointTrusted() ? keys : new long[0]);
+        CheckpointWriter writer = context.store().createWriter(base);
+        SegmentSink sink = new SegmentSink(
+                installer, writer, base, plan.isCheckpointTrusted(), plan.isHeadsFirst() ? this::demandDetails : null);
+        return new Download(
+                new SegmentFetcher(
+                        this, sink, new BaseHeadReader(context, base), loader, context.settings(), keys, plan),
+                new DetailsFetcher(
+                        this, sink, context.settings().chunkBytes(), plan.isHeadsFirst() ? keys : new long[0]),
+                writer);
     }
 
     private void demand(long key) {
@@ -291,8 +271,8 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
     /** Thread-safe. */
     private void demandDetails(long key, boolean isRead) {
         context.core().execute(() -> {
-            if (phase == Phase.FETCHING && download != null) {
-                timeline.recordEvent(isRead ? "read_demanded_details" : "command_demanded_details");
+            if (isFetching() && download != null) {
+                report.recordEvent(isRead ? "read_demanded_details" : "command_demanded_details");
                 download.details().demand(key, isRead);
             }
         });
@@ -325,9 +305,8 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
             boolean isCommitted = writer.commit(point, digest);
             context.core().execute(() -> {
                 if (isCommitted) {
-                    phase = Phase.ENDED;
-                    timeline.recordEvent("checkpoint_committed");
-                    listener.onTransferCommitted(point);
+                    status = new Committed(point);
+                    report.recordEvent("checkpoint_committed");
                 } else {
                     endWithFailure("the checkpoint store has moved on", null);
                 }
@@ -338,17 +317,12 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
     }
 
     private void endWithFailure(String reason, @Nullable RuntimeException cause) {
-        if (phase != Phase.ENDED) {
-            end();
-            listener.onTransferFailed(reason, cause);
-        }
-    }
-
-    private void end() {
-        phase = Phase.ENDED;
-        leases.release();
-        if (download != null) {
-            download.writer().abort();
+        if (!isEnded()) {
+            status = new Failed(reason, cause, leases.isDisputed());
+            leases.release();
+            if (download != null) {
+                download.writer().abort();
+            }
         }
     }
 }

@@ -20,8 +20,8 @@ class MessageCodecTests {
         var stored = new Query.StoredSegment(
                 -5, 6, List.of(new DetailsVersion(7, 8, 9, 10)), ByteBuffer.wrap(new byte[] {11, 12}));
         return List.of(
-                new Message.StatusRequest(-1, 2),
-                new Message.StatusResponse(1, 2, 3, 4, 5, 6, 7, true, false),
+                new Message.StatusRequest(-1, 2, true),
+                new Message.StatusResponse(1, 2, 3, 4, 5, 6, 7, 8, true),
                 new Message.FetchRequest(1, 2, new Query.LogQuery(3, 4, 5)),
                 new Message.FetchRequest(1, 2, new Query.KeysQuery(3, Long.MIN_VALUE, 5)),
                 new Message.FetchRequest(1, 2, new Query.SegmentsQuery(3, 4, List.of(stored), true)),

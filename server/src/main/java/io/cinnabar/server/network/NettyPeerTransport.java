@@ -42,7 +42,6 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     private volatile @Nullable MemberTable memberTable;
     private volatile @Nullable Channel serverChannel;
     private volatile boolean isClosed;
-    private volatile boolean hasRemotePeer;
 
     /** Creates a transport that drops every message until {@link #start}. */
     public NettyPeerTransport(
@@ -104,11 +103,6 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     }
 
     @Override
-    public boolean arePeersOnThisMachine() {
-        return !hasRemotePeer;
-    }
-
-    @Override
     public void close() {
         isClosed = true;
         Transport.stopListening(serverChannel);
@@ -166,10 +160,6 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
             throw new ConnectionException(
                     Code.UNAUTHENTICATED,
                     "the certificate is not that of replicaId=%d, generation=%d".formatted(peer.id, generation));
-        }
-        if (channel.remoteAddress() instanceof InetSocketAddress address
-                && !address.getAddress().isLoopbackAddress()) {
-            hasRemotePeer = true;
         }
         return peer.getLane(hello.laneIndex());
     }

@@ -2,6 +2,7 @@ package io.cinnabar.server.replica;
 
 import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.segment.MemoryUsage;
+import io.cinnabar.recovery.Readiness;
 import io.cinnabar.recovery.Recovery;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
@@ -46,12 +47,12 @@ final class Maintenance {
         markers.onDispatched(entry);
     }
 
-    void tick(long nowNanos, long logTime, Recovery recovery, boolean isLeader) {
+    void tick(long nowNanos, long logTime, StateApplier applier, Recovery recovery, boolean isLeader) {
         updateMemory(nowNanos, recovery);
-        if (recovery.isLogDiscardable()) {
+        if (applier.isBasedOnCheckpoint()) {
             storage.log().discardBefore(storage.checkpoints().getPoint().index(), recovery.getRetainIndex());
         }
-        if (!recovery.isRecovering()) {
+        if (applier.isCurrent()) {
             disk.tick(nowNanos);
             purges.tick(logTime, state.isCheckpointing());
             if (isLeader) {
@@ -90,7 +91,7 @@ final class Maintenance {
     private void updateMemory(long nowNanos, Recovery recovery) {
         Engine engine = state.getEngine();
         MemoryUsage usage = engine.getMemoryUsage();
-        memoryForecast = recovery.isRecovering()
+        memoryForecast = recovery.getReadiness() != Readiness.COMPLETE
                 ? forecaster.forecastRecovery(usage, recovery.getExpectedStateBytes())
                 : forecaster.forecastServing(
                         usage,

@@ -33,7 +33,7 @@ record PeerMessageRouter(
         core.execute(() -> {
             raftEffects.getPayloadResolver().getRecipients().onPeerConnected(peerId);
             raftEffects.getRaft().onPeerConnected(peerId);
-            recovery.onPeerConnected(peerId);
+            recovery.onPeerConnected();
             connectionListener.accept(peerId);
         });
     }

@@ -28,8 +28,4 @@ public interface PeerTransport {
 
     /** Sends on a bulk connection; {@code streamIndex} is taken modulo their number. */
     void sendBulk(int peerId, int streamIndex, byte[] message);
-
-    default boolean arePeersOnThisMachine() {
-        return false;
-    }
 }

@@ -7,13 +7,12 @@ import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.recovery.Readiness;
 import io.cinnabar.recovery.Recovery;
-import io.cinnabar.recovery.RecoveryContext;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -32,7 +31,6 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private static final long IDLE_AFTER_MILLIS = 1000;
 
     private final ReplicaEnvironment environment;
-    private final ReplicaSettings settings;
     private final ReplicaStorage storage;
     private final ReplicaObserver observer;
     private final Executor core;
@@ -48,6 +46,8 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private final StateHolder state;
     private final Maintenance maintenance;
     private final HealthMonitor health;
+    private final StateApplier applier;
+    private final RecoveryDriver recoveryDriver;
     private final Recovery recovery;
     private final long startMillis;
     private final AtomicBoolean isTickQueued = new AtomicBoolean();
@@ -65,7 +65,6 @@ public final class Replica implements RequestHandler, AutoCloseable {
             ReplicaStorage storage,
             ReplicaObserver observer) {
         this.environment = environment;
-        this.settings = settings;
         this.storage = storage;
         this.observer = observer;
         startMillis = environment.wallClock().getAsLong() - environment.uptimeMillis();
@@ -81,20 +80,17 @@ public final class Replica implements RequestHandler, AutoCloseable {
         state = new StateHolder(environment, settings, storage.checkpoints(), core, observer, this::repairState);
         maintenance = new Maintenance(environment, settings, storage, state, proposals, core, observer);
         health = new HealthMonitor(settings.raft(), raftEffects, requests, maintenance.getMemoryMonitor());
-        recovery = new Recovery(
-                new RecoveryContext(
-                        environment.getReplicaId(),
-                        environment.getReplicaCount(),
-                        settings.recovery(),
-                        new Host(),
-                        core,
-                        environment.executors().background(),
-                        environment.nanoClock(),
-                        environment.getNanos() - TimeUnit.MILLISECONDS.toNanos(environment.uptimeMillis()),
-                        environment.incarnation()),
-                storage.log(),
-                storage.checkpoints(),
-                settings.checkpoint());
+        applier = new StateApplier(environment, settings, storage, raft, state, core, new ApplierListener());
+        recoveryDriver = new RecoveryDriver(
+                environment,
+                settings.recovery(),
+                storage,
+                raft,
+                applier,
+                proposals,
+                core,
+                damage -> repairState(damage.toString()));
+        recovery = recoveryDriver.getRecovery();
     }
 
     /** Opens the data directory, with blocking I/O. The caller then calls {@link #tick} and connects the peers. */
@@ -116,9 +112,9 @@ public final class Replica implements RequestHandler, AutoCloseable {
         Replica replica = new Replica(environment, settings, storage, observer);
         replica.core.execute(() -> {
             replica.raft.tick(environment.getNanos(), environment.wallClock().getAsLong());
-            replica.recovery.start();
+
             if (replica.raft.isAwaitingRepair()) {
-                replica.recovery.requestRepair();
+                replica.recovery.startRepair();
             }
         });
         return replica;
@@ -243,8 +239,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     /** Frees memory and files. The executors must have stopped. */
     @Override
     public void close() {
-        recovery.close();
-        state.close();
+        applier.close();
         storage.close();
     }
 
@@ -254,7 +249,8 @@ public final class Replica implements RequestHandler, AutoCloseable {
         raft.tick(nowNanos, environment.wallClock().getAsLong());
         isLeader = raft.getRole() == Role.LEADER;
         raftEffects.getPayloadResolver().tick(nowNanos, latencyMonitor.getRecentNanos());
-        recovery.tick();
+        recovery.tick(latencyMonitor.getRatio());
+        applier.tick(nowNanos, isRecovering());
         raftEffects
                 .getPayloadResolver()
                 .getRecipients()
@@ -263,8 +259,8 @@ public final class Replica implements RequestHandler, AutoCloseable {
         reads.tick(nowNanos);
         latencyMonitor.tick(nowNanos, commands.getUncommittedNanos(nowNanos));
         state.tick(nowNanos, recovery.isServingTransfer());
-        maintenance.tick(nowNanos, logTime, recovery, raft.getRole() == Role.LEADER);
-        if (!recovery.isRecovering()) {
+        maintenance.tick(nowNanos, logTime, applier, recovery, isLeader);
+        if (applier.isCurrent()) {
             requests.setDiskFull(maintenance.isDiskFull());
         }
         health.tick(nowNanos, state.getEngine());
@@ -290,12 +286,14 @@ public final class Replica implements RequestHandler, AutoCloseable {
             commands.resendAll(nowNanos);
         }
         sendRequests(nowNanos);
-        recovery.poll();
+        recoveryDriver.flush();
+        applier.dispatchEntries();
+        logTime = applier.getLogTime();
         sendRequests(nowNanos); // Dispatch makes room in the pipeline, and recovery appends entries.
-        raft.releaseEntries(recovery.getDispatchedIndex());
-        lagMonitor.update(raft.getLeaderCommitIndex(), recovery.getDispatchedIndex(), nowNanos);
+        raft.releaseEntries(applier.getDispatchedIndex());
+        lagMonitor.update(raft.getLeaderCommitIndex(), applier.getDispatchedIndex(), nowNanos);
         requests.setRefusal(findRefusal(nowNanos));
-        reads.dispatchConfirmed(state.getEngine(), recovery.getDispatchedIndex());
+        reads.dispatchConfirmed(state.getEngine(), applier.getDispatchedIndex());
     }
 
     private void sendRequests(long nowNanos) {
@@ -306,7 +304,9 @@ public final class Replica implements RequestHandler, AutoCloseable {
     }
 
     private @Nullable Refusal findRefusal(long nowNanos) {
-        if (!recovery.canServeClients() || !raft.getVotingState().isVoting()) {
+        if (recovery.getReadiness() == Readiness.RECOVERING
+                || applier.hasLargeBacklog()
+                || !raft.getVotingState().isVoting()) {
             return Refusal.RECOVERING;
         }
         if (!leadership.hasRecentLeader(nowNanos)) {
@@ -327,26 +327,25 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 || state.getEngine().getDispatchedPoint().term() == raft.getTerm();
     }
 
-    private void repairState(String cause) {
-        distrustState(cause);
-        recovery.requestRepair();
+    private boolean isRecovering() {
+        return recovery.getReadiness() != Readiness.COMPLETE || applier.hasLargeBacklog();
     }
 
-    private void distrustState(String cause) {
+    private void repairState(String cause) {
         LOGGER.error("the state will be replaced by that of the peers: {}", cause);
         repairCount++;
-        observer.onStateDistrusted();
+        observer.onRepairStarted();
         requests.setRefusal(Refusal.RECOVERING);
-        state.abandonWork();
+        applier.discardState();
         raft.markDamaged();
+        recovery.startRepair();
     }
 
     /** Core executor only; other threads use {@link #administer}. */
     public ReplicaStatus getStatus() {
         Engine engine = state.getEngine();
         LogPoint applied = engine.isStarted() ? engine.getAppliedPoint() : LogPoint.ORIGIN;
-        boolean hasWholeState =
-                raft.getVotingState().isVoting() && !raft.isBehindLeaderTail() && !recovery.isRecovering();
+        boolean hasWholeState = raft.getVotingState().isVoting() && !raft.isBehindLeaderTail() && !isRecovering();
         return new ReplicaStatus(
                 environment.getReplicaId(),
                 switch (raft.getRole()) {
@@ -374,45 +373,24 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 health.getHealth(hasWholeState));
     }
 
-    private final class Host extends RaftRecoveryHost {
-        Host() {
-            super(raft, environment.transport(), proposals);
-        }
-
+    private final class ApplierListener implements StateApplier.Listener {
         @Override
-        public void dispatch(LogEntry entry) {
+        public void dispatch(Engine engine, LogEntry entry) {
             observer.onEntryDispatched(entry);
-            logTime = entry.logTime();
             if (entry.type() == EntryType.COMMANDS) {
-                lastCommandLogTime = logTime;
+                lastCommandLogTime = entry.logTime();
             }
-            state.getEngine().dispatch(entry, commands.claimEntry(entry, environment.nanoClock()));
+            engine.dispatch(entry, commands.claimEntry(entry, environment.nanoClock()));
             raftEffects.getPayloadResolver().onDispatched(entry);
             maintenance.onDispatched(entry);
             if (entry.type() == EntryType.SNAPSHOT) {
                 recovery.onSnapshotMarker(entry);
-            } else if (entry.type() == EntryType.CHECKPOINT
-                    && recovery.isCheckpointAllowed(settings.log().retentionBytes())) {
-                state.startCheckpoint();
-            } else if (entry.type() == EntryType.DIGEST && recovery.isDispatchCurrent()) {
-                state.startDigest();
             }
         }
 
         @Override
-        public Engine replaceEngine() {
-            requests.setRefusal(Refusal.RECOVERING);
-            return state.replaceEngine();
-        }
-
-        @Override
-        public void reportDamage(RuntimeException damage) {
-            distrustState(damage.toString());
-        }
-
-        @Override
-        public double getLatencyRatio() {
-            return latencyMonitor.getRatio();
+        public void onDamage(RuntimeException damage) {
+            repairState(damage.toString());
         }
     }
 }

@@ -19,7 +19,7 @@ public interface ReplicaObserver {
     default void onDigestComputed(StateDigest digest) {}
 
     /** The replica has found its state damaged or diverged. Its next metadata write records that. */
-    default void onStateDistrusted() {}
+    default void onRepairStarted() {}
 
     /** Reports that every log and checkpoint file from before the start of a purge is deleted. */
     default void onFilesPurged() {}

@@ -94,6 +94,11 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         }
     }
 
+    /** Ends the pacing of the running checkpoint, if any. */
+    void expediteCheckpoint() {
+        checkpointer.expedite();
+    }
+
     /** Computes the digest at the entry that was just dispatched, from every byte in memory. */
     void startDigest() {
         if (runningDigestCount < MAX_RUNNING_DIGESTS) {

@@ -4,7 +4,6 @@ import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.FileHandle;
 import io.cinnabar.storage.file.FileSystem;
-import io.cinnabar.storage.file.ScratchFile;
 import io.cinnabar.storage.file.StorageException;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,11 +106,6 @@ public final class CheckpointStore implements AutoCloseable {
     public CheckpointWriter createBackgroundWriter(Checkpoint base) {
         int writeBytes = Math.min(base.getSettings().ioBytes(), FileSystem.BACKGROUND_WRITE_BYTES);
         return new CheckpointWriter(this, base, dataFiles, writeBytes);
-    }
-
-    /** Creates a file beside the checkpoint, with blocking I/O. It too leaves the log its reserve of free space. */
-    public ScratchFile createScratchFile() {
-        return new ScratchFile(fileSystem, FileAppender.getReservedBytes(settings.fileBytes()));
     }
 
     /** Has the next checkpoints replace every current file, so that no byte remains that the state has dropped. */

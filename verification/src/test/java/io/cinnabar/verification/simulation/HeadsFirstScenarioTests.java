@@ -52,7 +52,7 @@ class HeadsFirstScenarioTests {
     }
 
     @ForEachClusterSize
-    void spooledEntriesReachTheLogWithoutABreakInServing(int replicaCount) {
+    void newEntriesReachTheLogWithoutABreakInServing(int replicaCount) {
         serveFromHeads(replicaCount);
 
         for (DepartureId departure : DEPARTURES) {
@@ -61,7 +61,7 @@ class HeadsFirstScenarioTests {
         scenario.waitUntil(() -> subject.getStatus().isVoting() || !subject.isServing());
 
         assertThat(subject.isServing()).isTrue();
-        assertThat(Scenario.hasReached(subject, "log_spooled")).isTrue();
+
         subject.losePower();
         subject.start();
         checkAllDetails();

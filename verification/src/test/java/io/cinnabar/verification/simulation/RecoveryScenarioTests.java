@@ -198,6 +198,29 @@ class RecoveryScenarioTests {
         }
     }
 
+    @Test
+    void replicaThatStaysBehindStillStoresCheckpoints() {
+        try (Scenario scenario = new Scenario(3, new TestProfile().setRoute(RouteChoice.REPLAY))) {
+            SimulatedMachine follower = stopFollowerUnderLoad(scenario, 6000);
+            scenario.stopLoad();
+            long lastIndex = scenario.getLastIndex();
+            follower.setProfile(new TestProfile()
+                    .setRoute(RouteChoice.REPLAY)
+                    .setRetentionKib(32)
+                    .setMaxBacklogEntries(10)
+                    .setShortLogKib(1 << 20)
+                    .build());
+            scenario.network.setBulkBytesPerSecond(20_000);
+            follower.start();
+            long checkpointIndex = follower.getStatus().checkpointIndex();
+
+            scenario.waitUntil(() -> follower.getStatus().checkpointIndex() > checkpointIndex);
+
+            assertThat(follower.getStatus().appliedIndex()).isLessThan(lastIndex - 10);
+            scenario.checkProgress();
+        }
+    }
+
     @ForEachClusterSize
     void newCommandExecutesWhileSegmentsAreStillBeingTransferred(int replicaCount) {
         try (Scenario scenario = new Scenario(replicaCount, new TestProfile().setRoute(RouteChoice.TRANSFER))) {

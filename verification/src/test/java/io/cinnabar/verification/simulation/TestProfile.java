@@ -20,6 +20,8 @@ final class TestProfile {
 
     private RouteChoice route = RouteChoice.AUTO;
     private long retentionBytes = 8192 * KIB;
+    private long shortLogBytes = 32 * KIB;
+    private long maxBacklogEntries = 5000;
     private long checkpointMillis = 1000;
     private long purgeMillis = MaintenanceSettings.DEFAULT.purgeMillis();
     private SchedulerKind scheduler = SchedulerKind.EARLY;
@@ -34,6 +36,16 @@ final class TestProfile {
 
     TestProfile setRetentionKib(int kib) {
         retentionBytes = (long) kib * KIB;
+        return this;
+    }
+
+    TestProfile setShortLogKib(int kib) {
+        shortLogBytes = (long) kib * KIB;
+        return this;
+    }
+
+    TestProfile setMaxBacklogEntries(long count) {
+        maxBacklogEntries = count;
         return this;
     }
 
@@ -70,7 +82,8 @@ final class TestProfile {
                 StoreSettings.TINY,
                 EngineSettings.TINY.withScheduler(scheduler, workerCount).withWindow(1024 * KIB, 1024 * KIB, 1024),
                 CheckpointSettings.TINY,
-                RecoverySettings.create(route, 2 * KIB).withLimits(5000, 20 * EventQueue.MILLISECOND, Long.MAX_VALUE),
+                new RecoverySettings(
+                        route, 2 * KIB, shortLogBytes, maxBacklogEntries, 20 * EventQueue.MILLISECOND, Long.MAX_VALUE),
                 RequestSettings.DEFAULT,
                 new MaintenanceSettings(
                         Long.MAX_VALUE, checkpointMillis, checkpointMillis, 30_000, purgeMillis, 8 * KIB));

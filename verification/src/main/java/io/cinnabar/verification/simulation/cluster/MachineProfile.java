@@ -45,11 +45,13 @@ public record MachineProfile(
                         .withPacing((int) context.drawLogUniform(1, 16), 0, random.nextInt(1, 4))
                         .withWindow(context.drawLogUniform(KIB, 64 * KIB), 256 * KIB, 8 << random.nextInt(6)),
                 CheckpointSettings.TINY,
-                RecoverySettings.create(route, (int) context.drawLogUniform(256, 8 * KIB))
-                        .withLimits(
-                                context.drawLogUniform(10, 500),
-                                context.drawLogUniform(EventQueue.MILLISECOND, EventQueue.SECOND),
-                                context.drawLogUniform(64 * KIB, 4096 * KIB)),
+                new RecoverySettings(
+                        route,
+                        (int) context.drawLogUniform(256, 8 * KIB),
+                        context.drawLogUniform(KIB, 1024 * KIB),
+                        context.drawLogUniform(10, 500),
+                        context.drawLogUniform(EventQueue.MILLISECOND, EventQueue.SECOND),
+                        context.drawLogUniform(64 * KIB, 4096 * KIB)),
                 new RequestSettings(
                         (int) context.drawLogUniform(2 * KIB, 256 * KIB),
                         context.drawLogUniform(10 * MICROSECOND, 10_000 * MICROSECOND),

@@ -17,8 +17,6 @@ import java.util.Set;
 /** Passes one replica's decisions to the oracle, and counts its checkpoints, recoveries and repairs. */
 public final class ReplicaChecker implements ReplicaObserver {
     private static final Map<String, Counter> COUNTERS_BY_EVENT = Map.of(
-            "log_spooled",
-            Counter.SPOOLED_LOGS,
             "read_demanded_details",
             Counter.READS_WAITING_FOR_DETAILS,
             "command_demanded_details",
@@ -27,7 +25,7 @@ public final class ReplicaChecker implements ReplicaObserver {
     private final SimulationContext context;
     private final int replicaId;
     private final MemoryFileSystem disk;
-    private final Runnable distrustListener;
+    private final Runnable repairListener;
     private long matchingDigestIndex;
     private boolean wasCorrupted;
     private boolean mayBeDiverged;
@@ -37,9 +35,9 @@ public final class ReplicaChecker implements ReplicaObserver {
     private int repairCount;
     private Set<String> eventNames = Set.of();
 
-    ReplicaChecker(SimulationContext context, int replicaId, MemoryFileSystem disk, Runnable distrustListener) {
+    ReplicaChecker(SimulationContext context, int replicaId, MemoryFileSystem disk, Runnable repairListener) {
         this.disk = disk;
-        this.distrustListener = distrustListener;
+        this.repairListener = repairListener;
         this.context = context;
         this.replicaId = replicaId;
     }
@@ -95,12 +93,12 @@ public final class ReplicaChecker implements ReplicaObserver {
     }
 
     @Override
-    public void onStateDistrusted() {
-        distrustListener.run();
+    public void onRepairStarted() {
+        repairListener.run();
     }
 
     /** From here on no crash may bring a wrong state back. */
-    void onDistrustRecorded() {
+    void onRepairRecorded() {
         mayBeDiverged = false;
     }
 

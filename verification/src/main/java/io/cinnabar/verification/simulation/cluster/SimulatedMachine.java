@@ -51,7 +51,7 @@ public final class SimulatedMachine {
         this.profile = profile;
         disk = new MemoryFileSystem(
                 "replica-" + identity.replicaId(), context.random().nextLong());
-        checker = new ReplicaChecker(context, identity.replicaId(), disk, this::handleDistrust);
+        checker = new ReplicaChecker(context, identity.replicaId(), disk, this::handleRepair);
         ReplicaStorage.format(disk, identity);
     }
 
@@ -242,9 +242,9 @@ public final class SimulatedMachine {
         network.onProcessStarted(getId());
     }
 
-    private void handleDistrust() {
+    private void handleRepair() {
         requireProcess().threads().notifyAfterMetadataWrite(() -> {
-            checker.onDistrustRecorded();
+            checker.onRepairRecorded();
             context.events().schedule(0, repairListener);
         });
     }

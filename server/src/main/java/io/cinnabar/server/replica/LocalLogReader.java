@@ -1,12 +1,12 @@
-package io.cinnabar.recovery.feed;
+package io.cinnabar.server.replica;
 
-import io.cinnabar.recovery.RecoveryContext;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.log.Log;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +17,12 @@ final class LocalLogReader {
     /** The disk prefers larger requests than the network. */
     private static final int STRIPE_CHUNKS = 2;
 
-    private final RecoveryContext context;
+    private static final int MAX_STRIPE_COUNT = 16;
+
     private final Log log;
+    private final int stripeBytes;
+    private final Executor core;
+    private final Executor background;
     private final Consumer<DamagedFileException> damageHandler;
     private final TreeMap<Long, List<LogEntry>> stripesByFirstIndex = new TreeMap<>();
     private List<LogEntry> currentStripe = List.of();
@@ -26,9 +30,12 @@ final class LocalLogReader {
     private int activeReadCount;
     private boolean isClosed;
 
-    LocalLogReader(RecoveryContext context, Log log, Consumer<DamagedFileException> damageHandler) {
-        this.context = context;
+    LocalLogReader(
+            Log log, int chunkBytes, Executor core, Executor background, Consumer<DamagedFileException> damageHandler) {
         this.log = log;
+        this.stripeBytes = STRIPE_CHUNKS * chunkBytes;
+        this.core = core;
+        this.background = background;
         this.damageHandler = damageHandler;
     }
 
@@ -65,18 +72,16 @@ final class LocalLogReader {
             nextReadIndex = index;
         }
         nextReadIndex = Math.max(nextReadIndex, index);
-        int stripeBytes = STRIPE_CHUNKS * context.settings().chunkBytes();
-        long maxStripeCount = Math.max(2, context.settings().feedBufferBytes() / stripeBytes);
         while (nextReadIndex <= lastIndex
                 && activeReadCount < MAX_CONCURRENT_READS
-                && activeReadCount + stripesByFirstIndex.size() < maxStripeCount) {
-            long lastStripeIndex = findStripeEnd(nextReadIndex, lastIndex, stripeBytes);
+                && activeReadCount + stripesByFirstIndex.size() < MAX_STRIPE_COUNT) {
+            long lastStripeIndex = findStripeEnd(nextReadIndex, lastIndex);
             startRead(nextReadIndex, lastStripeIndex, 2 * stripeBytes);
             nextReadIndex = lastStripeIndex + 1;
         }
     }
 
-    private long findStripeEnd(long firstIndex, long lastIndex, int stripeBytes) {
+    private long findStripeEnd(long firstIndex, long lastIndex) {
         long endIndex = lastIndex;
         long byteCount;
         while (endIndex > firstIndex && (byteCount = log.estimateBytes(firstIndex, endIndex)) > stripeBytes) {
@@ -87,13 +92,13 @@ final class LocalLogReader {
 
     private void startRead(long firstIndex, long lastIndex, int maxBytes) {
         activeReadCount++;
-        context.background().execute(() -> {
+        background.execute(() -> {
             try {
                 List<LogEntry> entries =
                         log.read(firstIndex, lastIndex, maxBytes).decode();
-                context.core().execute(() -> finishRead(entries, lastIndex, maxBytes));
+                core.execute(() -> finishRead(entries, lastIndex, maxBytes));
             } catch (DamagedFileException e) {
-                context.core().execute(() -> {
+                core.execute(() -> {
                     if (!isClosed) {
                         damageHandler.accept(e);
                     }

@@ -1,0 +1,118 @@
+package io.cinnabar.recovery;
+
+import static io.cinnabar.recovery.RecoverySettings.RESPONSE_TIMEOUT_NANOS;
+
+import io.cinnabar.recovery.RecoveryEffect.AppendCommitted;
+import io.cinnabar.recovery.RecoveryEffect.SetCatchingUp;
+import io.cinnabar.recovery.RecoveryEffect.Skip;
+import io.cinnabar.recovery.fetch.SourceSet;
+import io.cinnabar.recovery.replay.LogPuller;
+import io.cinnabar.storage.LogEntry;
+import java.util.List;
+
+/**
+ * Stage 1 of a rejoin: brings the log to the leader's in-memory tail, so that the replica votes. It pulls a short
+ * missed log and skips a long one, and never waits for the state. Confined to the core thread.
+ */
+final class LogCatchUp {
+    private final RecoveryContext context;
+    private final SourceSet sources;
+    private final List<RecoveryEffect> effects;
+    private final LogPuller puller;
+    private Mode mode = Mode.FOLLOWING;
+    private long lastOutOfReachNanos;
+
+    enum Mode {
+        /** The leader sends the entries, if its tail reaches the log. */
+        FOLLOWING,
+
+        PULLING,
+
+        /** The log cannot skip, and waits for a transfer to replace it. The puller keeps the entries after that. */
+        SUSPENDED
+    }
+
+    LogCatchUp(RecoveryContext context, SourceSet sources, List<RecoveryEffect> effects) {
+        this.context = context;
+        this.sources = sources;
+        this.effects = effects;
+        puller = new LogPuller(context, sources);
+    }
+
+    Mode getMode() {
+        return mode;
+    }
+
+    LogPuller getPuller() {
+        return puller;
+    }
+
+    /** Returns whether the leader can supply the next entry or, without a leader, no peer has committed more. */
+    boolean isWithinReach(LogView log) {
+        return log.hasLeader() ? !log.isBehindLeaderTail() : sources.getHighestCommitIndex() <= log.commitIndex();
+    }
+
+    /** Skips if that is allowed and pulling the missed log would take long, and returns whether it did. */
+    boolean trySkip(LogView log) {
+        boolean isDiscarded =
+                sources.getHighestCommitIndex() > log.commitIndex() && !sources.hasEntry(log.commitIndex() + 1);
+        boolean isSkipping = log.canSkip()
+                && (mode == Mode.SUSPENDED
+                        || isDiscarded
+                        || estimateMissedBytes(log) > context.settings().shortLogBytes());
+        if (isSkipping) {
+            effects.add(new Skip());
+            setMode(Mode.FOLLOWING);
+        }
+        return isSkipping;
+    }
+
+    /** Pulls and appends entries while the leader cannot supply them. */
+    void pull(LogView log) {
+        if (mode == Mode.SUSPENDED) {
+            return;
+        }
+        if (!isWithinReach(log)) {
+            startPulling();
+        } else if (mode == Mode.FOLLOWING || isHandoverDue(log)) {
+            setMode(Mode.FOLLOWING);
+            return;
+        }
+        puller.setRange(log.commitIndex() + 1, Long.MAX_VALUE);
+        List<LogEntry> entries = log.canAppend() ? puller.getEntries(log.commitIndex() + 1) : List.of();
+        if (!entries.isEmpty()) {
+            effects.add(new AppendCommitted(sources.getHighestTerm(), entries));
+        }
+    }
+
+    /** Pulls even if the leader's tail reaches the log, until little is left. */
+    void startPulling() {
+        lastOutOfReachNanos = context.getNanos();
+        setMode(Mode.PULLING);
+    }
+
+    void setMode(Mode newMode) {
+        if ((mode == Mode.FOLLOWING) != (newMode == Mode.FOLLOWING)) {
+            effects.add(new SetCatchingUp(newMode != Mode.FOLLOWING));
+        }
+        if (newMode != mode && newMode != Mode.PULLING) {
+            puller.stop();
+        }
+        mode = newMode;
+    }
+
+    /**
+     * Heartbeats queue behind the pulled log, so the tail that they report may have moved on. All peers together are also
+     * faster than the leader. The timeout ends a pull whose round trip alone keeps it further behind.
+     */
+    private boolean isHandoverDue(LogView log) {
+
+        return !puller.hasEntries()
+                && (estimateMissedBytes(log) <= context.settings().getWindowBytes()
+                        || context.getNanos() - lastOutOfReachNanos > RESPONSE_TIMEOUT_NANOS);
+    }
+
+    private long estimateMissedBytes(LogView log) {
+        return (sources.getHighestCommitIndex() - log.commitIndex()) * sources.getEntryBytes();
+    }
+}

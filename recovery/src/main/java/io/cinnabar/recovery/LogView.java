@@ -1,0 +1,31 @@
+package io.cinnabar.recovery;
+
+/**
+ * What consensus knows at one instant.
+ *
+ * @param leaderId 0 while no leader is known
+ * @param commitIndex the highest index that is committed and in the local log, though perhaps not yet synced
+ * @param gapIndex the last entry of the gap between the checkpoint and the log, or 0 without a gap
+ * @param isBehindLeaderTail whether the leader has reported that its in-memory tail does not reach this follower
+ * @param isVoting whether this replica's acknowledgements count for new commits
+ * @param canSkip whether {@link RecoveryEffect.Skip} would take effect
+ * @param canAppend false while too many bytes wait for a sync
+ */
+public record LogView(
+        long term,
+        int leaderId,
+        long commitIndex,
+        long syncedIndex,
+        long gapIndex,
+        boolean isBehindLeaderTail,
+        boolean isVoting,
+        boolean canSkip,
+        boolean canAppend) {
+    public boolean hasLeader() {
+        return leaderId != 0;
+    }
+
+    public boolean hasGap() {
+        return gapIndex > 0;
+    }
+}

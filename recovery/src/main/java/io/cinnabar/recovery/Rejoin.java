@@ -1,0 +1,422 @@
+package io.cinnabar.recovery;
+
+import static io.cinnabar.recovery.RecoverySettings.MARKER_TIMEOUT_NANOS;
+
+import io.cinnabar.engine.segment.DamagedSegmentException;
+import io.cinnabar.recovery.LogCatchUp.Mode;
+import io.cinnabar.recovery.RecoveryEffect.DiscardState;
+import io.cinnabar.recovery.RecoveryEffect.Execute;
+import io.cinnabar.recovery.RecoveryEffect.InstallSnapshot;
+import io.cinnabar.recovery.RecoveryEffect.LoadCheckpoint;
+import io.cinnabar.recovery.RecoveryEffect.StoreCheckpoint;
+import io.cinnabar.recovery.StateView.Origin;
+import io.cinnabar.recovery.fetch.FetchScheduler;
+import io.cinnabar.recovery.fetch.SourceSet;
+import io.cinnabar.recovery.message.FetchResponse;
+import io.cinnabar.recovery.message.Message.FetchRefusal;
+import io.cinnabar.recovery.message.Message.LeaseDenial;
+import io.cinnabar.recovery.message.Message.LeaseOffer;
+import io.cinnabar.recovery.message.Message.StatusResponse;
+import io.cinnabar.recovery.plan.PeerProbe;
+import io.cinnabar.recovery.plan.Route;
+import io.cinnabar.recovery.plan.RoutePlanner;
+import io.cinnabar.recovery.replay.LogPuller;
+import io.cinnabar.recovery.transfer.Transfer;
+import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.checkpoint.Checkpoint;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One rejoin, from the moment a replica may be behind until it is a complete copy. The log catches up by {@link
+ * LogCatchUp}, while the state passes through these phases. Confined to the core thread.
+ *
+ * <pre>
+ * Planning     -> Replaying | Transferring
+ * Transferring -> Replaying     the snapshot is the durable checkpoint
+ *              -> Planning      the transfer failed
+ * Replaying    -> Planning      no peer supplies the next entry, or the log has skipped
+ *              -> Complete
+ * </pre>
+ */
+final class Rejoin {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Rejoin.class);
+
+    /** After this many failed transfers, a possible replay is preferred whatever it costs. */
+    private static final int MAX_TRANSFER_FAILURES = 2;
+
+    private final RecoveryContext context;
+    private final List<RecoveryEffect> effects;
+    private final RejoinReport report;
+    private final SourceSet sources;
+    private final PeerProbe probe;
+    private final FetchScheduler scheduler;
+    private final LogCatchUp logCatchUp;
+
+    /** Pulls the entries that the state needs and the local log lacks. */
+    private final LogPuller statePuller;
+
+    private final ServingCriterion servingCriterion;
+    private Phase phase;
+    private CheckpointCondition checkpointCondition;
+    private int remainingTransferCount = MAX_TRANSFER_FAILURES;
+    private long expectedStateBytes;
+    private long nextCheckpointNanos;
+
+    private sealed interface Phase {}
+
+    /** @param isReplayStuck whether peers failed to send entries that they claim to have */
+    private record Planning(long earliestNanos, boolean isReplayStuck) implements Phase {}
+
+    /** The state executes entries from the local log and from peers, if it lacks any. */
+    private record Replaying() implements Phase {}
+
+    private record Transferring(Transfer transfer) implements Phase {}
+
+    private record Complete() implements Phase {}
+
+    enum CheckpointCondition {
+        TRUSTED,
+
+        /** A transfer that reused it ended with a wrong hash, which may also have been a peer's fault. */
+        SUSPECT,
+
+        /** Only a transfer that reuses nothing can restore the state. */
+        DAMAGED
+    }
+
+    Rejoin(RecoveryContext context, List<RecoveryEffect> effects, CheckpointCondition checkpointCondition) {
+        this.context = context;
+        this.effects = effects;
+        this.checkpointCondition = checkpointCondition;
+        report = new RejoinReport(context);
+        report.recordEvent("recovery_started");
+        sources = new SourceSet(context.replicaId(), context.replicaCount());
+        probe = new PeerProbe(context, sources);
+        scheduler = new FetchScheduler(context, sources, report);
+        logCatchUp = new LogCatchUp(context, sources, effects);
+        statePuller = new LogPuller(context, sources);
+        servingCriterion = new ServingCriterion(context);
+        expectedStateBytes = getStoredBytes();
+        nextCheckpointNanos = context.getNanos();
+        phase = startPlanning(0, false);
+    }
+
+    Readiness getReadiness() {
+        if (phase instanceof Complete) {
+            return Readiness.COMPLETE;
+        }
+        return servingCriterion.isMet() ? Readiness.SERVING : Readiness.RECOVERING;
+    }
+
+    RejoinReport getReport() {
+        return report;
+    }
+
+    long getExpectedStateBytes() {
+        return expectedStateBytes;
+    }
+
+    boolean isRepairing() {
+        return checkpointCondition == CheckpointCondition.DAMAGED;
+    }
+
+    /** Returns whether the state is being replaced, or is known to be older than a peer's. */
+    boolean isStateOutdated() {
+        return phase instanceof Transferring || logCatchUp.getMode() != Mode.FOLLOWING;
+    }
+
+    /** Handles timeouts. */
+    void tick() {
+        scheduler.expireRequests();
+        probe.expireStatuses();
+        LogView log = context.host().getLogView();
+        StateView state = context.host().getStateView();
+        if (probe.isRequestDue() && (needsPeers(log, state) || !log.hasLeader())) {
+            sendStatusRequests();
+        }
+        if (phase instanceof Transferring(Transfer transfer)) {
+            transfer.tick(!servingCriterion.isMet());
+        }
+    }
+
+    /** Takes one step. Its effects must be applied before the next, which sees their result in the host's views. */
+    void poll() {
+        LogView log = context.host().getLogView();
+        StateView state = context.host().getStateView();
+        report.recordProgress(log, state, needsPeers(log, state));
+        if (!isRepairing() && logCatchUp.trySkip(log)) {
+            report.recordEvent("log_skipped");
+            // A replay now lacks the local log too, so the route is chosen again.
+            phase = phase instanceof Transferring ? phase : startPlanning(0, false);
+            servingCriterion.reset();
+            return;
+        }
+        if (phase instanceof Replaying || log.hasGap()) {
+            logCatchUp.pull(log);
+        }
+
+        phase = switch (phase) {
+            case Planning planning -> plan(planning, log, state);
+            case Replaying replaying -> replay(replaying, log, state);
+            case Transferring transferring -> transfer(transferring, log, state);
+            case Complete complete -> complete;
+        };
+        if (probe.isRoundPending() && effects.isEmpty()) {
+            sendStatusRequests();
+        }
+    }
+
+    /** Call it once no effect is pending, so that no request is for entries that have just been supplied. */
+    void sendFetchRequests() {
+        scheduler.sendRequests(
+                phase instanceof Transferring(Transfer transfer)
+                        ? List.of(transfer::pollStarvedFetch, logCatchUp.getPuller(), statePuller, transfer)
+                        : List.of(logCatchUp.getPuller(), statePuller));
+    }
+
+    /** Ends a rejoin that a repair replaces. A transfer that is committing may still store its checkpoint. */
+    void cancel() {
+        if (phase instanceof Transferring(Transfer transfer)) {
+            transfer.cancel();
+        }
+    }
+
+    void handleStatus(int peerId, StatusResponse response) {
+        probe.handleResponse(peerId, response);
+    }
+
+    void handleResponse(int peerId, FetchResponse response) {
+        scheduler.handleResponse(peerId, response);
+    }
+
+    void handleRefusal(int peerId, FetchRefusal refusal) {
+        scheduler.handleRefusal(peerId, refusal);
+    }
+
+    /** Returns false if the offered snapshot is not needed. */
+    boolean handleOffer(int peerId, LeaseOffer offer) {
+        return phase instanceof Transferring(Transfer transfer) && transfer.handleOffer(peerId, offer);
+    }
+
+    void handleDenial(int peerId, LeaseDenial denial) {
+        if (phase instanceof Transferring(Transfer transfer)) {
+            transfer.handleDenial(peerId, denial.sessionId());
+        }
+    }
+
+    void handleConnection() {
+        report.recordEvent("peer_connected");
+        sendStatusRequests();
+    }
+
+    void handleDisconnection(int peerId) {
+        sources.get(peerId).clearStatus();
+        scheduler.handleDisconnection(peerId);
+        if (phase instanceof Transferring(Transfer transfer)) {
+            transfer.handleDisconnection(peerId);
+        }
+    }
+
+    private Phase startPlanning(long delayNanos, boolean isReplayStuck) {
+        statePuller.stop();
+        servingCriterion.reset();
+        logCatchUp.getPuller().stop();
+        logCatchUp.setMode(isRepairing() ? Mode.SUSPENDED : Mode.FOLLOWING);
+        probe.startRound();
+        return new Planning(context.getNanos() + delayNanos, isReplayStuck);
+    }
+
+    private Phase plan(Planning planning, LogView log, StateView state) {
+        if (context.getNanos() - planning.earliestNanos() < 0 || !probe.isRoundComplete()) {
+            return planning;
+        }
+        long nextIndex = findFirstMissingIndex(log, state);
+        boolean isPeerAhead =
+                sources.getHighestCommitIndex() > log.commitIndex() && log.leaderId() != context.replicaId();
+        if (!isRepairing() && !isPeerAhead && !log.isBehindLeaderTail() && nextIndex > log.commitIndex()) {
+            loadCheckpointIfAbsent(state);
+            return new Replaying();
+        }
+        boolean isReusable = checkpointCondition == CheckpointCondition.TRUSTED;
+        RoutePlanner planner = RoutePlanner.fromStatuses(sources, isReusable ? getStoredBytes() : 0);
+        boolean canReplay = !isRepairing()
+                && sources.hasEntry(nextIndex)
+                && (logCatchUp.isWithinReach(log) || sources.hasEntry(log.commitIndex() + 1));
+        boolean canTransfer = sources.canServeSnapshot(isRepairing() ? 0 : nextIndex);
+        Route route = planner.chooseRoute(
+                context.settings(),
+                canReplay && !(planning.isReplayStuck() && canTransfer),
+                canTransfer && (remainingTransferCount > 0 || !canReplay || planning.isReplayStuck()));
+        if (route != Route.TRANSFER && !isRepairing()) {
+            // Even without a route, since replicas that wait for each other's state would deadlock.
+            loadCheckpointIfAbsent(state);
+        }
+        if (route == Route.NONE) {
+            return planning;
+        }
+        LOGGER.info(
+                "catching up by route={} from index={}: missedLogBytes={} missingStateBytes={}",
+                route,
+                nextIndex,
+                planner.missedLogBytes(),
+                planner.getMissingStateBytes());
+        report.recordRoute(route);
+        expectedStateBytes = planner.stateBytes();
+        if (route == Route.REPLAY) {
+            if (!log.hasGap()) {
+                logCatchUp.startPulling();
+            }
+            return new Replaying();
+        }
+        if (!log.hasGap()) {
+            logCatchUp.setMode(Mode.SUSPENDED);
+        }
+        boolean isHeadsFirst = planner.shouldMoveHeadsFirst(context.settings().route());
+        long expectedBytes = isHeadsFirst ? planner.headBytes() : planner.getMissingStateBytes();
+        return new Transferring(new Transfer(
+                context, effects, sources, report, new Transfer.Plan(isReusable, isHeadsFirst, expectedBytes)));
+    }
+
+    private Phase replay(Replaying replaying, LogView log, StateView state) {
+        boolean isFollowing = logCatchUp.getMode() == Mode.FOLLOWING;
+        boolean isAheadOfLog = servingCriterion.isMet() && !isFollowing && state.nextIndex() > log.commitIndex() + 1;
+        pullForState(state, isAheadOfLog ? Long.MAX_VALUE : getLastUnloggedIndex(log));
+        if (statePuller.isStuck() || logCatchUp.getPuller().isStuck()) {
+            return startPlanning(0, true);
+        }
+        if (!isFollowing) {
+            report.recordRoute(Route.REPLAY);
+        }
+        if (context.store().getPoint().index() < log.gapIndex()) {
+            closeGapWhenExecuted(log, state);
+        }
+        servingCriterion.update(isFollowing || servingCriterion.isMet(), log, state);
+        if (!servingCriterion.isMet()) {
+            return replaying;
+        }
+        report.recordEvent("execution_done");
+        if (!isFollowing || log.syncedIndex() < servingCriterion.getTargetIndex()) {
+            return replaying;
+        }
+        report.recordEvent("sync_done");
+        if (log.hasGap() || state.pendingSegmentCount() > 0) {
+            return replaying;
+        }
+
+        report.recordProgress(log, state, false);
+        report.recordEvent("complete");
+        return new Complete();
+    }
+
+    private Phase transfer(Transferring transferring, LogView log, StateView state) {
+        Transfer transfer = transferring.transfer();
+        boolean isSuspended = logCatchUp.getMode() == Mode.SUSPENDED;
+        if (state.origin() == Origin.TRANSFER && isSuspended && !transfer.isHeadsFirst()) {
+            logCatchUp.getPuller().setRange(transfer.getSnapshotIndex() + 1, Long.MAX_VALUE);
+            executePulledEntries(logCatchUp.getPuller(), state);
+        } else if (state.origin() == Origin.TRANSFER) {
+            pullForState(state, isSuspended ? Long.MAX_VALUE : getLastUnloggedIndex(log));
+        }
+        Phase next = switch (transfer.poll()) {
+            case Transfer.Fetching _, Transfer.Committing _ -> transferring;
+            case Transfer.Committed committed -> {
+                effects.add(new InstallSnapshot(sources.getHighestTerm(), committed.point()));
+                checkpointCondition = CheckpointCondition.TRUSTED;
+                // A second transfer would discard this state, and could end just as far behind.
+                remainingTransferCount = 0;
+                if (isSuspended) {
+                    logCatchUp.startPulling();
+                }
+                yield new Replaying();
+            }
+            case Transfer.Failed failure -> handleFailure(failure, state);
+        };
+        servingCriterion.update(transfer.isStateVerified() && transfer.isHeadsFirst() && !isRepairing(), log, state);
+        if (servingCriterion.isMet()) {
+            report.recordEvent("execution_done");
+        }
+        return next;
+    }
+
+    private Phase handleFailure(Transfer.Failed failure, StateView state) {
+        LOGGER.warn("the state transfer failed and will be planned again: {}", failure.reason());
+        // Only a replay can decide between peers whose digests differ.
+        remainingTransferCount = failure.isDisputed() ? 0 : remainingTransferCount - 1;
+        if (failure.cause() instanceof DamagedSegmentException && !isRepairing()) {
+            checkpointCondition = CheckpointCondition.SUSPECT;
+        }
+        if (state.origin() == Origin.TRANSFER) {
+            effects.add(new DiscardState());
+        }
+        return startPlanning(failure.cause() == null ? 0 : MARKER_TIMEOUT_NANOS, false);
+    }
+
+    private void loadCheckpointIfAbsent(StateView state) {
+        if (state.origin() != Origin.CHECKPOINT) {
+            effects.add(new LoadCheckpoint());
+        }
+    }
+
+    private void pullForState(StateView state, long lastIndex) {
+        statePuller.setRange(state.nextIndex(), lastIndex);
+        executePulledEntries(statePuller, state);
+    }
+
+    private void executePulledEntries(LogPuller puller, StateView state) {
+        if (state.queuedBytes() < context.settings().getWindowBytes()) {
+            List<LogEntry> entries = puller.getEntries(state.nextIndex());
+            if (!entries.isEmpty()) {
+                effects.add(new Execute(entries));
+            }
+        }
+    }
+
+    /** The request is repeated, because the checkpoint may fail, or an older one may still be running. */
+    private void closeGapWhenExecuted(LogView log, StateView state) {
+        if (state.appliedIndex() >= log.gapIndex() && context.getNanos() - nextCheckpointNanos >= 0) {
+            nextCheckpointNanos = context.getNanos() + MARKER_TIMEOUT_NANOS;
+            effects.add(new StoreCheckpoint());
+        }
+    }
+
+    private boolean needsPeers(LogView log, StateView state) {
+        return !(phase instanceof Replaying)
+                || logCatchUp.getMode() != Mode.FOLLOWING
+                || state.nextIndex() <= getLastUnloggedIndex(log);
+    }
+
+    /** Each request also makes the peer keep the entries that this replica may need. */
+    private void sendStatusRequests() {
+        LogView log = context.host().getLogView();
+        long neededIndex = findFirstMissingIndex(log, context.host().getStateView());
+        // Until the peers' digests agree, the transfer may have to yield to a replay.
+        if (phase instanceof Transferring(Transfer transfer) && transfer.isDigestAgreed()) {
+            long afterSnapshotIndex = transfer.getSnapshotIndex() + 1;
+            neededIndex = logCatchUp.getMode() == Mode.SUSPENDED
+                    ? afterSnapshotIndex
+                    : Math.min(afterSnapshotIndex, log.commitIndex() + 1);
+        }
+        probe.sendRequests(neededIndex, logCatchUp.getMode() != Mode.FOLLOWING);
+    }
+
+    /** Returns the first entry that a replay would pull from the peers. */
+    private long findFirstMissingIndex(LogView log, StateView state) {
+        long nextIndex = state.origin() == Origin.CHECKPOINT
+                ? state.nextIndex()
+                : context.store().getPoint().index() + 1;
+        return nextIndex <= getLastUnloggedIndex(log) ? nextIndex : log.commitIndex() + 1;
+    }
+
+    /** Returns the entry before the local log. The files still show the old log while a skip is being stored. */
+    private long getLastUnloggedIndex(LogView log) {
+        return Math.max(log.gapIndex(), context.log().getFirstIndex() - 1);
+    }
+
+    private long getStoredBytes() {
+        try (Checkpoint checkpoint = context.store().acquire()) {
+            return checkpoint.getStateBytes();
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package io.cinnabar.recovery;
+
+import io.cinnabar.engine.segment.MemoryUsage;
+
+/**
+ * What the replica's state is at one instant.
+ *
+ * @param nextIndex the first entry that is neither dispatched nor queued by {@link RecoveryEffect.Execute}
+ * @param queuedBytes the size of the queued entries
+ * @param hasLargeBacklog whether over {@link RecoverySettings#maxBacklogEntries} of the local log await dispatch
+ * @param pendingSegmentCount the segments whose heads have not been installed
+ * @param areDetailsLoaded whether the state needs nothing more from the local checkpoint
+ */
+public record StateView(
+        Origin origin,
+        long nextIndex,
+        long queuedBytes,
+        long appliedIndex,
+        boolean hasLargeBacklog,
+        int pendingSegmentCount,
+        boolean areDetailsLoaded,
+        MemoryUsage memoryUsage) {
+    /** What a state is built on. */
+    public enum Origin {
+        /** There is no state, or it was discarded. */
+        NONE,
+
+        /** A snapshot of the peers that is still being transferred. */
+        TRANSFER,
+
+        /** The stored checkpoint, so it needs nothing from peers but later entries. */
+        CHECKPOINT
+    }
+}

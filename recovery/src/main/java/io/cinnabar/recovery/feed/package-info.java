@@ -1,2 +1,0 @@
-/** Supplies the engine with committed entries, in order. */
-package io.cinnabar.recovery.feed;

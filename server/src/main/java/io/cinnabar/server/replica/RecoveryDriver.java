@@ -1,0 +1,136 @@
+package io.cinnabar.server.replica;
+
+import io.cinnabar.consensus.Raft;
+import io.cinnabar.engine.snapshot.Snapshot;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.recovery.LogView;
+import io.cinnabar.recovery.Recovery;
+import io.cinnabar.recovery.RecoveryContext;
+import io.cinnabar.recovery.RecoveryEffect;
+import io.cinnabar.recovery.RecoveryEffect.AppendCommitted;
+import io.cinnabar.recovery.RecoveryEffect.DiscardState;
+import io.cinnabar.recovery.RecoveryEffect.Execute;
+import io.cinnabar.recovery.RecoveryEffect.InstallSnapshot;
+import io.cinnabar.recovery.RecoveryEffect.LoadCheckpoint;
+import io.cinnabar.recovery.RecoveryEffect.LoadSnapshot;
+import io.cinnabar.recovery.RecoveryEffect.ObserveTerm;
+import io.cinnabar.recovery.RecoveryEffect.ProposeSnapshot;
+import io.cinnabar.recovery.RecoveryEffect.SetCatchingUp;
+import io.cinnabar.recovery.RecoveryEffect.Skip;
+import io.cinnabar.recovery.RecoveryEffect.StoreCheckpoint;
+import io.cinnabar.recovery.RecoveryHost;
+import io.cinnabar.recovery.RecoverySettings;
+import io.cinnabar.recovery.StateView;
+import io.cinnabar.storage.EntryType;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** Creates a replica's {@link Recovery}, and applies its effects to Raft and the state. Confined to the core thread. */
+final class RecoveryDriver implements RecoveryHost {
+    private final PeerTransport transport;
+    private final Raft raft;
+    private final StateApplier applier;
+    private final ProposalRouter proposals;
+    private final Consumer<RuntimeException> damageListener;
+    private final Recovery recovery;
+
+    RecoveryDriver(
+            ReplicaEnvironment environment,
+            RecoverySettings settings,
+            ReplicaStorage storage,
+            Raft raft,
+            StateApplier applier,
+            ProposalRouter proposals,
+            Executor core,
+            Consumer<RuntimeException> damageListener) {
+        this.transport = environment.transport();
+        this.raft = raft;
+        this.applier = applier;
+        this.proposals = proposals;
+        this.damageListener = damageListener;
+        recovery = new Recovery(new RecoveryContext(
+                environment.getReplicaId(),
+                environment.getReplicaCount(),
+                settings,
+                this,
+                storage.log(),
+                storage.checkpoints(),
+                core,
+                environment.executors().background(),
+                environment.nanoClock(),
+                environment.getNanos() - TimeUnit.MILLISECONDS.toNanos(environment.uptimeMillis()),
+                new AtomicLong(environment.incarnation())::getAndIncrement));
+    }
+
+    Recovery getRecovery() {
+        return recovery;
+    }
+
+    void flush() {
+        for (List<RecoveryEffect> effects = recovery.poll(); !effects.isEmpty(); effects = recovery.poll()) {
+            effects.forEach(this::applyEffect);
+        }
+    }
+
+    @Override
+    public void sendControl(int peerId, byte[] message) {
+        ByteWriter writer = new ByteWriter(1 + message.length).writeEnum(PeerMessageType.RECOVERY);
+        transport.sendControl(peerId, writer.writeBytes(message).finish());
+    }
+
+    @Override
+    public void sendBulk(int peerId, int streamIndex, byte[] message) {
+        transport.sendBulk(peerId, streamIndex, message);
+    }
+
+    @Override
+    public LogView getLogView() {
+        return new LogView(
+                raft.getTerm(),
+                raft.getLeaderId(),
+                raft.getCommitIndex(),
+                raft.getSyncedIndex(),
+                /* gapIndex= */ 0,
+                raft.isBehindLeaderTail(),
+                raft.getVotingState().isVoting() && raft.getLeaderId() != Raft.NO_REPLICA && !raft.isBehindLeaderTail(),
+                /* canSkip= */ false,
+                raft.canAppendCommitted());
+    }
+
+    @Override
+    public StateView getStateView() {
+        return applier.getView();
+    }
+
+    @Override
+    public Snapshot openSnapshot() {
+        return applier.getEngine().openSnapshot();
+    }
+
+    @Override
+    public void reportDamage(RuntimeException damage) {
+        damageListener.accept(damage);
+    }
+
+    private void applyEffect(RecoveryEffect effect) {
+        switch (effect) {
+            case ObserveTerm(long term) -> raft.observeTerm(term);
+            case SetCatchingUp(boolean isCatchingUp) -> raft.setCatchingUp(isCatchingUp);
+            case Skip _ -> throw new IllegalStateException("canSkip=false");
+            case AppendCommitted append -> raft.appendCommitted(append.sourceTerm(), append.entries());
+            case ProposeSnapshot(byte[] payload) -> proposals.propose(EntryType.SNAPSHOT, payload);
+            case LoadCheckpoint _ -> applier.loadCheckpoint();
+            case LoadSnapshot snapshot -> applier.loadSnapshot(snapshot);
+            case InstallSnapshot install -> {
+                raft.installSnapshot(install.sourceTerm(), install.point());
+                applier.onSnapshotStored();
+            }
+            case DiscardState _ -> applier.discardState();
+            case Execute execute -> applier.addEntries(execute.entries());
+            case StoreCheckpoint _ -> applier.storeCheckpointNow();
+        }
+    }
+}
