@@ -1,5 +1,8 @@
 package io.cinnabar.engine;
 
+import io.cinnabar.engine.details.DetailsConsumer;
+import io.cinnabar.engine.partition.RequestGroup;
+import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.protocol.ByteWriter;
 
 /** The base of a decorator: passes every call to another state machine. */
@@ -8,21 +11,6 @@ public abstract class ForwardingStateMachine implements StateMachine {
 
     protected ForwardingStateMachine(StateMachine delegate) {
         this.delegate = delegate;
-    }
-
-    @Override
-    public int getPartCount() {
-        return delegate.getPartCount();
-    }
-
-    @Override
-    public long getDetailsPartMask() {
-        return delegate.getDetailsPartMask();
-    }
-
-    @Override
-    public long addImpliedParts(long partMask) {
-        return delegate.addImpliedParts(partMask);
     }
 
     @Override
@@ -51,11 +39,6 @@ public abstract class ForwardingStateMachine implements StateMachine {
     }
 
     @Override
-    public void listAccesses(byte[] array, int offset, int keyIndex, boolean isCommand, AccessHints hints) {
-        delegate.listAccesses(array, offset, keyIndex, isCommand, hints);
-    }
-
-    @Override
     public void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
         delegate.executeCommand(array, offset, context, result);
     }
@@ -76,7 +59,17 @@ public abstract class ForwardingStateMachine implements StateMachine {
     }
 
     @Override
-    public void purgeDetails(ExecutionContext context) {
-        delegate.purgeDetails(context);
+    public void sweepShared(ExecutionContext context) {
+        delegate.sweepShared(context);
+    }
+
+    @Override
+    public void prefetch(RequestGroup group) {
+        delegate.prefetch(group);
+    }
+
+    @Override
+    public void listDetails(Segment segment, DetailsConsumer consumer) {
+        delegate.listDetails(segment, consumer);
     }
 }

@@ -1,31 +1,21 @@
 package io.cinnabar.engine;
 
+import io.cinnabar.engine.details.DetailsConsumer;
+import io.cinnabar.engine.partition.RequestGroup;
+import io.cinnabar.engine.partition.Segment;
+import io.cinnabar.engine.partition.SegmentScan;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.MalformedMessageException;
 
 /**
- * A deterministic application whose whole state is in segments. Each thread has its own instance, so fields may hold
- * scratch space but no state. A request is an {@link Envelope} at {@code offset} in {@code array}.
+ * A deterministic application whose whole state is in segments and details. Each thread has its own instance, so fields
+ * may hold scratch space but no state. A request is an {@link Envelope} at {@code offset} in {@code array}.
  *
- * <p>The bytes written to parts, details and results must depend only on the request, the log time and the declared
- * parts. An exception from execution stops the replica.
+ * <p>The bytes written to images and results must depend only on the request, the log time and the declared segments.
+ * An exception from execution stops the replica.
  */
 public interface StateMachine {
-    /** Returns the number of parts of every segment, at most 64, including those that {@link Envelope} reserves. */
-    int getPartCount();
-
-    /** Returns the mask of the parts that may have details. */
-    long getDetailsPartMask();
-
-    /**
-     * Returns the parts that a request may access if it declares {@code partMask}. Scheduling sees only the declared
-     * parts, so each added part must belong to one declared part, and {@link #validate} must refuse to declare it.
-     */
-    default long addImpliedParts(long partMask) {
-        return partMask;
-    }
-
     /**
      * Checks a request with a valid header before it enters the log. Whatever passes must execute without an exception
      * in every state, and touch only what it declares.
@@ -49,17 +39,14 @@ public interface StateMachine {
 
     /**
      * Returns whether a valid read is a scan: it has one key, and is executed once for each segment of a page that
-     * starts at that key, all at one log position. Replicas differ in which empty segments they keep, so its result for
-     * one must mean nothing. {@link io.cinnabar.engine.segment.SegmentScan} defines the order and the combined result.
+     * starts at that key, all at one log position. {@link SegmentScan} defines the order and the combined result.
      */
     default boolean isScan(byte[] array, int offset) {
         return false;
     }
 
-    /** Reports what a valid request will probably access in the segment of its key at {@code keyIndex}. */
-    default void listAccesses(byte[] array, int offset, int keyIndex, boolean isCommand, AccessHints hints) {
-        hints.addParts(Envelope.ALL_PARTS, 1);
-    }
+    /** Loads the memory that the requests of {@code group} will probably access. It must change no state. */
+    default void prefetch(RequestGroup group) {}
 
     /** Executes a command and appends its result. */
     void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result);
@@ -72,15 +59,15 @@ public interface StateMachine {
         return false;
     }
 
-    /** Executes a read and appends its result. Writing to a segment throws. */
+    /** Executes a read and appends its result. Writing to an image throws. */
     void executeRead(byte[] array, int offset, ExecutionContext context, ByteWriter result);
 
-    /** Reclaims expired data in segment 0 of {@code context}, which is declared whole. An empty segment stays empty. */
-    void sweep(ExecutionContext context);
+    /** Reclaims expired data in segment 0 of {@code context}, which exists. */
+    default void sweep(ExecutionContext context) {}
 
-    /**
-     * Removes the details that no reply can contain any longer from segment 0 of {@code context}, which is declared whole
-     * and must not become empty. It runs on the copy of the state that a backup writes.
-     */
-    default void purgeDetails(ExecutionContext context) {}
+    /** Reclaims expired data in the shared segment of {@code context}, which has no other. */
+    default void sweepShared(ExecutionContext context) {}
+
+    /** Passes all details that an existing segment refers to, in any order. It must change no state. */
+    default void listDetails(Segment segment, DetailsConsumer consumer) {}
 }

@@ -1,2 +1,2 @@
-/** Consistent views of the state at one log point, taken while commands keep running. */
+/** The state at one log point, readable while later commands run. */
 package io.cinnabar.engine.snapshot;

@@ -1,0 +1,27 @@
+package io.cinnabar.engine.details;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Holds the details of one engine. Thread-safe. Only {@link #setRetainedPosition} and {@link #getLiveBytes} never
+ * block, so an engine calls the others from background tasks.
+ */
+public interface DetailsStore {
+    /** Adds details with an id above all earlier ones. {@code checksum} is their CRC-32C. */
+    void append(long id, byte[] array, int offset, int length, int checksum);
+
+    /** See {@link DetailsAccess#release}. It follows the {@link #append} of the id. */
+    void release(long id, int garbageBytes, boolean isLastReference, long position);
+
+    /**
+     * Copies details to {@code target}, which is done when the result completes: at once, unless they must first
+     * arrive from a peer. It completes exceptionally if they never will.
+     */
+    CompletableFuture<?> read(long id, byte[] target, int targetOffset, int length);
+
+    /** Promises that no read or snapshot before {@code position} is open, or will be. It never decreases. */
+    void setRetainedPosition(long position);
+
+    /** Returns an estimate of the bytes of the details that segments refer to. */
+    long getLiveBytes();
+}

@@ -1,0 +1,65 @@
+package io.cinnabar.engine.image;
+
+import org.agrona.BitUtil;
+import org.agrona.UnsafeApi;
+
+/**
+ * The native memory of an image. A small block grows by copying. A large one reserves far more addresses than it uses,
+ * which cost nothing until they are touched, so it hardly ever moves. Not thread-safe.
+ */
+final class GrowingBlock {
+    private static final int MIN_CAPACITY = 2 << 10;
+    private static final int MAX_SMALL_CAPACITY = 512 << 10;
+    private static final int MIN_LARGE_CAPACITY = 128 << 20;
+    private static final int PAGE_BYTES = 4096;
+    private static final int HUGE_PAGE_BYTES = 2 << 20;
+
+    private long allocation;
+    private long address;
+    private int capacity;
+    private int touchedLength;
+
+    long getAddress() {
+        return address;
+    }
+
+    int getCapacity() {
+        return capacity;
+    }
+
+    /** Makes room for {@code newLength} bytes, and keeps the first {@code length}. */
+    void grow(int length, int newLength) {
+        int newCapacity = Math.max(capacity, MIN_CAPACITY);
+        while (newCapacity < newLength) {
+            long largerCapacity = newCapacity == MAX_SMALL_CAPACITY ? MIN_LARGE_CAPACITY : 4L * newCapacity;
+            newCapacity = (int) Math.min(largerCapacity, Image.MAX_LENGTH);
+        }
+        long alignment = newCapacity > MAX_SMALL_CAPACITY ? HUGE_PAGE_BYTES : Image.LINE_BYTES;
+        long newAllocation = UnsafeApi.allocateMemory(newCapacity + alignment);
+        long newAddress = BitUtil.align(newAllocation, alignment);
+        if (length > 0) {
+            UnsafeApi.copyMemory(address, newAddress, length);
+        }
+        free();
+        allocation = newAllocation;
+        address = newAddress;
+        capacity = newCapacity;
+    }
+
+    /** Touches the pages from {@code fromOffset} to {@code endOffset}. Another thread may be writing to them. */
+    void touchPages(int fromOffset, int endOffset) {
+        int offset = Math.max(touchedLength, fromOffset & -PAGE_BYTES);
+        for (; offset < Math.min(endOffset, capacity); offset += PAGE_BYTES) {
+            UnsafeApi.getAndAddInt(null, address + offset, 0);
+        }
+        touchedLength = offset;
+    }
+
+    void free() {
+        UnsafeApi.freeMemory(allocation);
+        allocation = 0;
+        address = 0;
+        capacity = 0;
+        touchedLength = 0;
+    }
+}

@@ -1,0 +1,263 @@
+package io.cinnabar.engine.image;
+
+import java.util.Objects;
+import org.agrona.BufferUtil;
+import org.agrona.UnsafeApi;
+
+/**
+ * The mutable state of one partition: little-endian bytes at int offsets, of which a state machine {@link #allocate}s
+ * blocks. Its content depends only on the log, so it is equal on all replicas.
+ *
+ * <p>One thread at a time owns an image, and only that thread may call a method that is not marked thread-safe. A
+ * value of up to 8 bytes must not cross a line, which natural alignment within a block guarantees.
+ */
+public final class Image {
+    /** The unit of allocation, of change tracking and of transfer. */
+    public static final int LINE_BYTES = 64;
+
+    public static final int LINE_SHIFT = Integer.numberOfTrailingZeros(LINE_BYTES);
+    public static final int MAX_LENGTH = Integer.MAX_VALUE & -(1 << 22);
+
+    /** No block has this offset. */
+    public static final int NULL = 0;
+
+    /** The bytes at offset 0 that belong to the owner of the image. */
+    public static final int HEADER_BYTES = LINE_BYTES;
+
+    private static final int FULL_LENGTH = MAX_LENGTH - (256 << 20);
+
+    private final ImageMemory memory = new ImageMemory();
+
+    // Copies of the fields of memory that every access needs.
+    private long address;
+    private long dirtyBitsAddress;
+    private int length;
+
+    /** The length, or 0 during a read, so that the bounds check of a write covers both conditions. */
+    private int writableLength;
+
+    private boolean isWritable = true;
+    private int usedBytes;
+
+    public int getLength() {
+        return length;
+    }
+
+    /** Returns the bytes that are not free. Thread-safe, and then possibly outdated. */
+    public int getUsedBytes() {
+        return usedBytes;
+    }
+
+    /** Returns whether a state machine must refuse commands that add to this image. */
+    public boolean isFull() {
+        return length >= FULL_LENGTH && BlockAllocator.getFreeBytes(this) < MAX_LENGTH - FULL_LENGTH;
+    }
+
+    /** Returns the offset of a zeroed block of at least {@code byteCount} bytes, which starts a line. */
+    public int allocate(int byteCount) {
+        int offset = BlockAllocator.allocate(this, byteCount);
+        updateUsedBytes();
+        return offset;
+    }
+
+    /** Frees a block that was allocated with {@code byteCount}. */
+    public void free(int offset, int byteCount) {
+        BlockAllocator.free(this, offset, byteCount);
+        updateUsedBytes();
+    }
+
+    /** Returns the bytes that a block of {@code byteCount} bytes occupies, all of which may be used. */
+    public static int getBlockBytes(int byteCount) {
+        return BlockAllocator.getBlockBytes(byteCount);
+    }
+
+    public byte getByte(int offset) {
+        return UnsafeApi.getByte(locateRead(offset, Byte.BYTES));
+    }
+
+    public int getUnsignedByte(int offset) {
+        return Byte.toUnsignedInt(getByte(offset));
+    }
+
+    public char getChar(int offset) {
+        return UnsafeApi.getChar(locateRead(offset, Character.BYTES));
+    }
+
+    public int getInt(int offset) {
+        return UnsafeApi.getInt(locateRead(offset, Integer.BYTES));
+    }
+
+    public long getLong(int offset) {
+        return UnsafeApi.getLong(locateRead(offset, Long.BYTES));
+    }
+
+    public void putByte(int offset, byte value) {
+        UnsafeApi.putByte(locateWrite(offset, Byte.BYTES), value);
+    }
+
+    public void putChar(int offset, char value) {
+        UnsafeApi.putChar(locateWrite(offset, Character.BYTES), value);
+    }
+
+    public void putInt(int offset, int value) {
+        UnsafeApi.putInt(locateWrite(offset, Integer.BYTES), value);
+    }
+
+    public void putLong(int offset, long value) {
+        UnsafeApi.putLong(locateWrite(offset, Long.BYTES), value);
+    }
+
+    public void addInt(int offset, int delta) {
+        long target = locateWrite(offset, Integer.BYTES);
+        UnsafeApi.putInt(target, UnsafeApi.getInt(target) + delta);
+    }
+
+    public void getBytes(int offset, byte[] target, int targetOffset, int byteCount) {
+        Objects.checkFromIndexSize(targetOffset, byteCount, target.length);
+        UnsafeApi.copyMemory(
+                null, locateRead(offset, byteCount), target, BufferUtil.ARRAY_BASE_OFFSET + targetOffset, byteCount);
+    }
+
+    public void putBytes(int offset, byte[] source, int sourceOffset, int byteCount) {
+        Objects.checkFromIndexSize(sourceOffset, byteCount, source.length);
+        long target = locateRangeWrite(offset, byteCount);
+        UnsafeApi.copyMemory(source, BufferUtil.ARRAY_BASE_OFFSET + sourceOffset, null, target, byteCount);
+    }
+
+    /** Copies a range within the image. The ranges may overlap. */
+    public void moveBytes(int sourceOffset, int targetOffset, int byteCount) {
+        long target = locateRangeWrite(targetOffset, byteCount);
+        UnsafeApi.copyMemory(locateRead(sourceOffset, byteCount), target, byteCount);
+    }
+
+    public void clearBytes(int offset, int byteCount) {
+        UnsafeApi.setMemory(locateRangeWrite(offset, byteCount), byteCount, (byte) 0);
+    }
+
+    /** Has {@code prefetcher} load the line of {@code offset}, which may be out of bounds. */
+    public void prefetch(int offset, Prefetcher prefetcher) {
+        if (Integer.compareUnsigned(offset, length) < 0) {
+            prefetcher.addAddress(address + offset);
+        }
+    }
+
+    /** Makes every write throw, or allows writes again. */
+    public void setWritable(boolean newIsWritable) {
+        isWritable = newIsWritable;
+        writableLength = newIsWritable ? length : 0;
+    }
+
+    /** Returns the present content as that of log index {@code index}. The caller must close the result. */
+    public ImageVersion capture(long index) {
+        return memory.capture(index);
+    }
+
+    /** Frees what closed versions have left behind. */
+    public void trim() {
+        memory.trim();
+    }
+
+    /** Starts to load an image of {@code newLength} zeros, in place of the present content. No version may be open. */
+    public void beginLoad(int newLength) {
+        if (newLength < 0 || newLength > MAX_LENGTH || newLength % LINE_BYTES != 0) {
+            throw new DamagedStateException("an image has the invalid length=%d".formatted(newLength));
+        }
+        memory.clear();
+        length = 0;
+        extend(newLength);
+    }
+
+    /** Applies a {@link LineChunks chunk} whose lines last changed at or before log index {@code index}. */
+    public void loadLines(long index, byte[] array, int offset, int byteCount) {
+        memory.loadLines(index, array, offset, byteCount);
+    }
+
+    /** Ends a load of the content at log index {@code index}, and returns its hash, computed from every byte. */
+    public long endLoad(long index) {
+        long hash = memory.endLoad(index);
+        usedBytes = length < BlockAllocator.FIRST_BLOCK_OFFSET ? length : length - BlockAllocator.getFreeBytes(this);
+        return hash;
+    }
+
+    /** Touches the memory that this image will grow into next, so that its owner takes no page fault. Thread-safe. */
+    public void prefault() {
+        memory.prefault();
+    }
+
+    /** Returns the native memory in use, without the undo logs. Thread-safe, and then possibly outdated. */
+    public long getAllocatedBytes() {
+        return memory.getAllocatedBytes();
+    }
+
+    /** Returns the bytes of the undo logs. Thread-safe. */
+    public long getUndoBytes() {
+        return memory.getUndoBytes();
+    }
+
+    /** Frees the memory. A version that is still open then throws. */
+    public void close() {
+        memory.close();
+        length = 0;
+        writableLength = 0;
+        usedBytes = 0;
+    }
+
+    /** Appends {@code byteCount} zeros, a multiple of a line, and returns their offset. */
+    int extend(int byteCount) {
+        int offset = length;
+        if (!isWritable || byteCount > MAX_LENGTH - offset) {
+            throw new IllegalStateException("an image of length=%d with isWritable=%s cannot grow by byteCount=%d"
+                    .formatted(offset, isWritable, byteCount));
+        }
+        length = offset + byteCount;
+        writableLength = length;
+        memory.extend(length);
+        address = memory.getAddress();
+        dirtyBitsAddress = memory.getDirtyBitsAddress();
+        return offset;
+    }
+
+    private void updateUsedBytes() {
+        usedBytes = length - BlockAllocator.getFreeBytes(this);
+    }
+
+    private long locateRead(int offset, int byteCount) {
+        if (offset < 0 || offset > length - byteCount) {
+            throw createAccessException(offset, byteCount);
+        }
+        return address + offset;
+    }
+
+    private long locateWrite(int offset, int byteCount) {
+        if (offset < 0 || offset > writableLength - byteCount || offset % LINE_BYTES > LINE_BYTES - byteCount) {
+            throw createAccessException(offset, byteCount);
+        }
+        markLine(offset >>> LINE_SHIFT);
+        return address + offset;
+    }
+
+    private long locateRangeWrite(int offset, int byteCount) {
+        if (offset < 0 || byteCount < 0 || offset > writableLength - byteCount) {
+            throw createAccessException(offset, byteCount);
+        }
+        for (int line = offset >>> LINE_SHIFT; line << LINE_SHIFT < offset + byteCount; line++) {
+            markLine(line);
+        }
+        return address + offset;
+    }
+
+    private void markLine(int line) {
+        long wordAddress = dirtyBitsAddress + (long) (line / Long.SIZE) * Long.BYTES;
+        long word = UnsafeApi.getLong(wordAddress);
+        if ((word & 1L << line) == 0) {
+            UnsafeApi.putLong(wordAddress, word | 1L << line);
+            memory.prepareFirstWrite(line);
+        }
+    }
+
+    private IllegalStateException createAccessException(int offset, int byteCount) {
+        return new IllegalStateException(
+                "offset=%d with byteCount=%d is misaligned or outside an image of length=%d with isWritable=%s"
+                        .formatted(offset, byteCount, length, isWritable));
+    }
+}

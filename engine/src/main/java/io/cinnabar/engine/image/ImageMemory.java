@@ -1,0 +1,261 @@
+package io.cinnabar.engine.image;
+
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Hashes;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.BufferUtil;
+import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lines of an image through time: their present bytes, their hash, when they changed, and the undo logs from which
+ * earlier versions are read.
+ *
+ * <p>A reader copies lines while the owner may be writing them, and then replaces those that the undo logs have. So a
+ * write takes no lock. The monitor only keeps memory from being moved or freed, and the logs from changing.
+ */
+final class ImageMemory {
+    private static final AtomicLong INSTANCE_COUNT = new AtomicLong();
+    private static final int PREFAULT_BYTES = 256 << 10;
+
+    /** Bounds the time for which a reader holds the monitor when few lines have changed. */
+    private static final int MAX_SCANNED_LINES = 1 << 17;
+
+    private final long heapKey = Hashes.mixBits(INSTANCE_COUNT.incrementAndGet());
+    private final GrowingBlock block = new GrowingBlock();
+    private final LineStamps stamps = new LineStamps(heapKey);
+
+    private final AtomicLong undoBytes = new AtomicLong();
+
+    /** From the oldest open version on. */
+    private final ArrayDeque<UndoLog> undoLogs = new ArrayDeque<>(2);
+
+    /** The last of the logs, or null if no version is open. */
+    private volatile @Nullable UndoLog activeLog;
+
+    private int length;
+    private long cleanLinesHash;
+    private long lastCaptureIndex;
+
+    long getAddress() {
+        return block.getAddress();
+    }
+
+    long getDirtyBitsAddress() {
+        return stamps.getDirtyBitsAddress();
+    }
+
+    long getAllocatedBytes() {
+        return length + stamps.getByteCount();
+    }
+
+    long getUndoBytes() {
+        return undoBytes.get();
+    }
+
+    void extend(int newLength) {
+        if (newLength > block.getCapacity() || newLength / Image.LINE_BYTES > stamps.getLineCapacity()) {
+            grow(newLength);
+        }
+        if (newLength > length) {
+            UnsafeApi.setMemory(block.getAddress() + length, newLength - length, (byte) 0);
+        }
+        length = newLength;
+    }
+
+    /** Precedes the first write to a line after a capture. */
+    void prepareFirstWrite(int line) {
+        cleanLinesHash -= hashLine(line);
+        UndoLog log = activeLog;
+        if (log != null) {
+            log.append(line, getLineAddress(line));
+        }
+    }
+
+    synchronized ImageVersion capture(long index) {
+        for (int firstLine = 0; firstLine < length / Image.LINE_BYTES; firstLine += Long.SIZE) {
+            for (long bits = stamps.takeDirtyBits(firstLine); bits != 0; bits &= bits - 1) {
+                int line = firstLine + Long.numberOfTrailingZeros(bits);
+                cleanLinesHash += hashLine(line);
+                stamps.setStamp(line, index);
+            }
+        }
+        lastCaptureIndex = index;
+        trim();
+        UndoLog log = new UndoLog(heapKey, undoBytes);
+        undoLogs.addLast(log);
+        activeLog = log;
+        return new ImageVersion(this, log, index, length, cleanLinesHash);
+    }
+
+    /** Is called by the owner, which alone knows that nothing is being appended to the last log. */
+    synchronized void trim() {
+        freeUnneededLogs(0);
+    }
+
+    synchronized void closeVersion(UndoLog log) {
+        log.isVersionOpen = false;
+        freeUnneededLogs(1);
+        if (!undoLogs.isEmpty() && !undoLogs.getFirst().isVersionOpen) {
+            activeLog = null;
+        }
+    }
+
+    /** See {@link ImageVersion#copyLines}. */
+    synchronized int copyLines(ImageVersion version, long baseIndex, int fromLine, int maxBytes, ByteWriter target) {
+        if (!version.getUndoLog().isVersionOpen) {
+            throw new VersionClosedException(version.getIndex());
+        }
+        long indexCount = baseIndex == ImageVersion.NO_BASE ? Long.MAX_VALUE : lastCaptureIndex - baseIndex;
+        int lineCount = version.getLength() / Image.LINE_BYTES;
+        int scanEnd = Math.min(lineCount, fromLine + MAX_SCANNED_LINES);
+        int maxTargetLength = target.getLength() + maxBytes;
+        CopiedRuns runs = new CopiedRuns();
+        int line = fromLine;
+        while (line < scanEnd) {
+            int roomLines = (maxTargetLength - target.getLength() - LineChunks.MAX_RUN_HEADER_BYTES) / Image.LINE_BYTES;
+            if (roomLines <= 0) {
+                break;
+            }
+            while (line < scanEnd && !stamps.isStampedAfter(line, baseIndex, indexCount)) {
+                line++;
+            }
+            int firstLine = line;
+            int maxEnd = Math.min(scanEnd, firstLine + roomLines);
+            while (line < maxEnd && stamps.isStampedAfter(line, baseIndex, indexCount)) {
+                line++;
+            }
+            if (line > firstLine) {
+                runs.add(
+                        firstLine,
+                        line,
+                        LineChunks.reserveRun(target, firstLine - runs.getEndLine(), line - firstLine));
+            }
+        }
+        byte[] array = target.getArray();
+        runs.copyFrom(block.getAddress(), array);
+        VarHandle.loadLoadFence();
+        for (UndoLog log : undoLogs.reversed()) {
+            log.forEachLine(fromLine, line, (savedLine, address) -> runs.replaceLine(savedLine, address, array));
+            if (log == version.getUndoLog()) {
+                break;
+            }
+        }
+        return line >= lineCount ? ImageVersion.END : line;
+    }
+
+    void loadLines(long index, byte[] array, int offset, int byteCount) {
+        LineChunks.forEachRun(
+                array, offset, byteCount, length / Image.LINE_BYTES, (firstLine, lineCount, runOffset) -> {
+                    UnsafeApi.copyMemory(
+                            array,
+                            BufferUtil.ARRAY_BASE_OFFSET + runOffset,
+                            null,
+                            getLineAddress(firstLine),
+                            (long) lineCount * Image.LINE_BYTES);
+                    for (int line = firstLine; line < firstLine + lineCount; line++) {
+                        stamps.setStamp(line, index);
+                    }
+                });
+    }
+
+    synchronized long endLoad(long index) {
+        long hash = 0;
+        for (int line = 0; line < length / Image.LINE_BYTES; line++) {
+            hash += hashLine(line);
+        }
+        cleanLinesHash = hash;
+        lastCaptureIndex = index;
+        return hash;
+    }
+
+    synchronized void prefault() {
+        int currentLength = length;
+        block.touchPages(currentLength, currentLength + PREFAULT_BYTES);
+    }
+
+    /** Empties the image and closes its versions, but keeps its block. */
+    synchronized void clear() {
+        undoLogs.forEach(log -> log.isVersionOpen = false);
+        activeLog = null;
+        trim();
+        stamps.free();
+        length = 0;
+        cleanLinesHash = 0;
+    }
+
+    synchronized void close() {
+        clear();
+        block.free();
+    }
+
+    private synchronized void grow(int newLength) {
+        if (newLength > block.getCapacity()) {
+            block.grow(length, newLength);
+        }
+        if (newLength / Image.LINE_BYTES > stamps.getLineCapacity()) {
+            stamps.grow(newLength / Image.LINE_BYTES);
+        }
+    }
+
+    private void freeUnneededLogs(int keptCount) {
+        while (undoLogs.size() > keptCount && !undoLogs.getFirst().isVersionOpen) {
+            undoLogs.removeFirst().free();
+        }
+    }
+
+    private long hashLine(int line) {
+        return LineHash.hashLine(line, null, getLineAddress(line));
+    }
+
+    private long getLineAddress(int line) {
+        return block.getAddress() + ((long) line << Image.LINE_SHIFT);
+    }
+
+    /** The runs of one chunk, and where their lines are in its array. */
+    private static final class CopiedRuns {
+        private int[] firstLines = new int[16];
+        private int[] endLines = new int[firstLines.length];
+        private int[] offsets = new int[firstLines.length];
+        private int count;
+
+        int getEndLine() {
+            return count == 0 ? 0 : endLines[count - 1];
+        }
+
+        void add(int firstLine, int endLine, int offset) {
+            if (count == firstLines.length) {
+                firstLines = Arrays.copyOf(firstLines, 4 * count);
+                endLines = Arrays.copyOf(endLines, 4 * count);
+                offsets = Arrays.copyOf(offsets, 4 * count);
+            }
+            firstLines[count] = firstLine;
+            endLines[count] = endLine;
+            offsets[count++] = offset;
+        }
+
+        /** A loop of its own, so that the cache misses of short runs overlap. */
+        void copyFrom(long imageAddress, byte[] array) {
+            for (int run = 0; run < count; run++) {
+                long address = imageAddress + ((long) firstLines[run] << Image.LINE_SHIFT);
+                copyOut(address, array, offsets[run], endLines[run] - firstLines[run]);
+            }
+        }
+
+        void replaceLine(int line, long address, byte[] array) {
+            int found = Arrays.binarySearch(firstLines, 0, count, line);
+            int run = found >= 0 ? found : -found - 2;
+            if (run >= 0 && line < endLines[run]) {
+                copyOut(address, array, offsets[run] + (line - firstLines[run]) * Image.LINE_BYTES, 1);
+            }
+        }
+
+        private static void copyOut(long address, byte[] array, int offset, int lineCount) {
+            UnsafeApi.copyMemory(
+                    null, address, array, BufferUtil.ARRAY_BASE_OFFSET + offset, (long) lineCount * Image.LINE_BYTES);
+        }
+    }
+}

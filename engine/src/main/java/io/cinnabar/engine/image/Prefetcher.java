@@ -1,0 +1,31 @@
+package io.cinnabar.engine.image;
+
+import org.agrona.UnsafeApi;
+
+/**
+ * Collects addresses and loads them in one tight loop, in which their cache misses overlap. Java has no prefetch
+ * instruction. The memory must not move between the two steps.
+ */
+public final class Prefetcher {
+    private final long[] addresses = new long[1024];
+    private int count;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+    private int loadedSum;
+
+    public void addAddress(long address) {
+        if (count < addresses.length) {
+            addresses[count++] = address;
+        }
+    }
+
+    /** Loads the lines that were added since the last call. */
+    public void load() {
+        int sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += UnsafeApi.getByte(addresses[index]);
+        }
+        loadedSum += sum;
+        count = 0;
+    }
+}

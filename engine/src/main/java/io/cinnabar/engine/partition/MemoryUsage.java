@@ -1,0 +1,16 @@
+package io.cinnabar.engine.partition;
+
+/**
+ * Byte counts of a state.
+ *
+ * @param mutableBytes the images without their free blocks
+ * @param detailsBytes an estimate of the live details, which need not be in memory
+ * @param indexBytes the indexes that have been built
+ * @param undoBytes the overwritten lines that snapshots retain
+ * @param allocatedBytes the native memory of images, indexes and undo logs
+ */
+public record MemoryUsage(long mutableBytes, long detailsBytes, long indexBytes, long undoBytes, long allocatedBytes) {
+    public long getStateBytes() {
+        return mutableBytes + detailsBytes;
+    }
+}

@@ -1,0 +1,59 @@
+package io.cinnabar.engine.partition;
+
+import io.cinnabar.engine.StateMachine;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.ResultCode;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * One page of a {@link StateMachine#isScan scan}. Segments are visited by partition and then by key, an order that
+ * depends on the keys alone, so any replica continues a scan that another began.
+ *
+ * <pre>
+ * result  u8 {@link ResultCode#EXECUTED}, bool hasNextPage, i64 first key of the next page if true,
+ *         then per segment: i32 length, the state machine's result
+ * </pre>
+ */
+public final class SegmentScan {
+    /** Bounds the time for which a page holds up its partitions, and the size of its result. */
+    public static final int MAX_SEGMENT_COUNT = 1024;
+
+    private static final int MAX_PARTITION_COUNT = 32;
+
+    private SegmentScan() {}
+
+    /** Returns the number after the last partition that a page reads. The first is that of {@code firstKey}. */
+    public static int getEndPartition(long firstKey) {
+        return Math.min(Partition.COUNT, Partition.getNumber(firstKey) + MAX_PARTITION_COUNT);
+    }
+
+    /** Appends the page that starts at {@code firstKey}. {@code segmentReader} appends one segment's result. */
+    static void writePage(State state, long firstKey, ByteWriter result, LongConsumer segmentReader) {
+        LongArrayList keys = new LongArrayList();
+        int partitionNumber = Partition.getNumber(firstKey);
+        for (; partitionNumber < getEndPartition(firstKey) && keys.size() <= MAX_SEGMENT_COUNT; partitionNumber++) {
+            Partition partition = state.getPartition(partitionNumber);
+            // Flipping the sign bit makes the signed order the unsigned one, in which a partition's number is first.
+            long minKey = partitionNumber == Partition.getNumber(firstKey) ? firstKey : 0;
+            IntStream.range(0, partition.getSegmentCount())
+                    .mapToLong(row -> partition.getKey(row) ^ Long.MIN_VALUE)
+                    .filter(flippedKey -> flippedKey >= (minKey ^ Long.MIN_VALUE))
+                    .sorted()
+                    .forEachOrdered(flippedKey -> keys.addLong(flippedKey ^ Long.MIN_VALUE));
+        }
+        boolean isPageFull = keys.size() > MAX_SEGMENT_COUNT;
+        boolean hasNextPage = isPageFull || partitionNumber < Partition.COUNT;
+        result.writeEnum(ResultCode.EXECUTED).writeBoolean(hasNextPage);
+        if (hasNextPage) {
+            result.writeLong(isPageFull ? keys.getLong(MAX_SEGMENT_COUNT) : partitionNumber);
+        }
+        for (int index = 0; index < Math.min(keys.size(), MAX_SEGMENT_COUNT); index++) {
+            int lengthOffset = result.reserve(Integer.BYTES);
+            segmentReader.accept(keys.getLong(index));
+            Bytes.putInt(result.getArray(), lengthOffset, result.getLength() - lengthOffset - Integer.BYTES);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package io.cinnabar.engine.partition;
+
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The partitions of one engine, and the lifetime that makes closing safe while tasks still run. Thread-safe. */
+public final class State implements AutoCloseable {
+    private static final int CLOSED_FLAG = Integer.MIN_VALUE;
+
+    private final Partition[] partitions = new Partition[Partition.COUNT];
+    private final AtomicInteger userCount = new AtomicInteger();
+
+    public State() {
+        Arrays.setAll(partitions, Partition::new);
+    }
+
+    public Partition getPartition(int partitionNumber) {
+        return partitions[partitionNumber];
+    }
+
+    /** Returns a new view of the segment of {@code key}, for a caller that owns its partition. */
+    public Segment getSegment(long key) {
+        return createView().bind(Partition.getNumber(key), key);
+    }
+
+    /** Returns a new view of a partition's shared segment, for a caller that owns the partition. */
+    public Segment getSharedSegment(int partitionNumber) {
+        return createView().bindShared(partitionNumber);
+    }
+
+    public int getSegmentCount() {
+        int segmentCount = 0;
+        for (Partition partition : partitions) {
+            segmentCount += partition.getSegmentCount();
+        }
+        return segmentCount;
+    }
+
+    /** Takes no lock, so the sums are approximate while requests run. */
+    public MemoryUsage getUsage(long detailsBytes) {
+        long usedBytes = 0;
+        long indexBytes = 0;
+        long allocatedBytes = 0;
+        long undoBytes = 0;
+        for (Partition partition : partitions) {
+            usedBytes += partition.getImage().getUsedBytes();
+            indexBytes += partition.getIndexBytes();
+            allocatedBytes += partition.getImage().getAllocatedBytes();
+            undoBytes += partition.getImage().getUndoBytes();
+        }
+        return new MemoryUsage(usedBytes, detailsBytes, indexBytes, undoBytes, allocatedBytes + indexBytes + undoBytes);
+    }
+
+    /** Touches the memory that the images will grow into next. It may block for milliseconds. */
+    public void prefault() {
+        for (Partition partition : partitions) {
+            partition.getImage().prefault();
+        }
+    }
+
+    /** Keeps the memory valid until {@link #exit}. Returns false, and needs no exit, once closed. */
+    public boolean enter() {
+        return userCount.getAndUpdate(count -> count < 0 ? count : count + 1) >= 0;
+    }
+
+    public void exit() {
+        if (userCount.decrementAndGet() == CLOSED_FLAG) {
+            free();
+        }
+    }
+
+    public boolean isClosed() {
+        return userCount.get() < 0;
+    }
+
+    /** Frees the memory now, or else at the last {@link #exit}. */
+    @Override
+    public void close() {
+        if (userCount.getAndUpdate(count -> count | CLOSED_FLAG) == 0) {
+            free();
+        }
+    }
+
+    Segment createView() {
+        return new Segment(partitions);
+    }
+
+    private void free() {
+        for (Partition partition : partitions) {
+            partition.close();
+        }
+    }
+}
