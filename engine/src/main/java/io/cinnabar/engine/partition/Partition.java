@@ -74,7 +74,7 @@ public final class Partition implements AutoCloseable {
         image.beginLoad(imageLength);
     }
 
-    /** @throws DamagedStateException if the loaded lines do not have {@code expectedHash} */
+    /** Ends a load. Throws {@link DamagedStateException} if the lines do not have {@code expectedHash}. */
     public void endLoad(long index, long expectedHash) {
         long hash = image.endLoad(index);
         if (hash != expectedHash) {
