@@ -22,7 +22,7 @@ final class ImageMemory {
     private static final int PREFAULT_BYTES = 256 << 10;
 
     /** Bounds the time for which a reader holds the monitor when few lines have changed. */
-    private static final int MAX_SCANNED_LINES = 1 << 17;
+    static final int MAX_SCANNED_LINES = 1 << 17;
 
     private final long heapKey = Hashes.mixBits(INSTANCE_COUNT.incrementAndGet());
     private final GrowingBlock block = new GrowingBlock();
@@ -105,13 +105,13 @@ final class ImageMemory {
     }
 
     /** See {@link ImageVersion#copyLines}. */
-    synchronized int copyLines(ImageVersion version, long baseIndex, int fromLine, int maxBytes, ByteWriter target) {
+    synchronized int copyLines(
+            ImageVersion version, long baseIndex, int fromLine, int endLine, int maxBytes, ByteWriter target) {
         if (!version.getUndoLog().isVersionOpen) {
             throw new VersionClosedException(version.getIndex());
         }
         long indexCount = baseIndex == ImageVersion.NO_BASE ? Long.MAX_VALUE : lastCaptureIndex - baseIndex;
-        int lineCount = version.getLength() / Image.LINE_BYTES;
-        int scanEnd = Math.min(lineCount, fromLine + MAX_SCANNED_LINES);
+        int scanEnd = Math.min(endLine, fromLine + MAX_SCANNED_LINES);
         int maxTargetLength = target.getLength() + maxBytes;
         CopiedRuns runs = new CopiedRuns();
         int line = fromLine;
@@ -144,7 +144,7 @@ final class ImageMemory {
                 break;
             }
         }
-        return line >= lineCount ? ImageVersion.END : line;
+        return line >= endLine ? ImageVersion.END : line;
     }
 
     void loadLines(long index, byte[] array, int offset, int byteCount) {

@@ -1,6 +1,7 @@
 package io.cinnabar.engine.image;
 
 import io.cinnabar.protocol.ByteWriter;
+import java.util.Objects;
 
 /** An image as it was at one log index. Thread-safe. While it is open, the image saves each line that it overwrites. */
 public final class ImageVersion implements AutoCloseable {
@@ -11,6 +12,8 @@ public final class ImageVersion implements AutoCloseable {
     public static final int END = -1;
 
     public static final int MIN_CHUNK_BYTES = LineChunks.MAX_RUN_HEADER_BYTES + Image.LINE_BYTES;
+
+    public static final int MAX_RANGE_LINES = ImageMemory.MAX_SCANNED_LINES;
 
     private static final int LOCAL_CHUNK_BYTES = 256 << 10;
 
@@ -55,7 +58,17 @@ public final class ImageVersion implements AutoCloseable {
             throw new IllegalArgumentException("baseIndex=%d, fromLine=%d or maxBytes=%d is invalid at index=%d"
                     .formatted(baseIndex, fromLine, maxBytes, index));
         }
-        return memory.copyLines(this, baseIndex, fromLine, maxBytes, target);
+        return memory.copyLines(this, baseIndex, fromLine, length / Image.LINE_BYTES, maxBytes, target);
+    }
+
+    /** Is {@link #copyLines} for all of a range of at most {@link #MAX_RANGE_LINES}, in one chunk. */
+    public void copyRange(long baseIndex, int fromLine, int lineCount, ByteWriter target) {
+        if (baseIndex < NO_BASE || baseIndex > index || lineCount > MAX_RANGE_LINES) {
+            throw new IllegalArgumentException(
+                    "baseIndex=%d or lineCount=%d is invalid at index=%d".formatted(baseIndex, lineCount, index));
+        }
+        Objects.checkFromIndexSize(fromLine, lineCount, length / Image.LINE_BYTES);
+        memory.copyLines(this, baseIndex, fromLine, fromLine + lineCount, lineCount * MIN_CHUNK_BYTES, target);
     }
 
     /** Returns the hash of the bytes in memory, which differs from {@link #getHash} if they are damaged. */

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fills the partitions of a state from a checkpoint or from peers, while requests on the installed ones run. Each
- * partition is pending until it is installed. Thread-safe, but one thread at a time loads a given partition. Once the
- * state is closed, every call does nothing.
+ * partition is pending until it is installed. Thread-safe, but the calls for one partition may overlap only to write
+ * disjoint lines. Once the state is closed, every call does nothing.
  */
 public final class PartitionInstaller {
     private final State state;
