@@ -1,0 +1,164 @@
+package io.cinnabar.engine.deduplication;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.ForwardingStateMachine;
+import io.cinnabar.engine.StateMachine;
+import io.cinnabar.engine.image.Image;
+import io.cinnabar.engine.partition.RequestGroup;
+import io.cinnabar.engine.partition.Segment;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.Hashes;
+import io.cinnabar.protocol.ResultCode;
+
+/**
+ * Stores each command's result under its first key and request id until the command's deadline, answers a retry from
+ * there, and refuses the command after the deadline. Every result starts with a {@link ResultCode}. The results are in
+ * the shared segment, which the delegate must not use.
+ */
+public final class DeduplicatingStateMachine extends ForwardingStateMachine {
+    /** Bounds what the delegate appends for a command whose result is stored. */
+    public static final int MAX_RESULT_LENGTH = 31_990;
+
+    private static final int CAPACITY_BYTES = 512 << 20;
+    private static final int FULL_IMAGE_CAPACITY_BYTES = 128 << 20;
+    private static final int RESERVE_DIVISOR = 16;
+    private static final Hasher64 HASHER = Hashing.komihash5_0();
+
+    private final ResultPolicy policy;
+    private final int capacityBytes;
+    private final ResultStore results = new ResultStore();
+
+    public DeduplicatingStateMachine(StateMachine delegate) {
+        this(delegate, ResultPolicy.DEFAULT);
+    }
+
+    public DeduplicatingStateMachine(StateMachine delegate, ResultPolicy policy) {
+        this(delegate, policy, CAPACITY_BYTES);
+    }
+
+    /** All replicas must use the same {@code capacityBytes} per partition: it decides which commands are refused. */
+    DeduplicatingStateMachine(StateMachine delegate, ResultPolicy policy, int capacityBytes) {
+        super(delegate);
+        this.policy = policy;
+        this.capacityBytes = capacityBytes;
+    }
+
+    @Override
+    public void prefetch(RequestGroup group) {
+        for (int index = 0; index < group.getCount(); index++) {
+            if (group.isCommand(index)) {
+                byte[] array = group.getArray(index);
+                int offset = group.getOffset(index);
+                results.prefetch(
+                        group.getSharedSegment(index),
+                        Envelope.getSegmentKey(array, offset, 0),
+                        Envelope.getRequestIdHigh(array, offset),
+                        Envelope.getRequestIdLow(array, offset),
+                        group.getPrefetcher());
+            }
+        }
+        delegate.prefetch(group);
+    }
+
+    @Override
+    public void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
+        long logTime = context.getLogTime();
+        long deadline = Envelope.getDeadline(array, offset);
+        if (deadline > logTime + ResultCode.MAX_DEADLINE_MILLIS) {
+            result.writeEnum(ResultCode.DEADLINE_TOO_FAR);
+            return;
+        }
+        Segment shared = context.getSharedSegment();
+        results.reclaim(shared, logTime);
+        int record = results.findRecord(
+                shared,
+                Envelope.getSegmentKey(array, offset, 0),
+                Envelope.getRequestIdHigh(array, offset),
+                Envelope.getRequestIdLow(array, offset),
+                logTime);
+        if (record != Image.NULL) {
+            answerRetry(shared, record, policy.getFingerprint(array, offset), deadline, result);
+        } else if (deadline == Envelope.LOOKUP_ONLY) {
+            int codeOffset = result.getLength();
+            if (!delegate.answerWithoutGrowth(array, offset, context, result.writeEnum(ResultCode.EXECUTED))) {
+                result.truncate(codeOffset);
+                result.writeEnum(ResultCode.DEADLINE_EXCEEDED);
+            }
+        } else if (deadline < logTime) {
+            result.writeEnum(ResultCode.DEADLINE_EXCEEDED);
+        } else if (!hasRoom(array, offset, shared)) {
+            result.writeEnum(ResultCode.RESULT_STORE_FULL);
+        } else {
+            executeAndStore(array, offset, context, result);
+        }
+    }
+
+    @Override
+    public void executeRead(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
+        delegate.executeRead(array, offset, context, result.writeEnum(ResultCode.EXECUTED));
+    }
+
+    @Override
+    public void sweepShared(ExecutionContext context) {
+        results.sweep(context.getSharedSegment(), context.getLogTime());
+    }
+
+    /** Keeps a share of the capacity for administrative commands, so that no load can prevent closing sales. */
+    private boolean hasRoom(byte[] array, int offset, Segment shared) {
+        int chunkBytes = ResultStore.getChunkBytes(shared);
+        int reserveBytes = capacityBytes / RESERVE_DIVISOR;
+        // A full image still has room for what cancels and expires its content, but not for the whole capacity.
+        int limitBytes =
+                shared.getImage().isFull() ? Math.min(capacityBytes, FULL_IMAGE_CAPACITY_BYTES) : capacityBytes;
+        return chunkBytes < limitBytes - reserveBytes
+                || (chunkBytes < limitBytes && delegate.isAdministrative(array, offset));
+    }
+
+    private void executeAndStore(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
+        int resultOffset = result.writeEnum(ResultCode.EXECUTED).getLength();
+        delegate.executeCommand(array, offset, context, result);
+        Segment shared = context.getSharedSegment();
+        long logTime = context.getLogTime();
+        long retentionEnd = policy.getRetentionEnd(array, offset, logTime, ResultStore.getLongLivedBytes(shared));
+        if (retentionEnd == ResultPolicy.NOT_STORED) {
+            return;
+        }
+        int length = result.getLength() - resultOffset;
+        if (length > MAX_RESULT_LENGTH) {
+            throw new IllegalStateException("a result of length=%d exceeds %d".formatted(length, MAX_RESULT_LENGTH));
+        }
+        ByteWriter record = results.beginRecord(
+                Envelope.getSegmentKey(array, offset, 0),
+                Envelope.getRequestIdHigh(array, offset),
+                Envelope.getRequestIdLow(array, offset));
+        boolean isLongLived = retentionEnd > Envelope.getDeadline(array, offset);
+        ResultRecords.writeFields(record, retentionEnd, isLongLived, length, policy.getFingerprint(array, offset));
+        record.writeBytes(result.getArray(), resultOffset, length);
+        results.endRecord(shared, retentionEnd, logTime);
+    }
+
+    private void answerRetry(Segment shared, int record, int fingerprint, long deadline, ByteWriter result) {
+        if (ResultRecords.getFingerprint(shared.getImage(), record) != fingerprint) {
+            result.writeEnum(ResultCode.REQUEST_ID_REUSED);
+            return;
+        }
+        // A copy of this attempt can reach the log until its own deadline, so the result must be kept that long.
+        results.extendRetention(shared, record, deadline);
+        ResultRecords.copyResult(shared.getImage(), record, result.writeEnum(ResultCode.EXECUTED));
+    }
+
+    /** Covers the keys and the body, but not the deadline, which a retry through another front end may change. */
+    static int computeFingerprint(byte[] array, int offset) {
+        int bodyOffset = Envelope.getCommandBodyOffset(array, offset);
+        long hash = HASHER.hashBytesToLong(array, bodyOffset, offset + Envelope.getLength(array, offset) - bodyOffset);
+        for (int keyIndex = 0; keyIndex < Envelope.getKeyCount(array, offset); keyIndex++) {
+            hash = Hashes.hashId(
+                    hash ^ Envelope.getSegmentKey(array, offset, keyIndex),
+                    Envelope.getPartMask(array, offset, keyIndex));
+        }
+        return (int) hash;
+    }
+}

@@ -1,0 +1,23 @@
+package io.cinnabar.engine.deduplication;
+
+import io.cinnabar.protocol.Envelope;
+
+/** Decides which commands with one request id are the same request, and how long a result is kept. Deterministic. */
+public interface ResultPolicy {
+    ResultPolicy DEFAULT = new ResultPolicy() {};
+
+    long NOT_STORED = -1;
+
+    default int getFingerprint(byte[] array, int offset) {
+        return DeduplicatingStateMachine.computeFingerprint(array, offset);
+    }
+
+    /**
+     * Returns the last log time at which the result of the command that was just executed is kept, at least its
+     * deadline, or {@link #NOT_STORED}. {@code longLivedBytes} is the size of the results in its partition
+     * that are kept beyond their deadlines.
+     */
+    default long getRetentionEnd(byte[] array, int offset, long logTime, int longLivedBytes) {
+        return Envelope.getDeadline(array, offset);
+    }
+}

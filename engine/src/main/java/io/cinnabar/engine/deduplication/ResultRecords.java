@@ -1,0 +1,90 @@
+package io.cinnabar.engine.deduplication;
+
+import io.cinnabar.engine.image.Image;
+import io.cinnabar.protocol.ByteWriter;
+
+/**
+ * The layout of a stored result. Records are not aligned.
+ *
+ * <pre>
+ *  0  i64  the command's first key
+ *  8  i128 request id
+ * 24  i64  retention end in the high 48 bits, then one bit for a long-lived result, then the result's length
+ * 32  i32  fingerprint
+ * 36  result
+ * </pre>
+ */
+final class ResultRecords {
+    static final int HEADER_BYTES = 36;
+
+    private static final int ID_HIGH_OFFSET = 8;
+    private static final int ID_LOW_OFFSET = 16;
+    private static final int FIELDS_OFFSET = 24;
+    private static final int FINGERPRINT_OFFSET = 32;
+    private static final int LONG_LIVED_FLAG = 1 << 15;
+
+    private ResultRecords() {}
+
+    static void writeIdentity(ByteWriter target, long key, long idHigh, long idLow) {
+        target.writeLong(key).writeLong(idHigh).writeLong(idLow);
+    }
+
+    /** Follows {@link #writeIdentity}, and precedes the result. */
+    static void writeFields(ByteWriter target, long retentionEnd, boolean isLongLived, int length, int fingerprint) {
+        target.writeLong(retentionEnd << Character.SIZE | (isLongLived ? LONG_LIVED_FLAG : 0) | length)
+                .writeInt(fingerprint);
+    }
+
+    static boolean hasIdentity(Image image, int record, long key, long idHigh, long idLow) {
+        return image.getLong(record + ID_LOW_OFFSET) == idLow
+                && image.getLong(record + ID_HIGH_OFFSET) == idHigh
+                && image.getLong(record) == key;
+    }
+
+    static int computeHash(Image image, int record) {
+        return ResultIndex.computeHash(
+                image.getLong(record), image.getLong(record + ID_HIGH_OFFSET), image.getLong(record + ID_LOW_OFFSET));
+    }
+
+    static long getRetentionEnd(Image image, int record) {
+        return image.getLong(record + FIELDS_OFFSET) >> Character.SIZE;
+    }
+
+    static void setRetentionEnd(Image image, int record, long retentionEnd) {
+        long fields = retentionEnd << Character.SIZE | image.getChar(record + FIELDS_OFFSET);
+        for (int index = 0; index < Long.BYTES; index++) { // The field may cross a line.
+            image.putByte(record + FIELDS_OFFSET + index, (byte) (fields >>> (index * Byte.SIZE)));
+        }
+    }
+
+    static boolean isLongLived(Image image, int record) {
+        return (image.getChar(record + FIELDS_OFFSET) & LONG_LIVED_FLAG) != 0;
+    }
+
+    static int getFingerprint(Image image, int record) {
+        return image.getInt(record + FINGERPRINT_OFFSET);
+    }
+
+    static int getRecordBytes(Image image, int record) {
+        return HEADER_BYTES + (image.getChar(record + FIELDS_OFFSET) & (LONG_LIVED_FLAG - 1));
+    }
+
+    static void copyResult(Image image, int record, ByteWriter target) {
+        int length = getRecordBytes(image, record) - HEADER_BYTES;
+        int offset = target.reserve(length);
+        image.getBytes(record + HEADER_BYTES, target.getArray(), offset, length);
+    }
+
+    static StoredResult read(Image image, int record) {
+        ByteWriter result = new ByteWriter(getRecordBytes(image, record));
+        copyResult(image, record, result);
+        return new StoredResult(
+                image.getLong(record),
+                image.getLong(record + ID_HIGH_OFFSET),
+                image.getLong(record + ID_LOW_OFFSET),
+                getFingerprint(image, record),
+                getRetentionEnd(image, record),
+                isLongLived(image, record),
+                result.finish());
+    }
+}

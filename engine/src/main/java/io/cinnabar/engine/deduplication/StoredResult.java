@@ -1,0 +1,13 @@
+package io.cinnabar.engine.deduplication;
+
+/**
+ * A copy of one stored result, for moving it to another image.
+ *
+ * @param key the first key of its command
+ * @param retentionEnd the last log time at which it is kept
+ * @param isLongLived whether the {@link ResultPolicy} kept it beyond its command's deadline
+ * @param result without its {@link io.cinnabar.protocol.ResultCode}
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+public record StoredResult(
+        long key, long idHigh, long idLow, int fingerprint, long retentionEnd, boolean isLongLived, byte[] result) {}
