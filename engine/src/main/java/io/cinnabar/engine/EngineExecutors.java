@@ -9,6 +9,6 @@ import java.util.concurrent.Executor;
  *
  * @param core serial; calls the engine and receives its callbacks
  * @param workers each serial; they execute requests
- * @param background computes digests and frees snapshots
+ * @param background calls the details store, and frees snapshots
  */
 public record EngineExecutors(Executor core, List<? extends Executor> workers, Executor background) {}

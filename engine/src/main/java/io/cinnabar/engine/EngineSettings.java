@@ -4,11 +4,12 @@ package io.cinnabar.engine;
  * Tuning of an {@link Engine}. None of it affects replies or state.
  *
  * @param workerCount how many of the worker executors to use
- * @param quantum the most steps, each about one request, that a worker task takes before it resubmits itself
+ * @param quantum the operations after which a worker task resubmits itself, at the end of a group
  * @param spinCount how often a worker that expects work from another one polls before its task ends; 0 in simulations
  * @param requestsPerWorker one more worker is used for each this many requests in flight
  * @param windowBytes bounds the entries in flight, and separately the reads, with their scheduling records
- * @param loadingWindowBytes replaces {@code windowBytes} while segments are pending, so that requests overtake
+ * @param loadingWindowBytes replaces {@code windowBytes} while partitions are pending, so that requests overtake.
+ *     It also bounds the entries in flight together with those whose details are not yet in their store
  * @param maxBatchCount bounds the batches since the oldest incomplete one; a power of two, at least 8
  * @param maxReadResultBytes once a batch of reads has produced this much, its remaining reads are skipped
  */
@@ -25,7 +26,7 @@ public record EngineSettings(
     public static final int MAX_WORKER_COUNT = 127;
 
     public static final EngineSettings DEFAULT = new EngineSettings(
-            /* scheduler= */ SchedulerKind.CHAIN,
+            /* scheduler= */ SchedulerKind.EARLY,
             /* workerCount= */ 8,
             /* quantum= */ 4096,
             /* spinCount= */ 500,
@@ -35,9 +36,9 @@ public record EngineSettings(
             /* maxBatchCount= */ 1 << 16,
             /* maxReadResultBytes= */ 8 << 20);
 
-    /** For simulations: small allocations, every worker in use, and an interleaving point after each step. */
+    /** For simulations: small allocations, every worker in use, and an interleaving point after each group. */
     public static final EngineSettings TINY = new EngineSettings(
-            /* scheduler= */ SchedulerKind.CHAIN,
+            /* scheduler= */ SchedulerKind.EARLY,
             /* workerCount= */ 3,
             /* quantum= */ 1,
             /* spinCount= */ 0,

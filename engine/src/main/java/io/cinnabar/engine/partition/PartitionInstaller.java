@@ -33,6 +33,18 @@ public final class PartitionInstaller {
         }
     }
 
+    private PartitionInstaller(State state) {
+        this.state = state;
+        index = 0;
+        completionListener = () -> {};
+        pendingCount.set(0);
+    }
+
+    /** Returns the installer of a state that has no pending partition. */
+    public static PartitionInstaller createInstalled(State state) {
+        return new PartitionInstaller(state);
+    }
+
     public boolean isPending(int partitionNumber) {
         return waiters.get(partitionNumber) != null;
     }

@@ -1,0 +1,179 @@
+package io.cinnabar.engine.scheduler;
+
+import io.cinnabar.engine.BatchResults;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Bytes;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results and the details notes of one batch. Each worker has a {@link WorkerOutput} of its own, so workers write to
+ * no common cache line. The first reader puts them in order.
+ */
+final class BatchOutput implements BatchResults {
+    @FunctionalInterface
+    interface NoteConsumer {
+        void accept(WorkerOutput output, int note);
+    }
+
+    private static final int EXPECTED_RESULT_BYTES = 32;
+    private static final int RESULT_HEADER_BYTES = 2 * Integer.BYTES;
+    private static final int OPERATION_SHIFT = 40;
+    private static final long SKIPPED = 0;
+
+    final boolean keepsResults;
+
+    private final int count;
+    private final @Nullable WorkerOutput[] outputs;
+    private final AtomicLong remainingBytes;
+
+    /** By operation: worker << 32 | offset of the length field. */
+    private volatile long @Nullable [] locations;
+
+    BatchOutput(int count, int workerCount, boolean keepsResults, long maxResultBytes) {
+        this.count = count;
+        this.keepsResults = keepsResults;
+        outputs = new WorkerOutput[workerCount];
+        remainingBytes = new AtomicLong(maxResultBytes);
+    }
+
+    /** Is called only by {@code worker}. */
+    WorkerOutput getWorkerOutput(int worker) {
+        WorkerOutput output = outputs[worker];
+        if (output == null) {
+            output = new WorkerOutput(keepsResults ? (count / outputs.length + 4) * EXPECTED_RESULT_BYTES : 0);
+            outputs[worker] = output;
+        }
+        return output;
+    }
+
+    /** Returns whether the reads have produced their limit, given {@code uncountedBytes} of the calling worker. */
+    boolean isFull(long uncountedBytes) {
+        return remainingBytes.getOpaque() <= uncountedBytes;
+    }
+
+    void countResultBytes(long byteCount) {
+        remainingBytes.addAndGet(-byteCount);
+    }
+
+    long getResultBytes() {
+        long byteCount = 0;
+        for (WorkerOutput output : outputs) {
+            byteCount += output == null ? 0 : output.results.getLength();
+        }
+        return byteCount;
+    }
+
+    /** Returns the memory of the details notes, which is 0 if there are none. */
+    long getNoteBytes() {
+        long byteCount = 0;
+        for (WorkerOutput output : outputs) {
+            byteCount += output == null ? 0 : output.getNoteBytes();
+        }
+        return byteCount;
+    }
+
+    /** Returns the highest id in the details notes, or 0. */
+    long getLastNotedId() {
+        long lastId = 0;
+        for (WorkerOutput output : outputs) {
+            for (int note = 0; output != null && note < output.getNoteCount(); note++) {
+                lastId = Math.max(lastId, output.getId(note));
+            }
+        }
+        return lastId;
+    }
+
+    /** Passes the details notes in the order of their operations. */
+    void forEachNote(NoteConsumer consumer) {
+        int noteCount = 0;
+        for (WorkerOutput output : outputs) {
+            noteCount += output == null ? 0 : output.getNoteCount();
+        }
+        long[] sortKeys = new long[noteCount];
+        for (int worker = 0; worker < outputs.length; worker++) {
+            WorkerOutput output = outputs[worker];
+            for (int note = 0; output != null && note < output.getNoteCount(); note++) {
+                sortKeys[--noteCount] =
+                        (long) output.getOperation(note) << OPERATION_SHIFT | (long) worker << Integer.SIZE | note;
+            }
+        }
+        Arrays.sort(sortKeys);
+        for (long sortKey : sortKeys) {
+            consumer.accept(getOutput(sortKey), (int) sortKey);
+        }
+    }
+
+    /** Replaces a result by the empty one, before the results are delivered. */
+    synchronized void skip(int operation) {
+        locate(operation, 1)[operation] = SKIPPED;
+    }
+
+    @Override
+    public int getCount() {
+        return count;
+    }
+
+    @Override
+    public int getEncodedLength(int firstIndex, int rangeCount) {
+        long[] located = locate(firstIndex, rangeCount);
+        int length = 0;
+        for (int index = firstIndex; index < firstIndex + rangeCount; index++) {
+            length = Math.addExact(length, Integer.BYTES + getLength(located[index]));
+        }
+        return length;
+    }
+
+    @Override
+    public void copyTo(int firstIndex, int rangeCount, ByteWriter target) {
+        long[] located = locate(firstIndex, rangeCount);
+        for (int index = firstIndex; index < firstIndex + rangeCount; index++) {
+            long location = located[index];
+            if (location == SKIPPED) {
+                target.writeInt(0);
+            } else {
+                target.writeBytes(getArray(location), (int) location, Integer.BYTES + getLength(location));
+            }
+        }
+    }
+
+    @Override
+    public byte[] getResult(int index) {
+        ByteWriter encoded = new ByteWriter();
+        copyTo(index, 1, encoded);
+        return Arrays.copyOfRange(encoded.getArray(), Integer.BYTES, encoded.getLength());
+    }
+
+    private WorkerOutput getOutput(long location) {
+        return Objects.requireNonNull(outputs[(byte) (location >>> Integer.SIZE)]);
+    }
+
+    private byte[] getArray(long location) {
+        return getOutput(location).results.getArray();
+    }
+
+    private int getLength(long location) {
+        return location == SKIPPED ? 0 : Bytes.getInt(getArray(location), (int) location);
+    }
+
+    /** Checks a range and returns all locations. Racing readers compute equal arrays. */
+    private long[] locate(int firstIndex, int rangeCount) {
+        Objects.checkFromIndexSize(firstIndex, rangeCount, count);
+        long[] located = locations;
+        if (located == null) {
+            located = new long[count];
+            for (int worker = 0; worker < outputs.length; worker++) {
+                WorkerOutput output = outputs[worker];
+                for (int offset = 0; output != null && offset < output.results.getLength(); ) {
+                    byte[] array = output.results.getArray();
+                    located[Bytes.getInt(array, offset)] = (long) worker << Integer.SIZE | (offset + Integer.BYTES);
+                    offset += RESULT_HEADER_BYTES + Bytes.getInt(array, offset + Integer.BYTES);
+                }
+            }
+            locations = located;
+        }
+        return located;
+    }
+}
