@@ -1,5 +1,6 @@
 package io.cinnabar.storage.checkpoint;
 
+import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.FileHandle;
@@ -7,8 +8,6 @@ import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.StorageException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -17,13 +16,14 @@ import org.jspecify.annotations.Nullable;
  * a crash at any step leaves one of the two complete. Thread-safe; only methods that say so do I/O.
  */
 public final class CheckpointStore implements AutoCloseable {
-    public static final String MANIFEST_NAME = "checkpoint.manifest";
-    static final String PROGRESS_NAME = "checkpoint.progress";
+    public static final String MANIFEST_NAME = "checkpoint.index";
+
+    static final String PROGRESS_NAME = "checkpoint.partial";
 
     /** An empty file, whose presence makes {@link #open} verify every extent. */
-    static final String SUSPECT_NAME = "checkpoint.suspect";
+    static final String SUSPECT_NAME = "checkpoint.verify";
 
-    private static final String TEMPORARY_NAME = "checkpoint.tmp";
+    private static final String TEMPORARY_NAME = "checkpoint.index.tmp";
 
     private final FileSystem fileSystem;
     private final StoreSettings settings;
@@ -33,45 +33,41 @@ public final class CheckpointStore implements AutoCloseable {
     private final Object manifestLock = new Object();
 
     // Guarded by this.
-
-    private Checkpoint current;
-    private @Nullable Checkpoint progress;
+    private Checkpoint current = Checkpoint.createEmpty();
     private @Nullable DamagedFileException damage;
+
+    /** Saved progress, or else a checkpoint that was damaged when opened. */
+    private @Nullable Checkpoint reusable;
 
     /** The files of a damaged checkpoint, which are kept until it is replaced. */
     private List<DataFile> quarantinedFiles = List.of();
 
-    private CheckpointStore(FileSystem fileSystem, StoreSettings settings, DataFiles dataFiles) {
+    private CheckpointStore(FileSystem fileSystem, StoreSettings settings, Executor background) {
         this.fileSystem = fileSystem;
         this.settings = settings;
-        this.dataFiles = dataFiles;
-        this.current = createEmpty();
+        this.dataFiles = new DataFiles(fileSystem, background);
     }
 
     /**
-     * Reads the manifest, with blocking I/O, and removes the files of interrupted writers in the background. A store
-     * whose manifest or {@linkplain #markSuspect suspect data} is damaged, or that lacks a file, opens empty, and reports it by {@link #getDamage}.
+     * Reads the manifest, with blocking I/O, and removes the files that it does not list in the background. A store
+     * whose manifest or {@linkplain #markSuspect suspect data} is damaged, or that lacks a file, opens empty, and
+     * reports it by {@link #getDamage}.
      *
-     * @throws StorageException if the directory is unreadable or the format version is unknown
+     * @throws StorageException if the directory is unreadable or the manifest has another version; nothing is changed
      */
     public static CheckpointStore open(FileSystem fileSystem, StoreSettings settings, Executor background) {
-        List<String> names = fileSystem.listFiles();
-        TreeSet<Long> fileIds = new TreeSet<>();
-        for (String name : names) {
-            long id = DataFile.parseId(name);
-            if (id >= 0) {
-                fileIds.add(id);
-            }
-        }
-        DataFiles dataFiles = new DataFiles(fileSystem, background, fileIds.isEmpty() ? 1 : fileIds.last() + 1);
-        CheckpointStore store = new CheckpointStore(fileSystem, settings, dataFiles);
-        store.load(names, fileIds);
+        CheckpointStore store = new CheckpointStore(fileSystem, settings, background);
+        store.load();
         return store;
     }
 
-    /** Returns whether a file of this name holds heads or details. Once a manifest lists it, it never changes. */
+    /** Returns whether a file of this name holds lines or details. The bytes that a manifest lists never change. */
     public static boolean isDataFile(String name) {
-        return DataFile.parseId(name) >= 0;
+        return DataFile.Kind.LINES.parseId(name) >= 0 || DataFile.Kind.DETAILS.parseId(name) >= 0;
+    }
+
+    public StoreSettings getSettings() {
+        return settings;
     }
 
     /** Returns why the stored checkpoint was unusable when opened, until it is replaced. */
@@ -84,28 +80,40 @@ public final class CheckpointStore implements AutoCloseable {
         return current.getPoint();
     }
 
-    /** Returns the stored checkpoint, which has no segments if there is none. The caller must close it. */
+    /** Returns the stored checkpoint, which is empty if there is none. The caller must close it. */
     public synchronized Checkpoint acquire() {
         return current.retain();
     }
 
     /**
-     * Returns the best base for a transfer: the {@linkplain CheckpointWriter#saveProgress saved progress} of an
-     * interrupted one, whose segments are from different points, or else the stored checkpoint. The caller must close it.
+     * Returns the best base for a transfer to its point or a later one: the {@linkplain CheckpointWriter#saveProgress
+     * saved progress} of an interrupted transfer, or else the stored checkpoint, without the images and details in
+     * files that are known to be damaged. The caller must close it.
      */
     public synchronized Checkpoint acquireReusable() {
-        return (progress == null ? current : progress).retain();
+        return new Checkpoint(
+                (reusable == null ? current : reusable).getManifest().removeDamagedParts());
     }
 
     /** Starts a checkpoint that shares bytes with {@code base}, and holds its own reference to it. */
-    public CheckpointWriter createWriter(Checkpoint base) {
-        return new CheckpointWriter(this, base, dataFiles, base.getSettings().ioBytes());
+    public CheckpointWriter createWriter(Checkpoint base, LogPoint point, int formatVersion) {
+        FileAppender appender = new FileAppender(dataFiles, DataFile.Kind.LINES, settings, true, getPurgeEpoch());
+        return new CheckpointWriter(this, base, point, formatVersion, appender);
     }
 
     /** Is {@link #createWriter} with shorter writes, which give a tenth less throughput but delay the log less. */
-    public CheckpointWriter createBackgroundWriter(Checkpoint base) {
-        int writeBytes = Math.min(base.getSettings().ioBytes(), FileSystem.BACKGROUND_WRITE_BYTES);
-        return new CheckpointWriter(this, base, dataFiles, writeBytes);
+    public CheckpointWriter createBackgroundWriter(Checkpoint base, LogPoint point, int formatVersion, int purgeEpoch) {
+        FileAppender appender = new FileAppender(dataFiles, DataFile.Kind.LINES, settings, false, purgeEpoch);
+        return new CheckpointWriter(this, base, point, formatVersion, appender);
+    }
+
+    /**
+     * Returns an appender for {@link DetailsRun}s, which has short writes unless it {@code isUrgent}.
+     *
+     * @param purgeEpoch a {@link #getPurgeEpoch} from a time when none of the details were garbage
+     */
+    public FileAppender createDetailsAppender(boolean isUrgent, int purgeEpoch) {
+        return new FileAppender(dataFiles, DataFile.Kind.DETAILS, settings, isUrgent, purgeEpoch);
     }
 
     /** Has the next checkpoints replace every current file, so that no byte remains that the state has dropped. */
@@ -113,7 +121,12 @@ public final class CheckpointStore implements AutoCloseable {
         dataFiles.expireAll();
     }
 
-    /** Returns whether a file remains from before the last {@link #expireFiles}. */
+    /** Returns the number of calls to {@link #expireFiles}. */
+    public int getPurgeEpoch() {
+        return dataFiles.getPurgeEpoch();
+    }
+
+    /** Returns whether a file remains with bytes from before the last {@link #expireFiles}. */
     public boolean hasExpiredFiles() {
         return dataFiles.hasExpiredFiles();
     }
@@ -140,45 +153,36 @@ public final class CheckpointStore implements AutoCloseable {
         dataFiles.close();
     }
 
-    boolean publishCheckpoint(CheckpointWriter writer, Manifest manifest) {
+    /** Stores {@code checkpoint}, whose extents are synced, under {@code name}. Returns false if it is obsolete. */
+    boolean publish(CheckpointWriter writer, String name, Checkpoint checkpoint) {
         synchronized (manifestLock) {
             // The log before the stored point may be gone.
-            if (manifest.point().index() < getPoint().index()) {
+            if (writer.isClosed() || checkpoint.getPoint().index() < getPoint().index()) {
                 return false;
             }
-            Checkpoint checkpoint = replaceManifest(writer, MANIFEST_NAME, manifest);
-            if (checkpoint != null) {
+            replaceManifest(name, checkpoint);
+            if (name.equals(MANIFEST_NAME)) {
                 setCurrent(checkpoint);
-                // Ending the writer under the lock keeps a concurrent saveProgress from publishing older segments.
-                writer.abort();
+                // Closing the writer under the lock keeps a concurrent saveProgress from publishing older images.
+                writer.close();
+            } else {
+                setReusable(checkpoint);
             }
-            return checkpoint != null;
+            return true;
         }
     }
 
-    void publishProgress(CheckpointWriter writer, Manifest manifest) {
-        synchronized (manifestLock) {
-            Checkpoint checkpoint = replaceManifest(writer, PROGRESS_NAME, manifest);
-            if (checkpoint != null) {
-                setProgress(checkpoint);
-            }
-        }
-    }
-
-    /** Returns null, and changes nothing, if the writer has ended. */
-    private @Nullable Checkpoint replaceManifest(CheckpointWriter writer, String name, Manifest manifest) {
-        if (writer.isEnded()) {
-            return null;
-        }
+    /** Adds a reference to {@code checkpoint}, unless it throws before the disk may refer to it. */
+    private void replaceManifest(String name, Checkpoint checkpoint) {
         try (FileHandle file = fileSystem.create(TEMPORARY_NAME)) {
-            ManifestFile.write(file, manifest, settings.ioBytes());
+            checkpoint.getManifest().write(file);
             file.sync();
         } catch (StorageException e) {
             fileSystem.delete(TEMPORARY_NAME);
             throw e;
         }
         // From here on the disk may hold either manifest, so a failure must keep the files of both.
-        Checkpoint checkpoint = new Checkpoint(manifest, settings, dataFiles, fileSystem.getPath(name));
+        checkpoint.retain();
         try {
             // The names of the data files must be durable before a manifest that lists them.
             fileSystem.syncDirectory();
@@ -190,15 +194,16 @@ public final class CheckpointStore implements AutoCloseable {
         } catch (StorageException e) {
             throw new UncertainCommitException(fileSystem.getPath(name), e);
         }
-        return checkpoint;
     }
 
-    private synchronized void load(List<String> names, Set<Long> fileIds) {
+    private synchronized void load() {
+        List<String> names = fileSystem.listFiles();
+        List<DataFile> files = dataFiles.register(names);
         boolean isSuspect = names.contains(SUSPECT_NAME);
         if (names.contains(MANIFEST_NAME)) {
-            loadCurrent(fileIds, isSuspect);
+            loadCurrent(files, isSuspect);
         }
-        if (names.contains(PROGRESS_NAME) && (isSuspect || !tryLoadProgress(fileIds))) {
+        if (names.contains(PROGRESS_NAME) && (isSuspect || !tryLoadProgress(files))) {
             fileSystem.delete(PROGRESS_NAME);
         }
         if (isSuspect && damage == null) {
@@ -209,24 +214,25 @@ public final class CheckpointStore implements AutoCloseable {
         }
         // After a kill, the rename of a manifest may be visible but not durable, and the old one needs its files.
         fileSystem.syncDirectory();
-        List<DataFile> files = new ArrayList<>();
-        for (long id : fileIds) {
-            files.add(dataFiles.retain(id, 0));
-        }
         if (damage == null) {
-            dataFiles.release(files);
+            files.forEach(DataFile::release);
         } else {
             quarantinedFiles = files;
-            current.close();
-            current = createEmpty();
         }
     }
 
-    private synchronized void loadCurrent(Set<Long> fileIds, boolean isSuspect) {
+    private synchronized void loadCurrent(List<DataFile> files, boolean isSuspect) {
+        List<DamagedFileException> damages = new ArrayList<>();
         try {
-            current = readCheckpoint(MANIFEST_NAME, fileIds);
+            Checkpoint checkpoint = readCheckpoint(MANIFEST_NAME, files, damages);
             if (isSuspect) {
-                new CheckpointReader(current).verifyChecksums();
+                verifyExtents(checkpoint, damages);
+            }
+            if (damages.isEmpty()) {
+                current = checkpoint;
+            } else {
+                reusable = checkpoint;
+                damage = damages.getFirst();
             }
         } catch (DamagedFileException e) {
             damage = e;
@@ -234,47 +240,56 @@ public final class CheckpointStore implements AutoCloseable {
     }
 
     /** Saved progress only saves time, so its damage is not reported. */
-    private synchronized boolean tryLoadProgress(Set<Long> fileIds) {
+    private synchronized boolean tryLoadProgress(List<DataFile> files) {
         try {
-            progress = readCheckpoint(PROGRESS_NAME, fileIds);
+            setReusable(readCheckpoint(PROGRESS_NAME, files, new ArrayList<>()));
             return true;
-        } catch (DamagedFileException e) {
+        } catch (StorageException e) {
             return false;
         }
     }
 
-    private Checkpoint readCheckpoint(String name, Set<Long> fileIds) {
-        Manifest manifest;
+    /** Adds the files that are missing to {@code files} with one reference each, and reports them in {@code damages}. */
+    private Checkpoint readCheckpoint(String name, List<DataFile> files, List<DamagedFileException> damages) {
+        int existingCount = files.size();
         try (FileHandle file = fileSystem.open(name)) {
-            manifest = ManifestFile.read(file, settings.ioBytes());
-        }
-        for (int row = 0; row < manifest.files().getRowCount(); row++) {
-            long id = manifest.files().get(row, Manifest.FILE_ID);
-            if (!fileIds.contains(id)) {
-                throw new DamagedFileException(fileSystem.getPath(DataFile.formatName(id)), 0, "the file is missing");
+            return new Checkpoint(Manifest.read(
+                    file,
+                    id -> dataFiles.resolve(DataFile.Kind.LINES, id, files),
+                    id -> dataFiles.resolve(DataFile.Kind.DETAILS, id, files)));
+        } finally {
+            for (DataFile missingFile : files.subList(existingCount, files.size())) {
+                damages.add(missingFile.reportDamage(0, "the file is missing"));
             }
         }
-        return new Checkpoint(manifest, settings, dataFiles, fileSystem.getPath(name));
+    }
+
+    private static void verifyExtents(Checkpoint checkpoint, List<DamagedFileException> damages) {
+        ByteWriter buffer = new ByteWriter();
+        checkpoint.getManifest().forEachExtent(extent -> {
+            try {
+                if (!extent.file().isDamaged()) {
+                    extent.read(buffer);
+                }
+            } catch (DamagedFileException e) {
+                damages.add(e);
+            }
+        });
     }
 
     private synchronized void setCurrent(Checkpoint checkpoint) {
         current.close();
         current = checkpoint;
         damage = null;
-        dataFiles.release(quarantinedFiles);
+        quarantinedFiles.forEach(DataFile::release);
         quarantinedFiles = List.of();
-        setProgress(null);
+        setReusable(null);
     }
 
-    private synchronized void setProgress(@Nullable Checkpoint checkpoint) {
-        if (progress != null) {
-            progress.close();
+    private synchronized void setReusable(@Nullable Checkpoint checkpoint) {
+        if (reusable != null) {
+            reusable.close();
         }
-        progress = checkpoint;
-    }
-
-    private Checkpoint createEmpty() {
-        Manifest manifest = Manifest.allocate(LogPoint.ORIGIN, 0, 0, 0, 0);
-        return new Checkpoint(manifest, settings, dataFiles, fileSystem.getPath(MANIFEST_NAME));
+        reusable = checkpoint;
     }
 }

@@ -2,240 +2,160 @@ package io.cinnabar.storage.checkpoint;
 
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.file.StorageException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Consumer;
-import org.agrona.collections.Long2LongHashMap;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
 
 /**
- * Writes one checkpoint beside the stored one. It consists of the segments that are kept or given a head; details bytes
- * that are not put are taken from the base checkpoint's {@linkplain Checkpoint#findPrefix prefix}.
- *
- * <p>Thread-safe. Calls may come in any order, and each concurrent caller appends to its own files. Ascending key order
- * makes later loading faster. A {@link StorageException}, such as for a full disk, aborts the writer and leaves the
- * stored checkpoint unchanged. After an abort, further bytes are ignored.
+ * Builds one checkpoint. Thread-safe, but one thread at a time writes a given partition. Methods that do I/O throw
+ * {@link StorageException}, as for a full disk. Once the writer is closed, every call does nothing.
  */
-public final class CheckpointWriter {
+public final class CheckpointWriter implements AutoCloseable {
     private final CheckpointStore store;
     private final Checkpoint base;
-    private final DataFiles allFiles;
-    private final StoreSettings settings;
-    private final int writeBytes;
+    private final LogPoint point;
+    private final int formatVersion;
+    private final FileAppender appender;
 
     // Guarded by this.
-    private final Draft draft;
-    private final ArrayDeque<FileAppender> idleHeadAppenders = new ArrayDeque<>();
-    private final ArrayDeque<FileAppender> idleDetailsAppenders = new ArrayDeque<>();
-    private final List<DataFile> newFiles = new ArrayList<>();
-    private State state = State.OPEN;
-    private int activeCallCount;
-    private int activeAppendCount;
+    private final Map<Integer, List<StoredImage.Chunk>> openChains = new HashMap<>();
+    private final List<StoredImage> images;
+    private final BitSet finishedPartitions = new BitSet();
+    private final List<DataFile> retainedFiles = new ArrayList<>();
+    private List<DetailsRun> runs = List.of();
     private long writtenBytes;
-    private @Nullable StorageException failure;
+    private boolean isClosed;
 
-    private enum State {
-        OPEN,
-        COMMITTING,
-        ENDED
-    }
-
-    CheckpointWriter(CheckpointStore store, Checkpoint base, DataFiles allFiles, int writeBytes) {
-        this.writeBytes = writeBytes;
+    CheckpointWriter(CheckpointStore store, Checkpoint base, LogPoint point, int formatVersion, FileAppender appender) {
+        if (base.getPoint().index() > point.index()) {
+            throw new IllegalArgumentException("the base at %s is after point=%s".formatted(base.getPoint(), point));
+        }
         this.store = store;
         this.base = base.retain();
-        this.allFiles = allFiles;
-        this.settings = base.getSettings();
-        this.draft = new Draft(base.getSegmentCount());
+        this.point = point;
+        this.formatVersion = formatVersion;
+        this.appender = appender;
+        this.images = new ArrayList<>(base.getManifest().images());
     }
 
-    /** Includes the base's segment {@code key} as it is stored. Does no I/O. */
-    public void keepSegment(long key) {
-        if (base.findSegment(key) < 0) {
-            throw new IllegalArgumentException("segment key=%x is not in the base checkpoint".formatted(key));
-        }
-        synchronized (this) {
-            if (isOpen()) {
-                draft.keepHead(key);
-            }
-        }
+    public LogPoint getPoint() {
+        return point;
     }
 
-    /** Starts a run of puts that takes this writer's lock only a few times. The caller must close it. */
-    public ExtentBatch openBatch() {
-        return new ExtentBatch(this, settings.ioBytes());
-    }
-
-    /** Is {@link ExtentBatch#putHead} in a batch of its own. */
-    public void putHead(
-            long key, long hash, List<DetailsVersion> details, byte[] source, int sourceOffset, int length) {
-        try (ExtentBatch batch = openBatch()) {
-            batch.putHead(key, hash, details, source, sourceOffset, length);
-        }
-    }
-
-    /** Is {@link ExtentBatch#putDetails} in a batch of its own. */
-    public void putDetails(long key, int part, int detailsOffset, byte[] source, int sourceOffset, int length) {
-        try (ExtentBatch batch = openBatch()) {
-            batch.putDetails(key, part, detailsOffset, source, sourceOffset, length);
-        }
-    }
-
-    /** Returns the bytes of the heads and details that were put. */
+    /** Returns the bytes of all chunks that were added. */
     public synchronized long getWrittenBytes() {
         return writtenBytes;
     }
 
-    /**
-     * Makes the segments that are complete so far {@linkplain CheckpointStore#acquireReusable reusable} after an abort
-     * or a crash. Blocks for about as long as a commit, but does not block other calls.
-     */
-    public void saveProgress() {
-        Draft draftCopy;
-        List<DataFile> files;
+    /** Starts a partition, or starts it over: as the base's chain if {@code isDelta}, and otherwise as no chunks. */
+    public synchronized void begin(int partitionNumber, boolean isDelta) {
+        openChains.put(
+                partitionNumber,
+                new ArrayList<>(isDelta ? base.getImage(partitionNumber).chunks() : List.of()));
+    }
+
+    /** Writes a chunk of the partition's lines at this writer's point, with blocking I/O. Ignores an empty one. */
+    public void addChunk(int partitionNumber, byte[] array, int offset, int byteCount) {
+        if (byteCount == 0 || isClosed()) {
+            return;
+        }
+        Extent extent = appender.append(array, offset, byteCount);
         synchronized (this) {
-            if (state != State.OPEN) {
+            if (!isClosed) {
+                retainedFiles.add(extent.file());
+                getOpenChain(partitionNumber).add(new StoredImage.Chunk(point.index(), extent));
+                writtenBytes += byteCount;
                 return;
             }
-            activeCallCount++;
-            draftCopy = draft.copy();
-            files = List.copyOf(newFiles);
         }
-        try {
-            Long2LongHashMap lengths = getLengths(files);
-            for (DataFile file : files) {
-                if (lengths.get(file.getId()) > 0) {
-                    file.sync();
-                }
+        extent.file().release();
+    }
+
+    /** Ends a partition whose chunks give an image of {@code length} and {@code hash}. */
+    public synchronized void finish(int partitionNumber, int length, long hash) {
+        images.set(partitionNumber, new StoredImage(point.index(), length, hash, getOpenChain(partitionNumber)));
+        openChains.remove(partitionNumber);
+        finishedPartitions.set(partitionNumber);
+    }
+
+    /** Replaces the details by runs with ascending ids up to the point's position, and retains their files. */
+    public synchronized void setDetails(List<DetailsRun> newRuns) {
+        if (!isClosed) {
+            runs = List.copyOf(newRuns);
+            for (DataFile file :
+                    runs.stream().map(DetailsRun::getFile).distinct().toList()) {
+                file.retain();
+                retainedFiles.add(file);
             }
-            store.publishProgress(
-                    this,
-                    new ManifestBuilder(draftCopy, base.getManifest(), lengths, LogPoint.ORIGIN, 0).buildPartial());
-        } catch (StorageException e) {
-            throw fail(e);
-        } finally {
-            endCall();
         }
     }
 
     /**
-     * Durably makes this the store's checkpoint. Blocks on I/O. Every batch must be closed.
-     *
-     * @return false if {@link #abort} came first, or the store has a later point
-     * @throws StorageException if this or any earlier call failed
+     * Durably stores the finished partitions, the base's others, and the details, for {@link
+     * CheckpointStore#acquireReusable}. Blocks.
      */
-    public boolean commit(LogPoint point, long digest) {
-        List<FileAppender> appenders = new ArrayList<>();
+    public void saveProgress() {
+        publish(CheckpointStore.PROGRESS_NAME, 0, base.getCompletePosition());
+    }
+
+    /**
+     * Durably replaces the stored checkpoint, and closes this writer. Every partition must be finished, and the details
+     * complete. Blocks. Returns false if the writer was closed, or the stored checkpoint is newer.
+     */
+    public boolean commit(long digest) {
         synchronized (this) {
-            if (failure != null) {
-                throw failure;
+            if (!isClosed && finishedPartitions.cardinality() < Checkpoint.PARTITION_COUNT) {
+                throw new IllegalStateException(
+                        "partitionNumber=%d is not finished".formatted(finishedPartitions.nextClearBit(0)));
             }
-            if (!isOpen()) {
+        }
+        try {
+            return publish(CheckpointStore.MANIFEST_NAME, digest, point.position());
+        } finally {
+            close();
+        }
+    }
+
+    /** Deletes, in the background, the files that no stored manifest lists. Does no I/O. */
+    @Override
+    public void close() {
+        synchronized (this) {
+            if (isClosed) {
+                return;
+            }
+            isClosed = true;
+        }
+        appender.close();
+        retainedFiles.forEach(DataFile::release);
+        base.close();
+    }
+
+    synchronized boolean isClosed() {
+        return isClosed;
+    }
+
+    private boolean publish(String name, long digest, long completePosition) {
+        Checkpoint checkpoint;
+        synchronized (this) {
+            if (isClosed) {
                 return false;
             }
-            if (activeAppendCount > 0) {
-                throw new IllegalStateException("commit with activeAppendCount=" + activeAppendCount);
-            }
-            state = State.COMMITTING;
-            activeCallCount++;
-            appenders.addAll(idleHeadAppenders);
-            appenders.addAll(idleDetailsAppenders);
+            checkpoint = new Checkpoint(
+                    new Manifest(point, formatVersion, digest, completePosition, List.copyOf(images), runs));
         }
-        try {
-            // With all writes first, one commit of the file system's journal covers the growth of every file.
-            appenders.forEach(FileAppender::flush);
-            appenders.forEach(FileAppender::finishFile);
-            ManifestBuilder builder =
-                    new ManifestBuilder(draft, base.getManifest(), getLengths(newFiles), point, digest);
-            return store.publishCheckpoint(this, builder.buildComplete());
-        } catch (StorageException e) {
-            throw fail(e);
-        } finally {
-            abort();
-            endCall();
+        try (checkpoint) {
+            checkpoint.getManifest().forEachExtent(Extent::sync);
+            return store.publish(this, name, checkpoint);
         }
     }
 
-    /**
-     * Ends the writer, whose uncommitted files are then deleted in the background. Does no I/O. A concurrent commit
-     * may still succeed, but only before any commit that starts after this call.
-     */
-    public synchronized void abort() {
-        if (state != State.ENDED) {
-            state = State.ENDED;
-            releaseIfUnused();
+    private List<StoredImage.Chunk> getOpenChain(int partitionNumber) {
+        List<StoredImage.Chunk> chain = openChains.get(partitionNumber);
+        if (chain == null) {
+            throw new IllegalStateException("partitionNumber=%d has not begun".formatted(partitionNumber));
         }
-    }
-
-    synchronized boolean isEnded() {
-        return state == State.ENDED;
-    }
-
-    /** Returns an appender for the caller alone, until {@link #returnAppender}, or null after an abort. */
-    @Nullable
-    FileAppender takeAppender(boolean isForHeads) {
-        FileAppender appender;
-        synchronized (this) {
-            if (!isOpen()) {
-                return null;
-            }
-            activeCallCount++;
-            activeAppendCount++;
-            appender = (isForHeads ? idleHeadAppenders : idleDetailsAppenders).poll();
-        }
-        return appender == null ? new FileAppender(settings.fileBytes(), writeBytes, this::createFile) : appender;
-    }
-
-    synchronized void returnAppender(boolean isForHeads, FileAppender appender) {
-        (isForHeads ? idleHeadAppenders : idleDetailsAppenders).push(appender);
-        activeAppendCount--;
-        endCall();
-    }
-
-    synchronized void recordExtents(List<Consumer<Draft>> extents, long byteCount) {
-        extents.forEach(extent -> extent.accept(draft));
-        writtenBytes += byteCount;
-    }
-
-    private synchronized DataFile createFile() {
-        DataFile file = allFiles.create();
-        newFiles.add(file);
-        return file;
-    }
-
-    private boolean isOpen() {
-        if (state == State.COMMITTING) {
-            throw new IllegalStateException("the writer is committing");
-        }
-        return state == State.OPEN;
-    }
-
-    synchronized StorageException fail(StorageException cause) {
-        if (failure == null) {
-            failure = cause;
-        }
-        abort();
-        return cause;
-    }
-
-    private synchronized void endCall() {
-        activeCallCount--;
-        releaseIfUnused();
-    }
-
-    private void releaseIfUnused() {
-        if (state == State.ENDED && activeCallCount == 0) {
-            allFiles.release(newFiles);
-            base.close();
-        }
-    }
-
-    private static Long2LongHashMap getLengths(List<DataFile> files) {
-        Long2LongHashMap lengths = new Long2LongHashMap(-1);
-        for (DataFile file : files) {
-            lengths.put(file.getId(), file.getLength());
-        }
-        return lengths;
+        return chain;
     }
 }

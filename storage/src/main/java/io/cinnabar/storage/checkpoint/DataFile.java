@@ -1,127 +1,181 @@
 package io.cinnabar.storage.checkpoint;
 
-import io.cinnabar.protocol.Bytes;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.FileHandle;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.StorageException;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file of extents, which never changes below {@link #getLength}. It starts with {@code i32 magic, i32 version, i64
- * id}; only a manifest says what the other bytes are. Thread-safe, with one appending thread at a time.
+ * A file of {@link Extent}s, which never changes below {@link #getLength}. Only a manifest says what its bytes are. It
+ * is deleted once nothing retains it. Thread-safe, with one appending thread at a time.
  */
-final class DataFile {
-    static final int HEADER_BYTES = 16;
+public final class DataFile {
+    /** What a file holds. Lines and details have different lifetimes, so they never share one. */
+    enum Kind {
+        LINES(".lines"),
+        DETAILS(".details");
 
-    private static final int MAGIC = 0x44424e43; // "CNBD"
+        private static final String NAME_PREFIX = "checkpoint-";
+
+        private final String suffix;
+
+        Kind(String suffix) {
+            this.suffix = suffix;
+        }
+
+        String formatName(long id) {
+            return NAME_PREFIX + id + suffix;
+        }
+
+        /** Returns the id in {@code name}, or -1 if it does not name a file of this kind. */
+        long parseId(String name) {
+            if (!name.startsWith(NAME_PREFIX) || !name.endsWith(suffix)) {
+                return -1;
+            }
+            try {
+                long id = Long.parseLong(name, NAME_PREFIX.length(), name.length() - suffix.length(), 10);
+                return formatName(id).equals(name) ? id : -1;
+            } catch (NumberFormatException e) {
+                return -1;
+            }
+        }
+    }
+
     private static final int MAX_READ_ATTEMPTS = 2;
-    private static final String NAME_PREFIX = "checkpoint-";
-    private static final String NAME_SUFFIX = ".data";
 
+    private final DataFiles owner;
     private final FileSystem fileSystem;
     private final long id;
+    private final String name;
+    private final int purgeEpoch;
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
     private volatile long length;
+    private volatile long syncedLength;
     private volatile boolean isDamaged;
-    private volatile boolean isExpired;
     private volatile @Nullable FileHandle handle;
+
+    /** Serializes syncs, so that a failure is seen by every caller whose writes it may have lost. */
+    private final Object syncLock = new Object();
+
     private boolean hasSyncFailed;
 
-    /** The number of checkpoints and writers that use this file. Guarded by {@link DataFiles}. */
-    int referenceCount;
-
-    /** Does no I/O: the first {@link #append} creates a file of length 0, and the first read opens any other. */
-    DataFile(FileSystem fileSystem, long id, long length) {
+    /** Starts with one reference. Does no I/O: the first {@link #append} creates it, or the first read opens it. */
+    DataFile(DataFiles owner, FileSystem fileSystem, Kind kind, long id, int purgeEpoch) {
+        this.owner = owner;
         this.fileSystem = fileSystem;
         this.id = id;
-        this.length = length;
+        this.name = kind.formatName(id);
+        this.purgeEpoch = purgeEpoch;
     }
 
-    static String formatName(long id) {
-        return NAME_PREFIX + id + NAME_SUFFIX;
+    /** Adds a reference. The caller must already have access to one. */
+    public void retain() {
+        referenceCount.incrementAndGet();
     }
 
-    /** Returns the id of the data file named {@code name}, or -1 for any other file. */
-    static long parseId(String name) {
-        if (!name.startsWith(NAME_PREFIX) || !name.endsWith(NAME_SUFFIX)) {
-            return -1;
+    /** Removes a reference. Does no I/O. */
+    public void release() {
+        if (referenceCount.decrementAndGet() == 0) {
+            owner.deleteLater(this);
         }
-        try {
-            return Long.parseLong(name, NAME_PREFIX.length(), name.length() - NAME_SUFFIX.length(), 10);
-        } catch (NumberFormatException e) {
-            return -1;
-        }
+    }
+
+    /** Returns whether a read has failed or returned wrong bytes. */
+    public boolean isDamaged() {
+        return isDamaged;
+    }
+
+    /** Returns whether the file may hold bytes that the state dropped before the last purge began. */
+    public boolean isExpired() {
+        return purgeEpoch < owner.getPurgeEpoch();
+    }
+
+    /** Marks the file as damaged and returns the exception to throw. */
+    public DamagedFileException reportDamage(long position, String reason) {
+        isDamaged = true;
+        return new DamagedFileException(fileSystem.getPath(name), position, reason);
     }
 
     long getId() {
         return id;
     }
 
+    String getName() {
+        return name;
+    }
+
     long getLength() {
         return length;
     }
 
-    /** Returns whether a read has failed, in which case the next checkpoint replaces the file. */
-    boolean isDamaged() {
-        return isDamaged;
+    /** Records that a stored manifest lists the bytes before {@code endOffset}. */
+    void includeStoredBytes(long endOffset) {
+        length = Math.max(length, endOffset);
+        syncedLength = length;
     }
 
-    void markDamaged() {
-        isDamaged = true;
-    }
-
-    /** Returns whether the next checkpoints replace the file to drop its garbage, however little that is. */
-    boolean isExpired() {
-        return isExpired;
-    }
-
-    void markExpired() {
-        isExpired = true;
-    }
-
-    void encodeHeader(byte[] target) {
-        Bytes.putInt(target, 0, MAGIC);
-        Bytes.putInt(target, Integer.BYTES, ManifestFile.VERSION);
-        Bytes.putLong(target, Long.BYTES, id);
-    }
-
-    /** Fails rather than leave less than {@code reservedBytes} free. */
-    void append(byte[] source, int byteCount, long reservedBytes) {
+    /** Appends zeros up to a whole block too. Fails rather than leave less than {@code reservedBytes} free. */
+    void append(byte[] source, int sourceOffset, int byteCount, int writeBytes, long reservedBytes) {
         if (fileSystem.getFreeBytes() - byteCount < reservedBytes) {
-            throw new StorageException("No space for file=%s beside reservedBytes=%d"
-                    .formatted(fileSystem.getPath(formatName(id)), reservedBytes));
+            throw new StorageException(
+                    "No space for file=%s beside reservedBytes=%d".formatted(fileSystem.getPath(name), reservedBytes));
         }
-        long position = length;
-        if (position == 0) {
-            handle = fileSystem.create(formatName(id));
+        if (length == 0) {
+            handle = fileSystem.create(name);
         }
-        getHandle().write(position, source, 0, byteCount);
-        length = position + byteCount;
+        for (int writtenBytes = 0; writtenBytes < byteCount; writtenBytes += writeBytes) {
+            int sliceBytes = Math.min(writeBytes, byteCount - writtenBytes);
+            getHandle().writePadded(length + writtenBytes, source, sourceOffset + writtenBytes, sliceBytes);
+        }
+        length += BitUtil.align(byteCount, FileSystem.BLOCK_BYTES);
     }
 
-    /** Fails again after one failure, because the writes that it covered may be lost. */
-    synchronized void sync() {
-        if (hasSyncFailed) {
-            throw new StorageException("an earlier sync of file=" + fileSystem.getPath(formatName(id)) + " failed");
+    /** Makes the bytes before {@code endOffset} durable. Fails again after a failure, which may have lost them. */
+    void sync(long endOffset) {
+        if (endOffset <= syncedLength) {
+            return;
         }
-        try {
-            getHandle().sync();
-        } catch (StorageException e) {
+        synchronized (syncLock) {
+            if (hasSyncFailed) {
+                throw new StorageException("an earlier sync of file=" + fileSystem.getPath(name) + " failed");
+            }
+            long writtenLength = length;
             hasSyncFailed = true;
-            throw e;
+            getHandle().sync();
+            hasSyncFailed = false;
+            syncedLength = writtenLength;
         }
     }
 
-    /** Reads without verifying. A failure to open the file is not damage: its cause may be a limit or a permission. */
-    void read(long position, byte[] target, int byteCount) {
-        readWithRetry(getHandle(), position, target, byteCount);
-    }
-
-    /** Marks the file as damaged and returns the exception to throw. */
-    DamagedFileException reportDamage(long position, String reason) {
-        isDamaged = true;
-        return new DamagedFileException(fileSystem.getPath(formatName(id)), position, reason);
+    /**
+     * Reads without verifying. An I/O error is damage only if it recurs, because damage takes the replica out of every
+     * quorum. A failure to open the file is not damage: its cause may be a limit or a permission.
+     */
+    void read(long position, byte[] target, int byteCount, boolean isCached) {
+        FileHandle source = getHandle();
+        for (int attemptCount = 1; ; attemptCount++) {
+            int actualBytes;
+            try {
+                ByteBuffer buffer = ByteBuffer.wrap(target, 0, byteCount);
+                actualBytes = isCached ? source.readCached(position, buffer) : source.read(position, buffer);
+            } catch (StorageException e) {
+                if (attemptCount < MAX_READ_ATTEMPTS) {
+                    continue;
+                }
+                DamagedFileException damage = reportDamage(position, String.valueOf(e.getMessage()));
+                damage.initCause(e);
+                throw damage;
+            }
+            if (actualBytes < byteCount) {
+                throw reportDamage(
+                        position + actualBytes, "the file ends %d bytes early".formatted(byteCount - actualBytes));
+            }
+            return;
+        }
     }
 
     synchronized void close() {
@@ -132,25 +186,6 @@ final class DataFile {
         }
     }
 
-    /** An I/O error is damage only if it recurs, because damage takes the replica out of every quorum. */
-    private void readWithRetry(FileHandle source, long position, byte[] target, int byteCount) {
-        for (int attemptCount = 1; ; attemptCount++) {
-            try {
-                source.readFully(position, target, 0, byteCount);
-                return;
-            } catch (DamagedFileException e) {
-                isDamaged = true;
-                throw e;
-            } catch (StorageException e) {
-                if (attemptCount == MAX_READ_ATTEMPTS) {
-                    DamagedFileException damage = reportDamage(position, String.valueOf(e.getMessage()));
-                    damage.initCause(e);
-                    throw damage;
-                }
-            }
-        }
-    }
-
     private FileHandle getHandle() {
         FileHandle openHandle = handle;
         return openHandle == null ? open() : openHandle;
@@ -158,23 +193,10 @@ final class DataFile {
 
     private synchronized FileHandle open() {
         FileHandle openHandle = handle;
-        if (openHandle != null) {
-            return openHandle;
+        if (openHandle == null) {
+            openHandle = fileSystem.open(name);
+            handle = openHandle;
         }
-        openHandle = fileSystem.open(formatName(id));
-        try {
-            byte[] expectedHeader = new byte[HEADER_BYTES];
-            byte[] header = new byte[HEADER_BYTES];
-            encodeHeader(expectedHeader);
-            readWithRetry(openHandle, 0, header, HEADER_BYTES);
-            if (!Arrays.equals(header, expectedHeader)) {
-                throw reportDamage(0, "invalid header");
-            }
-        } catch (StorageException e) {
-            openHandle.close();
-            throw e;
-        }
-        handle = openHandle;
         return openHandle;
     }
 }

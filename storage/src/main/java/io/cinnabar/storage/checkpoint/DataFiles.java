@@ -7,75 +7,85 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 
-/** All data files of a store, each deleted in the background once nothing refers to it. Thread-safe. */
+/** All data files of a store. Thread-safe. */
 final class DataFiles {
     private final FileSystem fileSystem;
     private final Executor background;
-    private final Map<Long, DataFile> filesById = new TreeMap<>();
-    private long nextId;
+    private final Map<String, DataFile> filesByName = new TreeMap<>();
+    private long nextId = 1;
+    private volatile int purgeEpoch;
 
-    DataFiles(FileSystem fileSystem, Executor background, long nextId) {
+    DataFiles(FileSystem fileSystem, Executor background) {
         this.fileSystem = fileSystem;
         this.background = background;
-        this.nextId = nextId;
     }
 
-    /** Returns a new file with one reference. */
-    synchronized DataFile create() {
-        return retain(nextId++, 0);
-    }
-
-    /** Adds a reference to a file, and registers it with {@code length} if it is unknown. */
-    synchronized DataFile retain(long id, long length) {
-        DataFile file = filesById.get(id);
-        if (file == null) {
-            file = new DataFile(fileSystem, id, length);
-            filesById.put(id, file);
-        }
-        file.referenceCount++;
-        return file;
-    }
-
-    /** Removes one reference from each file. Does no I/O. */
-    void release(List<DataFile> files) {
-        List<DataFile> unusedFiles = new ArrayList<>();
-        synchronized (this) {
-            for (DataFile file : files) {
-                if (--file.referenceCount == 0) {
-                    unusedFiles.add(file);
+    /** Registers the data files among {@code names}, and returns them with one reference each. */
+    synchronized List<DataFile> register(List<String> names) {
+        for (String name : names) {
+            for (DataFile.Kind kind : DataFile.Kind.values()) {
+                long id = kind.parseId(name);
+                if (id >= 0) {
+                    add(kind, id, 0);
                 }
             }
         }
-        if (!unusedFiles.isEmpty()) {
-            background.execute(() -> unusedFiles.forEach(this::delete));
+        return new ArrayList<>(filesByName.values());
+    }
+
+    /** Returns a new file with one reference. */
+    synchronized DataFile create(DataFile.Kind kind, int filePurgeEpoch) {
+        return add(kind, nextId, filePurgeEpoch);
+    }
+
+    /** Returns a file that a manifest lists. One that does not exist is registered and added to {@code missing}. */
+    synchronized DataFile resolve(DataFile.Kind kind, long id, List<DataFile> missing) {
+        DataFile file = filesByName.get(kind.formatName(id));
+        if (file == null) {
+            file = add(kind, id, 0);
+            missing.add(file);
         }
+        return file;
+    }
+
+    int getPurgeEpoch() {
+        return purgeEpoch;
     }
 
     synchronized void expireAll() {
-        filesById.values().forEach(DataFile::markExpired);
+        purgeEpoch = getPurgeEpoch() + 1;
     }
 
     synchronized boolean hasExpiredFiles() {
-        return filesById.values().stream().anyMatch(DataFile::isExpired);
+        return filesByName.values().stream().anyMatch(DataFile::isExpired);
     }
 
     synchronized long getTotalBytes() {
         long totalBytes = 0;
-        for (DataFile file : filesById.values()) {
+        for (DataFile file : filesByName.values()) {
             totalBytes += file.getLength();
         }
         return totalBytes;
     }
 
     synchronized void close() {
-        filesById.values().forEach(DataFile::close);
+        filesByName.values().forEach(DataFile::close);
     }
 
-    private void delete(DataFile file) {
-        file.close();
-        fileSystem.deleteUnused(DataFile.formatName(file.getId()));
-        synchronized (this) {
-            filesById.remove(file.getId());
-        }
+    void deleteLater(DataFile file) {
+        background.execute(() -> {
+            file.close();
+            fileSystem.deleteUnused(file.getName());
+            synchronized (this) {
+                filesByName.remove(file.getName());
+            }
+        });
+    }
+
+    private DataFile add(DataFile.Kind kind, long id, int filePurgeEpoch) {
+        DataFile file = new DataFile(this, fileSystem, kind, id, filePurgeEpoch);
+        filesByName.put(file.getName(), file);
+        nextId = Math.max(nextId, id + 1);
+        return file;
     }
 }

@@ -1,69 +1,67 @@
 package io.cinnabar.storage.checkpoint;
 
 import io.cinnabar.storage.file.FileSystem;
-import java.util.Arrays;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import io.cinnabar.storage.file.StorageException;
+import java.util.ArrayDeque;
+import java.util.List;
 
-/** Packs extents into a sequence of data files with aligned writes of one size. Used by one thread at a time. */
-final class FileAppender {
-    private final Supplier<DataFile> fileFactory;
-    private final int fileBytes;
-    private final byte[] buffer;
-    private int bufferedBytes;
-    private @Nullable DataFile file;
+/** Appends extents to data files of one kind, at block boundaries. Thread-safe: concurrent calls use different files. */
+public final class FileAppender implements AutoCloseable {
+    private final DataFiles dataFiles;
+    private final DataFile.Kind kind;
+    private final StoreSettings settings;
+    private final int writeBytes;
+    private final int purgeEpoch;
+    private final ArrayDeque<DataFile> idleFiles = new ArrayDeque<>();
+    private boolean isClosed;
 
-    FileAppender(int fileBytes, int writeBytes, Supplier<DataFile> fileFactory) {
-        this.fileFactory = fileFactory;
-        this.fileBytes = fileBytes;
-        this.buffer = new byte[writeBytes];
+    FileAppender(DataFiles dataFiles, DataFile.Kind kind, StoreSettings settings, boolean isUrgent, int purgeEpoch) {
+        this.dataFiles = dataFiles;
+        this.kind = kind;
+        this.settings = settings;
+        this.writeBytes = isUrgent ? 4 * FileSystem.BACKGROUND_WRITE_BYTES : FileSystem.BACKGROUND_WRITE_BYTES;
+        this.purgeEpoch = purgeEpoch;
     }
 
-    /** Returns the location of the new extent, which is contiguous in one file. */
-    long append(byte[] source, int sourceOffset, int length) {
-        if (file != null && file.getLength() + bufferedBytes + length > fileBytes) {
-            finishFile();
+    public int getPurgeEpoch() {
+        return purgeEpoch;
+    }
+
+    /** Does no I/O. A later append still works, in a file of its own. */
+    @Override
+    public void close() {
+        List<DataFile> files;
+        synchronized (this) {
+            isClosed = true;
+            files = List.copyOf(idleFiles);
+            idleFiles.clear();
         }
-        if (file == null) {
-            file = fileFactory.get();
-            file.encodeHeader(buffer);
-            bufferedBytes = DataFile.HEADER_BYTES;
+        files.forEach(DataFile::release);
+    }
+
+    /** Writes without syncing. The caller receives a reference to the extent's file. */
+    Extent append(byte[] array, int offset, int length) {
+        if (length < 1 || length > Extent.MAX_LENGTH) {
+            throw new IllegalArgumentException("length=%d is outside 1..%d".formatted(length, Extent.MAX_LENGTH));
         }
-        long location = Location.pack(file.getId(), (int) file.getLength() + bufferedBytes);
-        for (int copiedBytes = 0; copiedBytes < length; ) {
-            int byteCount = Math.min(length - copiedBytes, buffer.length - bufferedBytes);
-            System.arraycopy(source, sourceOffset + copiedBytes, buffer, bufferedBytes, byteCount);
-            copiedBytes += byteCount;
-            bufferedBytes += byteCount;
-            if (bufferedBytes == buffer.length) {
-                file.append(buffer, bufferedBytes, getReservedBytes(fileBytes));
-                bufferedBytes = 0;
+        DataFile file = takeFile();
+        int fileOffset = (int) file.getLength();
+        try {
+            file.append(array, offset, length, writeBytes, settings.getReservedBytes());
+        } catch (StorageException e) {
+            file.release();
+            throw e;
+        }
+        synchronized (this) {
+            if (!isClosed && file.getLength() < settings.fileBytes()) {
+                file.retain();
+                idleFiles.addFirst(file);
             }
         }
-        return location;
+        return new Extent(file, fileOffset, length, Extent.computeChecksum(array, offset, length));
     }
 
-    /** Pads and writes the buffered bytes. Only {@link #finishFile} may follow. */
-    void flush() {
-        if (file != null && bufferedBytes > 0) {
-            int paddedBytes = Math.ceilDiv(bufferedBytes, FileSystem.BLOCK_BYTES) * FileSystem.BLOCK_BYTES;
-            Arrays.fill(buffer, bufferedBytes, paddedBytes, (byte) 0);
-            file.append(buffer, paddedBytes, getReservedBytes(fileBytes));
-            bufferedBytes = 0;
-        }
-    }
-
-    /** Writes and syncs the current file. */
-    void finishFile() {
-        if (file != null) {
-            flush();
-            file.sync();
-            file = null;
-        }
-    }
-
-    /** A failed write of the log or the metadata stops the replica, so a checkpoint leaves them room for two files. */
-    static long getReservedBytes(int fileBytes) {
-        return 2L * fileBytes;
+    private synchronized DataFile takeFile() {
+        return idleFiles.isEmpty() ? dataFiles.create(kind, purgeEpoch) : idleFiles.removeFirst();
     }
 }

@@ -1,99 +1,148 @@
 package io.cinnabar.storage.checkpoint;
 
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.storage.file.FileHandle;
+import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.file.StorageException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /**
- * The index of a checkpoint, in the tables that its file holds. Immutable once built.
+ * The index of a checkpoint, and its encoding, which docs/checkpoints.md describes.
  *
- * @param files id, length and live bytes of each data file, by ascending id
- * @param segments key, head hash, mask of the parts with details and first details row, by ascending key
- * @param details generation, hash, and length with first extent row, by segment and part
- * @param heads the extent of each segment's head, in the order of {@code segments}
- * @param extents the extents of each details in turn, by ascending offset in the details
+ * @param completePosition the runs have all details up to this id that the images refer to
  */
-record Manifest(LogPoint point, long digest, Table files, Table segments, Table details, Table heads, Table extents) {
-    static final int FILE_ID = 0;
-    static final int FILE_LENGTH = 1;
-    static final int FILE_LIVE_BYTES = 2;
-    static final int FILE_COLUMNS = 3;
+record Manifest(
+        LogPoint point,
+        int formatVersion,
+        long digest,
+        long completePosition,
+        List<StoredImage> images,
+        List<DetailsRun> runs) {
+    static final int VERSION = 2;
+    static final Manifest EMPTY = new Manifest(
+            LogPoint.ORIGIN, 0, 0, 0, Collections.nCopies(Checkpoint.PARTITION_COUNT, StoredImage.NONE), List.of());
 
-    static final int SEGMENT_KEY = 0;
-    static final int SEGMENT_HASH = 1;
-    static final int SEGMENT_PART_MASK = 2;
-    static final int SEGMENT_FIRST_DETAILS = 3;
-    static final int SEGMENT_COLUMNS = 4;
+    private static final long MAGIC = 0x54464e4d_424e4e43L; // "CNNBMNFT"
+    private static final int MAX_FILE_BYTES = 1 << 28;
 
-    static final int DETAILS_GENERATION = 0;
-    static final int DETAILS_HASH = 1;
-    static final int DETAILS_LENGTH_AND_FIRST_EXTENT = 2;
-    static final int DETAILS_COLUMNS = 3;
-
-    static final int EXTENT_LOCATION = 0;
-    static final int EXTENT_LENGTH_AND_CHECKSUM = 1;
-    static final int EXTENT_COLUMNS = 2;
-
-    /** Creates a manifest without rows, with capacity for the given counts. */
-    static Manifest allocate(LogPoint point, long digest, int segmentCount, int detailsCount, int extentCount) {
-        return new Manifest(
-                point,
-                digest,
-                new Table(FILE_COLUMNS, 0),
-                new Table(SEGMENT_COLUMNS, segmentCount),
-                new Table(DETAILS_COLUMNS, detailsCount),
-                new Table(EXTENT_COLUMNS, segmentCount),
-                new Table(EXTENT_COLUMNS, extentCount));
-    }
-
-    long getPartMask(int segmentIndex) {
-        return segments.get(segmentIndex, SEGMENT_PART_MASK);
-    }
-
-    /** Returns the details row of the segment's part, or -1. */
-    int findDetails(int segmentIndex, int part) {
-        long partMask = getPartMask(segmentIndex);
-        long partBit = 1L << part;
-        if ((partMask & partBit) == 0) {
-            return -1;
+    /** Passes each extent, and so a file once for each of its extents. */
+    void forEachExtent(Consumer<Extent> consumer) {
+        for (StoredImage image : images) {
+            for (StoredImage.Chunk chunk : image.chunks()) {
+                consumer.accept(chunk.extent());
+            }
         }
-        return segments.getLowInt(segmentIndex, SEGMENT_FIRST_DETAILS) + Long.bitCount(partMask & (partBit - 1));
-    }
-
-    DetailsVersion getDetailsVersion(int detailsRow, int part) {
-        return new DetailsVersion(
-                part,
-                details.get(detailsRow, DETAILS_GENERATION),
-                getDetailsLength(detailsRow),
-                details.get(detailsRow, DETAILS_HASH));
-    }
-
-    /** Returns the row of the stored details that are a prefix of {@code version}, or -1, also for segment -1. */
-    int findPrefix(int segmentIndex, DetailsVersion version) {
-        int row = segmentIndex < 0 ? -1 : findDetails(segmentIndex, version.part());
-        return row >= 0 && getDetailsVersion(row, version.part()).isPrefixOf(version) ? row : -1;
-    }
-
-    int getDetailsLength(int detailsRow) {
-        return details.getHighInt(detailsRow, DETAILS_LENGTH_AND_FIRST_EXTENT);
-    }
-
-    int getFirstExtent(int detailsRow) {
-        return details.getLowInt(detailsRow, DETAILS_LENGTH_AND_FIRST_EXTENT);
-    }
-
-    /** Returns the row after the last extent of the details. */
-    int getExtentEnd(int detailsRow) {
-        return detailsRow + 1 < details.getRowCount() ? getFirstExtent(detailsRow + 1) : extents.getRowCount();
-    }
-
-    int getExtentLength(int extentRow) {
-        return extents.getHighInt(extentRow, EXTENT_LENGTH_AND_CHECKSUM);
-    }
-
-    long getLiveBytes() {
-        long liveBytes = 0;
-        for (int row = 0; row < files.getRowCount(); row++) {
-            liveBytes += files.get(row, FILE_LIVE_BYTES);
+        for (DetailsRun run : runs) {
+            consumer.accept(run.getExtent());
         }
-        return liveBytes;
+    }
+
+    /** Returns the images and runs that use no damaged file. */
+    Manifest removeDamagedParts() {
+        List<StoredImage> intactImages = new ArrayList<>(images);
+        intactImages.replaceAll(image -> image.usesFile(DataFile::isDamaged) ? StoredImage.NONE : image);
+        List<DetailsRun> intactRuns = new ArrayList<>();
+        long intactPosition = completePosition;
+        for (DetailsRun run : runs) {
+            if (run.getFile().isDamaged()) {
+                intactPosition = Math.min(intactPosition, run.getFirstId() - 1);
+            } else {
+                intactRuns.add(run);
+            }
+        }
+        return new Manifest(point, formatVersion, digest, intactPosition, intactImages, intactRuns);
+    }
+
+    /** Writes to the empty {@code file}, without syncing. */
+    void write(FileHandle file) {
+        ByteWriter writer = new ByteWriter().writeLong(MAGIC).writeInt(VERSION).writeInt(~VERSION);
+        point.encode(writer);
+        writer.writeInt(formatVersion).writeLong(digest).writeLong(completePosition);
+        for (StoredImage image : images) {
+            writer.writeLong(image.index()).writeInt(image.length()).writeLong(image.hash());
+            writer.writeList(image.chunks(), (chunk, target) -> chunk.extent().encode(target.writeLong(chunk.index())));
+        }
+        writer.writeList(runs, DetailsRun::encode);
+        writer.writeBytes(new byte[Math.floorMod(-writer.getLength() - Integer.BYTES, FileSystem.BLOCK_BYTES)]);
+        writer.writeInt(Extent.computeChecksum(writer.getArray(), 0, writer.getLength()));
+        file.write(0, writer.getArray(), 0, writer.getLength());
+    }
+
+    /**
+     * Reads and verifies a manifest.
+     *
+     * @throws DamagedFileException if it is damaged
+     * @throws StorageException if it has another version
+     */
+    static Manifest read(FileHandle file, LongFunction<DataFile> linesFiles, LongFunction<DataFile> detailsFiles) {
+        long size = file.getSize();
+        try {
+            require(size >= FileSystem.BLOCK_BYTES && size <= MAX_FILE_BYTES, "the size");
+            byte[] content = new byte[(int) size];
+            file.readFully(0, content, 0, content.length);
+            int checksumOffset = content.length - Integer.BYTES;
+            ByteReader reader = new ByteReader(content, 0, checksumOffset);
+            int version = decodeVersion(reader);
+            require(version != 0, "the header");
+            if (version != VERSION) {
+                throw new StorageException("file=%s has an unknown format: expected version=%d, actual version=%d"
+                        .formatted(file.getPath(), VERSION, version));
+            }
+            require(
+                    Bytes.getInt(content, checksumOffset) == Extent.computeChecksum(content, 0, checksumOffset),
+                    "the checksum");
+            return decodeBody(reader, linesFiles, detailsFiles);
+        } catch (MalformedMessageException e) {
+            throw new DamagedFileException(file.getPath(), 0, String.valueOf(e.getMessage()));
+        }
+    }
+
+    static void require(boolean isValid, String subject) {
+        if (!isValid) {
+            throw new MalformedMessageException(subject + " is invalid");
+        }
+    }
+
+    private static int decodeVersion(ByteReader reader) {
+        long magic = reader.readLong();
+        int version = reader.readInt();
+        return magic == MAGIC && reader.readInt() == ~version ? version : 0;
+    }
+
+    private static Manifest decodeBody(
+            ByteReader reader, LongFunction<DataFile> linesFiles, LongFunction<DataFile> detailsFiles) {
+        LogPoint point = LogPoint.decode(reader);
+        int formatVersion = reader.readInt();
+        long digest = reader.readLong();
+        long completePosition = reader.readLong();
+        List<StoredImage> images = new ArrayList<>();
+        while (images.size() < Checkpoint.PARTITION_COUNT) {
+            long index = reader.readLong();
+            int length = reader.readInt();
+            long hash = reader.readLong();
+            require(index >= StoredImage.NONE.index() && index <= point.index() && length >= 0, "an image");
+            List<StoredImage.Chunk> chunks = new ArrayList<>();
+            for (int count = reader.readCount(Long.BYTES + Extent.ENCODED_BYTES); count > 0; count--) {
+                chunks.add(new StoredImage.Chunk(reader.readLong(), Extent.decode(reader, linesFiles)));
+            }
+            images.add(new StoredImage(index, length, hash, chunks));
+        }
+        List<DetailsRun> runs = new ArrayList<>();
+        for (int count = reader.readCount(DetailsRun.ENCODED_BYTES); count > 0; count--) {
+            DetailsRun run = DetailsRun.decode(reader, detailsFiles);
+            long previousId = runs.isEmpty() ? 0 : runs.getLast().getLastId();
+            require(run.getFirstId() > previousId && run.getLastId() <= point.position(), "the order of the runs");
+            runs.add(run);
+        }
+        return new Manifest(point, formatVersion, digest, completePosition, images, runs);
     }
 }

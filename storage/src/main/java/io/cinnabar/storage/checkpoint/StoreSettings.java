@@ -6,29 +6,27 @@ import io.cinnabar.storage.file.FileSystem;
  * Sizes and garbage limits of a {@link CheckpointStore}.
  *
  * @param fileBytes the size at which a data file is closed
- * @param ioBytes the size of one write, and the limit of one coalesced read and of one details extent
- * @param maxChainLength the number of small extents at the end of one details, above which they are merged
- * @param garbagePercent the garbage, relative to the live bytes, above which the sparsest files are rewritten
+ * @param chunkBytes the limit of the chunks into which a checkpoint divides an image
+ * @param runBytes the usual size of a {@link DetailsRun}
+ * @param garbagePercent the garbage in details files, relative to the state, above which the sparsest are rewritten
  */
-public record StoreSettings(int fileBytes, int ioBytes, int maxChainLength, int garbagePercent) {
+public record StoreSettings(int fileBytes, int chunkBytes, int runBytes, int garbagePercent) {
     public static final StoreSettings DEFAULT = new StoreSettings(
-            /* fileBytes= */ 64 << 20, /* ioBytes= */ 1 << 20, /* maxChainLength= */ 4, /* garbagePercent= */ 25);
+            /* fileBytes= */ 64 << 20, /* chunkBytes= */ 1 << 20, /* runBytes= */ 4 << 20, /* garbagePercent= */ 25);
 
     /** For simulations and tests, in which a state of a few kilobytes must still span files. */
-    public static final StoreSettings TINY = new StoreSettings(16 << 10, FileSystem.BLOCK_BYTES, 3, 25);
+    public static final StoreSettings TINY = new StoreSettings(16 << 10, FileSystem.BLOCK_BYTES, 2 << 10, 25);
 
     public StoreSettings {
-        if (ioBytes <= 0 || ioBytes % FileSystem.BLOCK_BYTES != 0) {
+        if (fileBytes < 1 || chunkBytes < 1 || runBytes < 1 || garbagePercent < 1) {
             throw new IllegalArgumentException(
-                    "ioBytes=%d is not a positive multiple of %d".formatted(ioBytes, FileSystem.BLOCK_BYTES));
+                    "fileBytes=%d, chunkBytes=%d, runBytes=%d and garbagePercent=%d must be positive"
+                            .formatted(fileBytes, chunkBytes, runBytes, garbagePercent));
         }
-        if (fileBytes < ioBytes || fileBytes > Location.MAX_OFFSET) {
-            throw new IllegalArgumentException(
-                    "fileBytes=%d is outside %d..%d".formatted(fileBytes, ioBytes, Location.MAX_OFFSET));
-        }
-        if (maxChainLength < 1 || garbagePercent < 1) {
-            throw new IllegalArgumentException("maxChainLength=%d and garbagePercent=%d must be positive"
-                    .formatted(maxChainLength, garbagePercent));
-        }
+    }
+
+    /** A failed write of the log or the metadata stops the replica, so the store leaves them room for two files. */
+    long getReservedBytes() {
+        return 2L * fileBytes;
     }
 }

@@ -14,12 +14,14 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
 
 /** A real file, opened twice: with O_DIRECT for reads and aligned writes, and buffered for everything else. */
 final class DiskFileHandle implements FileHandle {
     private static final int LARGE_WRITE_BYTES = 256 * 1024;
     private static final int STAGING_BYTES = 1024 * 1024 + 2 * BLOCK_BYTES;
+    private static final byte[] ZEROS = new byte[BLOCK_BYTES];
     private static final ThreadLocal<ByteBuffer> STAGING_BUFFER = ThreadLocal.withInitial(
             () -> ByteBuffer.allocateDirect(STAGING_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES));
 
@@ -104,15 +106,37 @@ final class DiskFileHandle implements FileHandle {
     }
 
     @Override
+    public int readCached(long position, ByteBuffer target) {
+        int start = target.position();
+        try {
+            for (int byteCount = 1; byteCount > 0 && target.hasRemaining(); ) {
+                byteCount = bufferedChannel.read(target, position + target.position() - start);
+            }
+        } catch (IOException e) {
+            throw createFailure("read", path, e);
+        }
+        return target.position() - start;
+    }
+
+    @Override
     public void write(long position, ByteBuffer source) {
         try {
             if (!isAligned(position, source.remaining())) {
-                writeThroughStagingBuffer(bufferedChannel, position, source);
+                writeThroughStagingBuffer(bufferedChannel, position, source, 1);
             } else if (hasAlignedAddress(source)) {
                 writeFully(directChannel, position, source);
             } else {
-                writeThroughStagingBuffer(directChannel, position, source);
+                writeThroughStagingBuffer(directChannel, position, source, BLOCK_BYTES);
             }
+        } catch (IOException e) {
+            throw createFailure("write", path, e);
+        }
+    }
+
+    @Override
+    public void writePadded(long position, byte[] source, int offset, int length) {
+        try {
+            writeThroughStagingBuffer(directChannel, position, ByteBuffer.wrap(source, offset, length), BLOCK_BYTES);
         } catch (IOException e) {
             throw createFailure("write", path, e);
         }
@@ -176,13 +200,15 @@ final class DiskFileHandle implements FileHandle {
         }
     }
 
-    private static void writeThroughStagingBuffer(FileChannel channel, long position, ByteBuffer source)
+    private static void writeThroughStagingBuffer(FileChannel channel, long position, ByteBuffer source, int alignment)
             throws IOException {
         ByteBuffer staging = STAGING_BUFFER.get();
         long nextPosition = position;
         while (source.hasRemaining()) {
             int byteCount = Math.min(source.remaining(), STAGING_BYTES);
-            staging.clear().limit(byteCount).put(0, source, source.position(), byteCount);
+            int paddedBytes = BitUtil.align(byteCount, alignment);
+            staging.clear().limit(paddedBytes).put(0, source, source.position(), byteCount);
+            staging.put(byteCount, ZEROS, 0, paddedBytes - byteCount);
             if (byteCount < LARGE_WRITE_BYTES) {
                 writeFully(channel, nextPosition, staging);
             } else {

@@ -1,6 +1,7 @@
 package io.cinnabar.storage.file;
 
 import java.nio.ByteBuffer;
+import org.agrona.BitUtil;
 
 /**
  * An open file with positional I/O. Thread-safe.
@@ -16,6 +17,11 @@ public interface FileHandle extends AutoCloseable {
 
     /** Fills {@code target} up to its limit or the end of the file, and returns the number of bytes read. */
     int read(long position, ByteBuffer target);
+
+    /** Is {@link #read} through the page cache, for small reads that may recur. */
+    default int readCached(long position, ByteBuffer target) {
+        return read(position, target);
+    }
 
     /** Writes the remaining bytes of {@code source}, extending the file if necessary. */
     void write(long position, ByteBuffer source);
@@ -43,6 +49,12 @@ public interface FileHandle extends AutoCloseable {
 
     default void readFully(long position, byte[] target, int offset, int length) {
         readFully(position, ByteBuffer.wrap(target, offset, length));
+    }
+
+    /** Writes at a multiple of {@link FileSystem#BLOCK_BYTES}, and fills the last block with zeros. */
+    default void writePadded(long position, byte[] source, int offset, int length) {
+        ByteBuffer padded = ByteBuffer.allocate(BitUtil.align(length, FileSystem.BLOCK_BYTES));
+        write(position, padded.put(0, source, offset, length));
     }
 
     default void write(long position, byte[] source, int offset, int length) {

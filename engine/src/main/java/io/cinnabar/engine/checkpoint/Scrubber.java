@@ -1,0 +1,165 @@
+package io.cinnabar.engine.checkpoint;
+
+import io.cinnabar.engine.StateMachine;
+import io.cinnabar.engine.details.RunRanges;
+import io.cinnabar.engine.partition.Partition;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.storage.checkpoint.Checkpoint;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.checkpoint.DetailsRun;
+import io.cinnabar.storage.checkpoint.StoredImage;
+import io.cinnabar.storage.file.DamagedFileException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rereads the stored checkpoint at a low rate, so that damage is found while peers or memory still have the state. It
+ * checks all checksums, each chain against its hash, and that a run covers each id that an image refers to. Confined to
+ * the core thread.
+ */
+public final class Scrubber {
+    private final CheckpointStore store;
+    private final CheckpointSettings settings;
+    private final Supplier<StateMachine> stateMachineFactory;
+    private final Executor core;
+    private final Executor background;
+    private final Listener listener;
+    private final TokenBucket bucket = new TokenBucket();
+
+    private @Nullable Pass pass;
+    private boolean isWaiting;
+    private long waitStartNanos;
+    private boolean isStepRunning;
+    private long verifiedBytes;
+    private long completedPassCount;
+
+    /** Called on core. */
+    @FunctionalInterface
+    public interface Listener {
+        /**
+         * @param areDetailsLost whether the replica must repair its state from its peers; otherwise the next checkpoint
+         *     that starts replaces the damaged file from memory
+         */
+        void onDamage(DamagedFileException damage, boolean areDetailsLost);
+    }
+
+    public Scrubber(
+            CheckpointStore store,
+            CheckpointSettings settings,
+            Supplier<StateMachine> stateMachineFactory,
+            Executor core,
+            Executor background,
+            Listener listener) {
+        this.store = store;
+        this.settings = settings;
+        this.stateMachineFactory = stateMachineFactory;
+        this.core = core;
+        this.background = background;
+        this.listener = listener;
+    }
+
+    /** Starts at most one step, so a caller pauses scrubbing by not calling this. */
+    public void tick(long nowNanos) {
+        if (pass == null) {
+            if (!isWaiting) {
+                isWaiting = true;
+                waitStartNanos = nowNanos;
+            }
+            if (nowNanos - waitStartNanos < settings.scrubInterval().toNanos()) {
+                return;
+            }
+            isWaiting = false;
+            pass = new Pass(stateMachineFactory.get());
+        }
+        bucket.refill(nowNanos, settings.scrubBytesPerSecond());
+        if (!isStepRunning && bucket.hasCredit()) {
+            isStepRunning = true;
+            Pass currentPass = pass;
+            background.execute(() -> runStep(currentPass));
+        }
+    }
+
+    public long getVerifiedBytes() {
+        return verifiedBytes;
+    }
+
+    public long getCompletedPassCount() {
+        return completedPassCount;
+    }
+
+    private void runStep(Pass currentPass) {
+        try (Checkpoint checkpoint = store.acquire()) {
+            long byteCount = currentPass.runStep(checkpoint);
+            core.execute(() -> {
+                verifiedBytes += byteCount;
+                endStep(currentPass, byteCount);
+            });
+        } catch (DamagedFileException e) {
+            core.execute(() -> {
+                endStep(currentPass, store.getSettings().chunkBytes());
+                listener.onDamage(e, currentPass.isCheckingDetails);
+            });
+        }
+    }
+
+    private void endStep(Pass currentPass, long chargedBytes) {
+        isStepRunning = false;
+        bucket.charge(chargedBytes);
+        if (currentPass.isFinished) {
+            pass = null;
+            completedPassCount++;
+        }
+    }
+
+    /** Visits the images and then the runs, each in the checkpoint that is stored at that time. */
+    private static final class Pass {
+        private final StateMachine stateMachine;
+        private final ByteWriter buffer = new ByteWriter();
+        private int nextPartitionNumber;
+        private long lastVerifiedId;
+        private boolean isCheckingDetails;
+        private boolean isFinished;
+
+        Pass(StateMachine stateMachine) {
+            this.stateMachine = stateMachine;
+        }
+
+        /** Verifies one image or run, and returns its bytes. */
+        long runStep(Checkpoint checkpoint) {
+            while (nextPartitionNumber < Partition.COUNT) {
+                StoredImage image = checkpoint.getImage(nextPartitionNumber++);
+                if (image.length() > 0) {
+                    verifyImage(image, checkpoint.getDetailsRuns());
+                    return image.getChainBytes();
+                }
+            }
+            isCheckingDetails = true;
+            for (DetailsRun run : checkpoint.getDetailsRuns()) {
+                if (run.getLastId() > lastVerifiedId) {
+                    lastVerifiedId = run.getLastId();
+                    run.getExtent().read(buffer);
+                    return buffer.getLength();
+                }
+            }
+            isFinished = true;
+            return 0;
+        }
+
+        private void verifyImage(StoredImage image, List<DetailsRun> runs) {
+            isCheckingDetails = false;
+            try (Partition scratch = new Partition(0)) {
+                CheckpointLoader.loadPartition(image, scratch, buffer);
+                isCheckingDetails = true;
+                RunRanges ranges = new RunRanges(runs);
+                scratch.forEachSegment(segment -> stateMachine.listDetails(segment, (id, _) -> {
+                    if (ranges.findRunIndex(id) < 0) {
+                        throw new DamagedFileException(
+                                CheckpointStore.MANIFEST_NAME, 0, "no run has the details with id=%d".formatted(id));
+                    }
+                }));
+            }
+        }
+    }
+}

@@ -1,0 +1,578 @@
+package io.cinnabar.engine.details;
+
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.storage.checkpoint.Checkpoint;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.checkpoint.CheckpointWriter;
+import io.cinnabar.storage.checkpoint.DetailsRecords;
+import io.cinnabar.storage.checkpoint.DetailsRun;
+import io.cinnabar.storage.checkpoint.FileAppender;
+import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.storage.file.StorageException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the details of one engine in the files of a {@link CheckpointStore}, and the most recent in memory. Its monitor
+ * is never held during I/O.
+ *
+ * <p>During a transfer some details are missing: see {@link #startReceiving}.
+ */
+public final class FileDetailsStore implements DetailsStore, AutoCloseable {
+    private static final CompletableFuture<?> DONE = CompletableFuture.completedFuture(null);
+    private static final ThreadLocal<ByteWriter> BLOCK_SCRATCH = ThreadLocal.withInitial(ByteWriter::new);
+
+    /** This many full buffers are written in the background, with one sync. */
+    private static final int FLUSH_BUFFER_COUNT = 4;
+
+    /** With this many buffers, {@link #append} waits for the disk. */
+    private static final int MAX_BUFFER_COUNT = 16;
+
+    /** A read that waits for its details to arrive. */
+    private record PendingRead(byte[] target, int targetOffset, int length, CompletableFuture<?> future) {}
+
+    private final CheckpointStore store;
+    private final Executor background;
+    private final Consumer<DamagedFileException> damageListener;
+    private final AtomicBoolean isDamageReported = new AtomicBoolean();
+    private final AtomicLong liveBytes = new AtomicLong();
+    private volatile long retainedPosition;
+
+    /** Held while buffers are written. Taken before this object's monitor. */
+    private final Object flushLock = new Object();
+
+    private final ByteWriter flushedRecords = new ByteWriter();
+
+    // Guarded by this.
+    /** By first id. Each holds a reference to its file. */
+    private final TreeMap<Long, DetailsRun> runs = new TreeMap<>();
+
+    /** By first id, above all runs. */
+    private final TreeMap<Long, DetailsBuffer> buffers = new TreeMap<>();
+
+    private final ArrayDeque<DetailsBuffer> spareBuffers = new ArrayDeque<>();
+    private final TreeMap<Long, List<PendingRead>> pendingReads = new TreeMap<>();
+    private @Nullable DetailsBuffer openBuffer;
+    private @Nullable FileAppender flushAppender;
+    private @Nullable FileAppender receiveAppender;
+    private LongConsumer missingListener = _ -> {};
+    private long receivedPosition;
+    private long lastId;
+    private boolean isFlushScheduled;
+    private boolean isFlushing;
+    private boolean isClosed;
+
+    /**
+     * Starts with the details of {@code base}, and does no I/O.
+     *
+     * @param damageListener called at most once, on any thread, when a file turns out to be damaged; the replica must
+     *     then repair its state from its peers
+     */
+    public FileDetailsStore(
+            CheckpointStore store,
+            Checkpoint base,
+            Executor background,
+            Consumer<DamagedFileException> damageListener) {
+        this.store = store;
+        this.background = background;
+        this.damageListener = damageListener;
+        for (DetailsRun run : base.getDetailsRuns()) {
+            run.getFile().retain();
+            runs.put(run.getFirstId(), run);
+            liveBytes.addAndGet(run.getDetailsBytes() - run.getGarbageBytes());
+            lastId = run.getLastId();
+        }
+    }
+
+    @Override
+    public void append(long id, byte[] array, int offset, int length, int checksum) {
+        boolean isFlushDue = false;
+        boolean isOverLimit = false;
+        synchronized (this) {
+            if (isClosed) {
+                return;
+            }
+            if (id <= lastId) {
+                throw new IllegalArgumentException("id=%d is not above lastId=%d".formatted(id, lastId));
+            }
+            if (openBuffer == null || !openBuffer.hasRoom(length)) {
+                isOverLimit = buffers.size() >= MAX_BUFFER_COUNT;
+                isFlushDue = buffers.size() >= FLUSH_BUFFER_COUNT && !isFlushScheduled;
+                isFlushScheduled |= isFlushDue;
+                openBuffer = takeBuffer(length);
+                buffers.put(id, openBuffer);
+            }
+            openBuffer.add(id, array, offset, length, checksum);
+            lastId = id;
+        }
+        liveBytes.addAndGet(length);
+        if (isFlushDue) {
+            background.execute(() -> {
+                synchronized (this) {
+                    isFlushScheduled = false;
+                }
+                tryFlush(id - 1);
+            });
+        }
+        if (isOverLimit) {
+            tryFlush(id - 1);
+        }
+    }
+
+    @Override
+    public synchronized void release(long id, int garbageBytes, boolean isLastReference, long position) {
+        DetailsBuffer buffer = findBuffer(id);
+        DetailsRun run = buffer == null ? findRun(id) : null;
+        int slot = buffer == null ? -1 : buffer.findSlot(id);
+        if (buffer != null && slot >= 0) {
+            buffer.release(slot, garbageBytes, isLastReference, position);
+        } else if (run != null) {
+            run.addGarbage(garbageBytes);
+        } else {
+            return;
+        }
+        liveBytes.addAndGet(-garbageBytes);
+    }
+
+    @Override
+    public CompletableFuture<?> read(long id, byte[] target, int targetOffset, int length) {
+        DetailsRun run;
+        LongConsumer listener = _ -> {};
+        CompletableFuture<?> result = DONE;
+        synchronized (this) {
+            DetailsBuffer buffer = findBuffer(id);
+            int slot = buffer == null ? -1 : buffer.findSlot(id);
+            if (buffer != null && slot >= 0 && buffer.getLength(slot) == length) {
+                buffer.copyDetails(slot, target, targetOffset);
+                return DONE;
+            }
+            run = retainRun(id);
+            if (run == null) {
+                if (!isMissing(id)) {
+                    return CompletableFuture.failedFuture(createAbsenceError(id));
+                }
+                result = new CompletableFuture<>();
+                List<PendingRead> reads = pendingReads.computeIfAbsent(id, _ -> new ArrayList<>());
+                reads.add(new PendingRead(target, targetOffset, length, result));
+                listener = reads.size() == 1 ? missingListener : listener;
+            }
+        }
+        if (run == null) {
+            listener.accept(id);
+            return result;
+        }
+        try {
+            run.readDetails(id, target, targetOffset, length, BLOCK_SCRATCH.get());
+            return DONE;
+        } catch (DamagedFileException e) {
+            reportDamage(e);
+            return CompletableFuture.failedFuture(e);
+        } finally {
+            run.getFile().release();
+        }
+    }
+
+    @Override
+    public void setRetainedPosition(long position) {
+        retainedPosition = position;
+    }
+
+    @Override
+    public long getLiveBytes() {
+        return Math.max(0, liveBytes.get());
+    }
+
+    /** Returns the native memory of the details that are not yet in a file. */
+    public synchronized long getBufferedBytes() {
+        return (long) (buffers.size() + spareBuffers.size())
+                * store.getSettings().runBytes();
+    }
+
+    /**
+     * Appends the {@link DetailsRecords} of the ascending ids from {@code ids[fromIndex]} on, with blocking I/O. It
+     * stops once it has appended {@code maxBytes}, which the last record may exceed, or at an id that it does not have.
+     * Returns the index of the first id that it did not append.
+     *
+     * @throws DamagedFileException after reporting it to the listener
+     */
+    public int readRecords(long[] ids, int fromIndex, int toIndex, int maxBytes, ByteWriter target) {
+        int minLength = target.getLength() + maxBytes;
+        ByteWriter scratch = new ByteWriter();
+        int next = fromIndex;
+        for (int previous = -1; next > previous && next < toIndex && target.getLength() < minLength; ) {
+            previous = next;
+            DetailsRun run;
+            synchronized (this) {
+                DetailsBuffer buffer = findBuffer(ids[next]);
+                int slot = buffer == null ? -1 : buffer.findSlot(ids[next]);
+                if (buffer != null && slot >= 0) {
+                    buffer.writeRecord(slot, target);
+                    next++;
+                    continue;
+                }
+                run = retainRun(ids[next]);
+            }
+            if (run != null) {
+                try {
+                    next = run.readRecords(ids, next, toIndex, minLength, target, scratch);
+                } catch (DamagedFileException e) {
+                    reportDamage(e);
+                    throw e;
+                } finally {
+                    run.getFile().release();
+                }
+            }
+        }
+        return next;
+    }
+
+    /**
+     * Declares that details up to the id {@code position} may be missing, until {@link #finishReceiving}. It precedes
+     * the first {@link #append}. A read of missing details waits, and passes their id to {@code listener} on its own
+     * thread, unless another read already waits for them.
+     */
+    public synchronized void startReceiving(long position, LongConsumer listener) {
+        if (position < lastId) {
+            throw new IllegalArgumentException("position=%d is below lastId=%d".formatted(position, lastId));
+        }
+        receivedPosition = position;
+        lastId = position;
+        missingListener = listener;
+        receiveAppender = store.createDetailsAppender(/* isUrgent= */ true, store.getPurgeEpoch());
+    }
+
+    /** Returns whether details that the transferred state refers to have yet to be {@linkplain #addRecords added}. */
+    public synchronized boolean isMissing(long id) {
+        return receiveAppender != null && id <= receivedPosition && findRun(id) == null;
+    }
+
+    /** Returns the {@linkplain #isMissing missing} ones among {@code ids}. */
+    public long[] selectMissing(long[] ids) {
+        RunRanges ranges = new RunRanges(listRuns());
+        return Arrays.stream(ids).filter(id -> ranges.findRunIndex(id) < 0).toArray();
+    }
+
+    /**
+     * Completes the reads that wait for any of these {@link DetailsRecords}, without storing them.
+     *
+     * @throws MalformedMessageException if they are damaged
+     */
+    public void answerReads(byte[] array, int offset, int byteCount) {
+        DetailsRecords.verify(array, offset, byteCount);
+        completeReads(array, offset, offset + byteCount);
+    }
+
+    /**
+     * Stores {@link DetailsRecords}, with blocking I/O, and completes the reads that wait for them. They must include
+     * every missing id between their first and last, and that range must not overlap the range of a concurrent call. A
+     * call makes at least one run, so it should have megabytes.
+     *
+     * @throws MalformedMessageException if they are damaged
+     * @throws StorageException if they cannot be written
+     */
+    public void addRecords(byte[] array, int offset, int byteCount) {
+        DetailsRecords.verify(array, offset, byteCount);
+        int end = offset + byteCount;
+        for (int start = offset, next = offset; start < end; start = next) {
+            FileAppender appender;
+            long endId;
+            boolean isPresent;
+            synchronized (this) {
+                long id = DetailsRecords.getId(array, start);
+                appender = receiveAppender;
+                if (appender == null) {
+                    return;
+                }
+                if (id > receivedPosition) {
+                    throw new MalformedMessageException("id=%d is above position=%d".formatted(id, receivedPosition));
+                }
+                DetailsRun run = findRun(id);
+                Long nextRunId = runs.higherKey(id);
+                isPresent = run != null;
+                endId = run != null
+                        ? run.getLastId() + 1
+                        : Math.min(receivedPosition + 1, nextRunId == null ? Long.MAX_VALUE : nextRunId);
+            }
+            while (next < end && DetailsRecords.getId(array, next) < endId) {
+                next += DetailsRecords.getRecordBytes(array, next);
+            }
+            if (!isPresent) {
+                int runBytes = next - start;
+                ByteWriter records = new ByteWriter(runBytes + runBytes / 256 + 64).writeBytes(array, start, runBytes);
+                replaceRuns(List.of(), DetailsRun.write(appender, records));
+            }
+        }
+        completeReads(array, offset, end);
+    }
+
+    /** Declares that no details are missing any more. */
+    public void finishReceiving() {
+        List<PendingRead> reads = new ArrayList<>();
+        synchronized (this) {
+            if (receiveAppender != null) {
+                receiveAppender.close();
+                receiveAppender = null;
+            }
+            pendingReads.values().forEach(reads::addAll);
+            pendingReads.clear();
+        }
+        reads.forEach(read -> read.future.completeExceptionally(new CancellationException("no details will arrive")));
+    }
+
+    /**
+     * Writes the details up to the point of {@code writer}, with blocking I/O, and makes them those of its checkpoint.
+     * A snapshot at that point must be open, unless this store is receiving the state at it. Closes the writer if this
+     * store is closed.
+     *
+     * @throws StorageException if they cannot be written
+     */
+    public void addTo(CheckpointWriter writer) {
+        long position = writer.getPoint().position();
+        flush(position);
+        synchronized (this) {
+            if (isClosed) {
+                writer.close();
+            }
+            List<DetailsRun> storedRuns =
+                    new ArrayList<>(runs.headMap(position, true).values());
+            storedRuns.replaceAll(run -> run.truncate(position));
+            writer.setDetails(storedRuns);
+        }
+    }
+
+    /** Fails the reads that wait, and lets go of the memory and the files. Later reads fail. Does no I/O. */
+    @Override
+    public void close() {
+        synchronized (this) {
+            isClosed = true;
+            closeFlushFile();
+            runs.values().forEach(run -> run.getFile().release());
+            runs.clear();
+            freeBuffersIfClosed();
+        }
+        finishReceiving();
+    }
+
+    /** Tells the listener, and makes the next process find the damage if this one stops. Blocks. */
+    public void reportDamage(DamagedFileException damage) {
+        if (!isDamageReported.getAndSet(true)) {
+            try {
+                store.markSuspect();
+            } catch (StorageException e) {
+                damage.addSuppressed(e);
+            }
+            damageListener.accept(damage);
+        }
+    }
+
+    long getRetainedPosition() {
+        return retainedPosition;
+    }
+
+    synchronized List<DetailsRun> listRuns() {
+        return List.copyOf(runs.values());
+    }
+
+    /** Returns the run whose range has {@code id}, with a reference to its file for the caller. */
+    synchronized @Nullable DetailsRun retainRun(long id) {
+        DetailsRun run = findRun(id);
+        if (run != null) {
+            run.getFile().retain();
+        }
+        return run;
+    }
+
+    /** Takes over the caller's reference to the file of {@code newRun}. */
+    synchronized void replaceRuns(List<DetailsRun> oldRuns, @Nullable DetailsRun newRun) {
+        for (DetailsRun run : oldRuns) {
+            if (runs.remove(run.getFirstId(), run)) {
+                liveBytes.addAndGet(run.getGarbageBytes() - run.getDetailsBytes());
+                run.getFile().release();
+            }
+        }
+        if (newRun == null) {
+            return;
+        }
+        Map.Entry<Long, DetailsRun> previous = runs.floorEntry(newRun.getLastId());
+        boolean overlaps = previous != null && previous.getValue().getLastId() >= newRun.getFirstId();
+        if (isClosed || overlaps) {
+            newRun.getFile().release();
+        } else {
+            runs.put(newRun.getFirstId(), newRun);
+            liveBytes.addAndGet(newRun.getDetailsBytes() - newRun.getGarbageBytes());
+        }
+        if (overlaps) {
+            throw new IllegalStateException(
+                    "the run with ids %d..%d overlaps another".formatted(newRun.getFirstId(), newRun.getLastId()));
+        }
+    }
+
+    /** Makes the next buffer start another file, so that the present one can be deleted once its runs have moved. */
+    synchronized void closeFlushFile() {
+        if (flushAppender != null) {
+            flushAppender.close();
+            flushAppender = null;
+        }
+    }
+
+    /** After a failure the details stay in memory. The next checkpoint then fails too, and reports the cause. */
+    private void tryFlush(long position) {
+        try {
+            flush(position);
+        } catch (StorageException e) {
+            // The buffers are still bounded: they hold less than the log, which cannot be truncated meanwhile.
+        }
+    }
+
+    /** Turns the buffers with ids up to {@code position} into synced runs. */
+    private void flush(long position) {
+        synchronized (flushLock) {
+            List<DetailsBuffer> flushedBuffers;
+            synchronized (this) {
+                flushedBuffers = List.copyOf(buffers.headMap(position, true).values());
+                if (openBuffer != null && openBuffer.getFirstId() <= position) {
+                    openBuffer = null;
+                }
+                isFlushing = true;
+            }
+            long droppedPosition = retainedPosition;
+            Map<DetailsBuffer, DetailsRun> newRuns = new LinkedHashMap<>();
+            try {
+                for (DetailsBuffer buffer : flushedBuffers) {
+                    if (encodeRecords(buffer, droppedPosition)) {
+                        newRuns.put(buffer, DetailsRun.write(getFlushAppender(buffer), flushedRecords));
+                    }
+                }
+                newRuns.values().forEach(run -> run.getExtent().sync());
+                replaceBuffers(flushedBuffers, newRuns, droppedPosition);
+            } catch (StorageException e) {
+                closeFlushFile();
+                newRuns.values().forEach(run -> run.getFile().release());
+                throw e;
+            } finally {
+                synchronized (this) {
+                    isFlushing = false;
+                    freeBuffersIfClosed();
+                }
+            }
+        }
+    }
+
+    /**
+     * Needs no monitor: a full buffer changes only by releases, and those up to a retained position happened before it
+     * was set. Returns whether any record remains.
+     */
+    private boolean encodeRecords(DetailsBuffer buffer, long droppedPosition) {
+        flushedRecords.truncate(0);
+        for (int slot = 0; slot < buffer.getCount(); slot++) {
+            if (!buffer.isReleased(slot, droppedPosition)) {
+                buffer.writeRecord(slot, flushedRecords);
+            }
+        }
+        return flushedRecords.getLength() > 0;
+    }
+
+    private synchronized FileAppender getFlushAppender(DetailsBuffer buffer) {
+        FileAppender appender = flushAppender;
+        if (appender == null || appender.getPurgeEpoch() != buffer.getPurgeEpoch()) {
+            closeFlushFile();
+            appender = store.createDetailsAppender(/* isUrgent= */ false, buffer.getPurgeEpoch());
+            flushAppender = appender;
+        }
+        return appender;
+    }
+
+    private synchronized void replaceBuffers(
+            List<DetailsBuffer> flushedBuffers, Map<DetailsBuffer, DetailsRun> newRuns, long droppedPosition) {
+        for (DetailsBuffer buffer : flushedBuffers) {
+            buffers.remove(buffer.getFirstId());
+            DetailsRun run = newRuns.get(buffer);
+            if (run != null) {
+                run.addGarbage(buffer.sumGarbageBytes(droppedPosition));
+                liveBytes.addAndGet(run.getGarbageBytes() - run.getDetailsBytes());
+                replaceRuns(List.of(), run);
+            }
+            if (spareBuffers.size() <= FLUSH_BUFFER_COUNT) {
+                spareBuffers.add(buffer);
+            } else {
+                buffer.free();
+            }
+        }
+    }
+
+    private synchronized DetailsBuffer takeBuffer(int length) {
+        int runBytes = store.getSettings().runBytes();
+        int recordBytes = DetailsRecords.HEADER_BYTES + length;
+        DetailsBuffer buffer = recordBytes > runBytes || spareBuffers.isEmpty()
+                ? new DetailsBuffer(Math.max(runBytes, recordBytes))
+                : spareBuffers.removeLast();
+        buffer.reset(store.getPurgeEpoch());
+        return buffer;
+    }
+
+    private synchronized void freeBuffersIfClosed() {
+        if (isClosed && !isFlushing) {
+            closeFlushFile();
+            buffers.values().forEach(DetailsBuffer::free);
+            buffers.clear();
+            spareBuffers.forEach(DetailsBuffer::free);
+            spareBuffers.clear();
+            openBuffer = null;
+        }
+    }
+
+    private void completeReads(byte[] array, int offset, int endOffset) {
+        synchronized (this) {
+            if (pendingReads.isEmpty()) {
+                return;
+            }
+        }
+        for (int next = offset; next < endOffset; next += DetailsRecords.getRecordBytes(array, next)) {
+            long id = DetailsRecords.getId(array, next);
+            List<PendingRead> reads;
+            synchronized (this) {
+                reads = pendingReads.remove(id);
+            }
+            for (PendingRead read : Objects.requireNonNullElse(reads, List.<PendingRead>of())) {
+                if (read.length == DetailsRecords.getLength(array, next)) {
+                    System.arraycopy(
+                            array, next + DetailsRecords.HEADER_BYTES, read.target, read.targetOffset, read.length);
+                    read.future.complete(null);
+                } else {
+                    read.future.completeExceptionally(createAbsenceError(id));
+                }
+            }
+        }
+    }
+
+    private synchronized RuntimeException createAbsenceError(long id) {
+        return isClosed
+                ? new CancellationException("the details store is closed")
+                : new IllegalStateException("no details have id=%d and the expected length".formatted(id));
+    }
+
+    private synchronized @Nullable DetailsBuffer findBuffer(long id) {
+        Map.Entry<Long, DetailsBuffer> entry = buffers.floorEntry(id);
+        return entry == null ? null : entry.getValue();
+    }
+
+    private synchronized @Nullable DetailsRun findRun(long id) {
+        Map.Entry<Long, DetailsRun> entry = runs.floorEntry(id);
+        return entry == null || entry.getValue().getLastId() < id ? null : entry.getValue();
+    }
+}
