@@ -138,7 +138,7 @@ public final class Recovery {
     /** Returns the progress of the running rejoin, or else the result of the latest. */
     public RecoveryStatus getStatus() {
         return rejoin != null && isReported(rejoin)
-                ? rejoin.getReport().toStatus(context.host().getStateView().pendingSegmentCount())
+                ? rejoin.getReport().toStatus(context.host().getStateView().pendingPartitionCount())
                 : lastStatus;
     }
 

@@ -1,5 +1,7 @@
 package io.cinnabar.recovery;
 
+import java.util.function.Supplier;
+import io.cinnabar.engine.StateMachine;
 import io.cinnabar.recovery.message.Message;
 import io.cinnabar.recovery.message.MessageCodec;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
@@ -21,6 +23,7 @@ public record RecoveryContext(
         RecoveryHost host,
         Log log,
         CheckpointStore store,
+ Supplier<StateMachine> stateMachines,
         Executor core,
         Executor background,
         LongSupplier clock,

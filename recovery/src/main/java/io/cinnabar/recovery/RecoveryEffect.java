@@ -1,13 +1,13 @@
 package io.cinnabar.recovery;
 
-import io.cinnabar.engine.checkpoint.CheckpointLoader;
-import io.cinnabar.engine.segment.SegmentInstaller;
+import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.partition.PartitionInstaller;
+import java.util.function.IntConsumer;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.LongConsumer;
 
 /** A change that {@link Recovery#poll} asks of its replica, which applies all of them in order before any other task. */
 public sealed interface RecoveryEffect {
@@ -30,22 +30,21 @@ public sealed interface RecoveryEffect {
     /** Ask the leader to append a {@code SNAPSHOT} entry with this payload. Best effort. */
     record ProposeSnapshot(byte[] payload) implements RecoveryEffect {}
 
-    /** Replace the state by the stored checkpoint, whose segments load while the entries after it execute. */
+    /** Replace the state by the stored checkpoint, whose partitions load while the entries after it execute. */
     record LoadCheckpoint() implements RecoveryEffect {}
 
     /**
-     * Replace the state by one at {@code point} whose segments are all pending.
+     * Replace the state by one at {@code point} whose partitions are all pending.
      *
-     * @param base what the loader reads unchanged heads and the prefixes of details from
-     * @param demandListener receives, on any thread, the keys that requests are waiting for
+     * @param base has the details that the new state starts with
+     * @param demandListener receives the partitions that requests are waiting for
      * @param startListener receives, at once, the means to fill the new state
      */
     record LoadSnapshot(
             LogPoint point,
-            long[] keys,
             Checkpoint base,
-            LongConsumer demandListener,
-            BiConsumer<SegmentInstaller, CheckpointLoader> startListener)
+            IntConsumer demandListener,
+            BiConsumer<PartitionInstaller, FileDetailsStore> startListener)
             implements RecoveryEffect {}
 
     /** The snapshot is now the durable checkpoint. Reset the log to {@code point}, unless it contains that entry. */

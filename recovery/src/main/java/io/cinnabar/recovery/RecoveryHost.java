@@ -1,5 +1,6 @@
 package io.cinnabar.recovery;
 
+import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.snapshot.Snapshot;
 
 /**
@@ -20,6 +21,6 @@ public interface RecoveryHost {
     /** Returns the state at the last dispatched entry. */
     Snapshot openSnapshot();
 
-    /** Reports that serving a peer found the state damaged. The replica answers with {@link Recovery#startRepair}. */
-    void reportDamage(RuntimeException damage);
+    /** Returns the details of the present state, which keeps those of an open snapshot. */
+    FileDetailsStore getDetails();
 }

@@ -2,7 +2,7 @@ package io.cinnabar.recovery;
 
 import static io.cinnabar.recovery.RecoverySettings.MARKER_TIMEOUT_NANOS;
 
-import io.cinnabar.engine.segment.DamagedSegmentException;
+import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.recovery.LogCatchUp.Mode;
 import io.cinnabar.recovery.RecoveryEffect.DiscardState;
 import io.cinnabar.recovery.RecoveryEffect.Execute;
@@ -137,7 +137,7 @@ final class Rejoin {
             sendStatusRequests();
         }
         if (phase instanceof Transferring(Transfer transfer)) {
-            transfer.tick(!servingCriterion.isMet());
+            transfer.tick();
         }
     }
 
@@ -172,7 +172,7 @@ final class Rejoin {
     void sendFetchRequests() {
         scheduler.sendRequests(
                 phase instanceof Transferring(Transfer transfer)
-                        ? List.of(transfer::pollStarvedFetch, logCatchUp.getPuller(), statePuller, transfer)
+                        ? List.of(transfer::pollUrgentFetch, logCatchUp.getPuller(), statePuller, transfer)
                         : List.of(logCatchUp.getPuller(), statePuller));
     }
 
@@ -273,10 +273,7 @@ final class Rejoin {
         if (!log.hasGap()) {
             logCatchUp.setMode(Mode.SUSPENDED);
         }
-        boolean isHeadsFirst = planner.shouldMoveHeadsFirst(context.settings().route());
-        long expectedBytes = isHeadsFirst ? planner.headBytes() : planner.getMissingStateBytes();
-        return new Transferring(new Transfer(
-                context, effects, sources, report, new Transfer.Plan(isReusable, isHeadsFirst, expectedBytes)));
+        return new Transferring(new Transfer(context, effects, sources, report, isReusable));
     }
 
     private Phase replay(Replaying replaying, LogView log, StateView state) {
@@ -301,7 +298,7 @@ final class Rejoin {
             return replaying;
         }
         report.recordEvent("sync_done");
-        if (log.hasGap() || state.pendingSegmentCount() > 0) {
+        if (log.hasGap() || state.pendingPartitionCount() > 0) {
             return replaying;
         }
 
@@ -344,7 +341,7 @@ final class Rejoin {
         LOGGER.warn("the state transfer failed and will be planned again: {}", failure.reason());
         // Only a replay can decide between peers whose digests differ.
         remainingTransferCount = failure.isDisputed() ? 0 : remainingTransferCount - 1;
-        if (failure.cause() instanceof DamagedSegmentException && !isRepairing()) {
+        if (failure.cause() instanceof DamagedStateException && !isRepairing()) {
             checkpointCondition = CheckpointCondition.SUSPECT;
         }
         if (state.origin() == Origin.TRANSFER) {

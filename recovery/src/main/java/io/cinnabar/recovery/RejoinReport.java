@@ -57,12 +57,10 @@ public final class RejoinReport {
         }
         if (state.origin() != StateView.Origin.NONE) {
             recordEvent("engine_started");
-            if (state.pendingSegmentCount() == 0) {
-                recordEvent("heads_loaded");
+            if (state.pendingPartitionCount() == 0) {
+                recordEvent("images_loaded");
             }
-            if (state.areDetailsLoaded()) {
-                recordEvent("details_loaded");
-            }
+            
         }
         if (!needsPeers && route != Route.NONE) {
             recordEvent("log_pulled");
@@ -85,14 +83,14 @@ public final class RejoinReport {
                 events);
     }
 
-    RecoveryStatus toStatus(int pendingSegmentCount) {
+    RecoveryStatus toStatus(int pendingPartitionCount) {
         List<Long> bytesByReplica = new ArrayList<>();
         for (long byteCount : receivedBytes) {
             bytesByReplica.add(byteCount);
         }
         return new RecoveryStatus(
                 route.name().toLowerCase(Locale.ROOT),
-                pendingSegmentCount,
+                pendingPartitionCount,
                 bytesByReplica,
                 changedBytes,
                 List.copyOf(timeline));

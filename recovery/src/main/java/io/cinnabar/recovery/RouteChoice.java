@@ -4,7 +4,5 @@ package io.cinnabar.recovery;
 public enum RouteChoice {
     AUTO,
     REPLAY,
-    TRANSFER,
-    /** A transfer that moves the heads before the details, as it otherwise does only for a large state. */
-    HEADS_FIRST
+    TRANSFER
 }

@@ -1,6 +1,6 @@
 package io.cinnabar.recovery;
 
-import io.cinnabar.engine.segment.MemoryUsage;
+import io.cinnabar.engine.partition.MemoryUsage;
 
 /**
  * What the replica's state is at one instant.
@@ -8,8 +8,7 @@ import io.cinnabar.engine.segment.MemoryUsage;
  * @param nextIndex the first entry that is neither dispatched nor queued by {@link RecoveryEffect.Execute}
  * @param queuedBytes the size of the queued entries
  * @param hasLargeBacklog whether over {@link RecoverySettings#maxBacklogEntries} of the local log await dispatch
- * @param pendingSegmentCount the segments whose heads have not been installed
- * @param areDetailsLoaded whether the state needs nothing more from the local checkpoint
+ * @param pendingPartitionCount the partitions whose images have not been installed
  */
 public record StateView(
         Origin origin,
@@ -17,8 +16,7 @@ public record StateView(
         long queuedBytes,
         long appliedIndex,
         boolean hasLargeBacklog,
-        int pendingSegmentCount,
-        boolean areDetailsLoaded,
+        int pendingPartitionCount,
         MemoryUsage memoryUsage) {
     /** What a state is built on. */
     public enum Origin {

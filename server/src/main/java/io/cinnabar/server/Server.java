@@ -1,8 +1,6 @@
 package io.cinnabar.server;
 
 import io.cinnabar.engine.StateMachine;
-import io.cinnabar.engine.segment.HashWarmUp;
-import io.cinnabar.recovery.delta.DeltaWarmUp;
 import io.cinnabar.server.backup.BackupLinkPurger;
 import io.cinnabar.server.config.ListenAddresses;
 import io.cinnabar.server.config.ReplicaAddress;
@@ -76,8 +74,8 @@ public final class Server implements AutoCloseable {
                     () -> ReplicaStorage.open(
                             fileSystem, configuration.getIdentity(), configuration.settings(), background),
                     background);
-            background.execute(HashWarmUp::hashSamples);
-            background.execute(DeltaWarmUp::applySamples);
+            
+            
             CompletableFuture<Long> incarnation =
                     CompletableFuture.supplyAsync(() -> new SecureRandom().nextLong(), background);
             CompletableFuture<MemoryLimit> memoryLimit =
@@ -124,7 +122,7 @@ public final class Server implements AutoCloseable {
             threads.startTimer(replica::tick, replica::isIdle);
             reclaimer.pauseWhile(replica::isPeerRecovering);
             closeActions.add(() -> reclaimer.pauseWhile(() -> false));
-            StatePrefaulter prefaulter = new StatePrefaulter(replica::getMemoryForecast);
+            StatePrefaulter prefaulter = new StatePrefaulter(replica::prefaultState);
             closeActions.add(prefaulter::close);
             background.execute(prefaulter::start);
             monitor = new ReplicaMonitor(

@@ -192,7 +192,7 @@ public final class StatusCommand extends AdminCommand {
         }
         String text = "%s, %s received".formatted(recovery.route(), formatBytes(recovery.getBytesReceived()));
         if (recovery.pendingSegmentCount() > 0) {
-            return "%s, %d segments pending".formatted(text, recovery.pendingSegmentCount());
+            return "%s, %d partitions pending".formatted(text, recovery.pendingSegmentCount());
         }
         return progress.complete() || progress.diskStalled() ? text : text + ", unfinished";
     }

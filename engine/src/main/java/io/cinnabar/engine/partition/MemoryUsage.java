@@ -13,4 +13,9 @@ public record MemoryUsage(long mutableBytes, long detailsBytes, long indexBytes,
     public long getStateBytes() {
         return mutableBytes + detailsBytes;
     }
+
+    /** Returns the native memory that the state needs once its indexes are built and a snapshot is open. */
+    public long getRequiredBytes() {
+        return mutableBytes + mutableBytes / 4 + Math.max(indexBytes, mutableBytes / 4);
+    }
 }

@@ -18,7 +18,7 @@ public sealed interface Message {
      * @param commitIndex the last entry that the peer can serve
      * @param logBytes the size of its entries from the requested index on
      * @param logEntryCount the number of those entries
-     * @param headBytes the part of {@code stateBytes} that commands overwrite
+     * @param imageBytes the part of {@code stateBytes} that commands overwrite
      */
     record StatusResponse(
             long roundId,
@@ -28,7 +28,7 @@ public sealed interface Message {
             long logBytes,
             long logEntryCount,
             long stateBytes,
-            long headBytes,
+            long imageBytes,
             boolean canServeSnapshot)
             implements Message {}
 
@@ -41,15 +41,15 @@ public sealed interface Message {
      * Extends the lease on a session's snapshot. Is answered by a {@link LeaseOffer} or a {@link LeaseDenial}, or not
      * at all while the snapshot is not ready.
      *
-     * @param firstNeededKey the segments below this key may be released
+     * @param firstNeededPartition the images below this partition may be released
      * @param isOpenRequested whether a peer without a snapshot for the session should open one at its current point
      */
-    record LeaseRenewal(long sessionId, long firstNeededKey, boolean isOpenRequested) implements Message {}
+    record LeaseRenewal(long sessionId, int firstNeededPartition, boolean isOpenRequested) implements Message {}
 
     record LeaseRelease(long sessionId) implements Message {}
 
-    /** The peer holds its state at {@code point}. {@code digest} is valid if {@code hasDigest}. */
-    record LeaseOffer(long sessionId, long term, LogPoint point, boolean hasDigest, long digest) implements Message {}
+    /** The peer holds its state at {@code point}.  */
+    record LeaseOffer(long sessionId, long term, LogPoint point, ImageList images) implements Message {}
 
     record LeaseDenial(long sessionId) implements Message {}
 }

@@ -1,5 +1,11 @@
 package io.cinnabar.recovery.message;
 
+import io.cinnabar.recovery.message.Query.LinesQuery;
+import java.nio.LongBuffer;
+import io.cinnabar.protocol.Varints;
+import io.cinnabar.engine.partition.Partition;
+import io.cinnabar.engine.image.ImageVersion;
+import io.cinnabar.engine.image.Image;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
@@ -11,15 +17,9 @@ import io.cinnabar.recovery.message.Message.LeaseRelease;
 import io.cinnabar.recovery.message.Message.LeaseRenewal;
 import io.cinnabar.recovery.message.Message.StatusRequest;
 import io.cinnabar.recovery.message.Message.StatusResponse;
-import io.cinnabar.recovery.message.Query.DetailsChunk;
 import io.cinnabar.recovery.message.Query.DetailsQuery;
-import io.cinnabar.recovery.message.Query.KeysQuery;
 import io.cinnabar.recovery.message.Query.LogQuery;
-import io.cinnabar.recovery.message.Query.RangeQuery;
-import io.cinnabar.recovery.message.Query.SegmentsQuery;
-import io.cinnabar.recovery.message.Query.StoredSegment;
 import io.cinnabar.storage.LogPoint;
-import io.cinnabar.storage.checkpoint.DetailsVersion;
 import java.nio.ByteBuffer;
 
 /** Encodes and decodes {@link Message}s. Bad input throws {@link MalformedMessageException}. */
@@ -29,11 +29,8 @@ public final class MessageCodec {
     /** Ordinals are sent, so constants may only be appended. */
     private enum QueryType {
         LOG,
-        KEYS,
-        SEGMENTS,
-        RANGE,
-        HEADS,
-        DETAILS
+        LINES,
+DETAILS
     }
 
     private MessageCodec() {}
@@ -55,7 +52,7 @@ public final class MessageCodec {
                         .writeLong(response.logBytes())
                         .writeLong(response.logEntryCount())
                         .writeLong(response.stateBytes())
-                        .writeLong(response.headBytes())
+                        .writeLong(response.imageBytes())
                         .writeBoolean(response.canServeSnapshot());
             case FetchRequest request -> {
                 Frame.begin(writer, Frame.Type.FETCH_REQUEST)
@@ -68,7 +65,7 @@ public final class MessageCodec {
             case LeaseRenewal renewal ->
                 Frame.begin(writer, Frame.Type.LEASE_RENEWAL)
                         .writeLong(renewal.sessionId())
-                        .writeLong(renewal.firstNeededKey())
+                        .writeInt(renewal.firstNeededPartition())
                         .writeBoolean(renewal.isOpenRequested());
             case LeaseRelease release ->
                 Frame.begin(writer, Frame.Type.LEASE_RELEASE).writeLong(release.sessionId());
@@ -77,7 +74,7 @@ public final class MessageCodec {
                         .writeLong(offer.sessionId())
                         .writeLong(offer.term());
                 offer.point().encode(writer);
-                writer.writeBoolean(offer.hasDigest()).writeLong(offer.digest());
+                offer.images().encode(writer);
             }
             case LeaseDenial denial ->
                 Frame.begin(writer, Frame.Type.LEASE_DENIAL).writeLong(denial.sessionId());
@@ -104,15 +101,13 @@ public final class MessageCodec {
             case FETCH_REQUEST -> new FetchRequest(reader.readLong(), reader.readUnsignedByte(), decodeQuery(reader));
             case FETCH_RESPONSE -> throw new MalformedMessageException("a response is not a small message");
             case FETCH_REFUSAL -> new FetchRefusal(reader.readLong());
-            case LEASE_RENEWAL -> new LeaseRenewal(reader.readLong(), reader.readLong(), reader.readBoolean());
+            case LEASE_RENEWAL -> new LeaseRenewal(reader.readLong(), readInt(reader, 0, Partition.COUNT), reader.readBoolean());
             case LEASE_RELEASE -> new LeaseRelease(reader.readLong());
             case LEASE_OFFER ->
                 new LeaseOffer(
                         reader.readLong(),
                         readIndex(reader),
-                        LogPoint.decode(reader),
-                        reader.readBoolean(),
-                        reader.readLong());
+                        LogPoint.decode(reader), ImageList.decode(reader));
             case LEASE_DENIAL -> new LeaseDenial(reader.readLong());
         };
         reader.requireEnd();
@@ -126,108 +121,49 @@ public final class MessageCodec {
                         .writeLong(log.firstIndex())
                         .writeLong(log.lastIndex())
                         .writeInt(log.maxBytes());
-            case KeysQuery keys ->
-                writer.writeEnum(QueryType.KEYS)
-                        .writeLong(keys.snapshotIndex())
-                        .writeLong(keys.firstKey())
-                        .writeInt(keys.maxCount());
-            case SegmentsQuery segments ->
-                writer.writeEnum(segments.includesDetails() ? QueryType.SEGMENTS : QueryType.HEADS)
-                        .writeLong(segments.snapshotIndex())
-                        .writeInt(segments.maxBytes())
-                        .writeList(segments.segments(), MessageCodec::encodeStoredSegment);
-            case DetailsQuery details ->
-                writer.writeEnum(QueryType.DETAILS)
-                        .writeLong(details.snapshotIndex())
-                        .writeList(details.chunks(), MessageCodec::encodeChunk);
-            case RangeQuery range ->
-                writer.writeEnum(QueryType.RANGE)
-                        .writeLong(range.snapshotIndex())
-                        .writeLong(range.key())
-                        .writeInt(range.part())
-                        .writeInt(range.offset())
-                        .writeInt(range.length());
+            case LinesQuery lines ->
+                writer.writeEnum(QueryType.LINES)
+                        .writeLong(lines.snapshotIndex())
+                        .writeByte(lines.partitionNumber())
+                        .writeLong(lines.baseIndex() - ImageVersion.NO_BASE)
+                        .writeInt(lines.fromLine())
+                        .writeInt(lines.lineCount());
+            case DetailsQuery details -> encodeIds(details.ids().array(), writer.writeEnum(QueryType.DETAILS).writeLong(details.snapshotIndex()));
         }
     }
 
     private static Query decodeQuery(ByteReader reader) {
-        QueryType type = reader.readEnum(QUERY_TYPES);
-        return switch (type) {
+        return switch (reader.readEnum(QUERY_TYPES)) {
             case LOG -> new LogQuery(readIndex(reader), readIndex(reader), readLength(reader));
-            case KEYS ->
-                new KeysQuery(
+            case LINES ->
+                new LinesQuery(
                         readIndex(reader),
-                        reader.readLong(),
-                        readInt(reader, 1, Query.MAX_RESPONSE_BYTES / Long.BYTES));
-            case SEGMENTS, HEADS ->
-                new SegmentsQuery(
-                        readIndex(reader),
-                        readLength(reader),
-                        reader.readList(MessageCodec::decodeStoredSegment),
-                        type == QueryType.SEGMENTS);
-            case DETAILS -> decodeDetailsQuery(reader);
-            case RANGE ->
-                new RangeQuery(
-                        readIndex(reader),
-                        reader.readLong(),
-                        readInt(reader, 0, RangeQuery.HEAD),
-                        readInt(reader, 0, Integer.MAX_VALUE),
-                        readLength(reader));
+                        reader.readUnsignedByte(),
+                        readIndex(reader) + ImageVersion.NO_BASE,
+                        readInt(reader, 0, Image.MAX_LENGTH / Image.LINE_BYTES),
+                        readInt(reader, 1, LinesQuery.MAX_LINE_COUNT));
+            case DETAILS -> new DetailsQuery(readIndex(reader), LongBuffer.wrap(decodeIds(reader)));
         };
     }
 
-    private static DetailsQuery decodeDetailsQuery(ByteReader reader) {
-        DetailsQuery query = new DetailsQuery(readIndex(reader), reader.readList(MessageCodec::decodeChunk));
-        long byteCount = query.chunks().stream().mapToLong(DetailsChunk::length).sum();
-        if (byteCount > Query.MAX_RESPONSE_BYTES) {
-            throw new MalformedMessageException(
-                    "byteCount=%d of the chunks exceeds %d".formatted(byteCount, Query.MAX_RESPONSE_BYTES));
+    /** Writes the differences between the ids, which mostly take one byte. */
+    private static void encodeIds(long[] ids, ByteWriter writer) {
+        writer.writeInt(ids.length);
+        for (int index = 0; index < ids.length; index++) {
+            Varints.write(writer, ids[index] - (index == 0 ? 0 : ids[index - 1]));
         }
-        return query;
     }
 
-    private static void encodeChunk(DetailsChunk chunk, ByteWriter writer) {
-        writer.writeLong(chunk.key())
-                .writeInt(chunk.part())
-                .writeInt(chunk.offset())
-                .writeInt(chunk.length());
-    }
-
-    private static DetailsChunk decodeChunk(ByteReader reader) {
-        return new DetailsChunk(
-                reader.readLong(),
-                readInt(reader, 0, Long.SIZE - 1),
-                readInt(reader, 0, Integer.MAX_VALUE),
-                readLength(reader));
-    }
-
-    private static void encodeStoredSegment(StoredSegment segment, ByteWriter writer) {
-        writer.writeLong(segment.key())
-                .writeLong(segment.hash())
-                .writeInt(segment.details().size());
-        for (DetailsVersion details : segment.details()) {
-            writer.writeInt(details.part())
-                    .writeLong(details.generation())
-                    .writeInt(details.length())
-                    .writeLong(details.hash());
+    private static long[] decodeIds(ByteReader reader) {
+        long[] ids = new long[reader.readCount(1)];
+        for (int index = 0; index < ids.length; index++) {
+            long previousId = index == 0 ? 0 : ids[index - 1];
+            ids[index] = previousId + Varints.read(reader);
+            if (ids[index] <= previousId) {
+                throw new MalformedMessageException("id=%d does not follow %d".formatted(ids[index], previousId));
+            }
         }
-        writer.writeSizedBytes(segment.signature().array());
-    }
-
-    private static StoredSegment decodeStoredSegment(ByteReader reader) {
-        return new StoredSegment(
-                reader.readLong(),
-                reader.readLong(),
-                reader.readList(MessageCodec::decodeDetails),
-                ByteBuffer.wrap(reader.readSizedBytes()));
-    }
-
-    private static DetailsVersion decodeDetails(ByteReader reader) {
-        return new DetailsVersion(
-                readInt(reader, 0, Long.SIZE - 1),
-                reader.readLong(),
-                readInt(reader, 1, Integer.MAX_VALUE),
-                reader.readLong());
+        return ids;
     }
 
     private static int readLength(ByteReader reader) {

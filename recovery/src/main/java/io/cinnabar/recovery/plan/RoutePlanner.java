@@ -11,26 +11,23 @@ import io.cinnabar.recovery.message.Message.StatusResponse;
  *
  * @param missedLogBytes the entries that a replay would pull
  * @param stateBytes the size of the peers' state
- * @param headBytes the part of {@code stateBytes} that commands overwrite
+ * @param imageBytes the part of {@code stateBytes} that commands overwrite
  * @param reusableBytes the size of the local checkpoint, or 0 if a transfer may not reuse it
  */
-public record RoutePlanner(long missedLogBytes, long stateBytes, long headBytes, long reusableBytes) {
-    /** Fewer details arrive within seconds, so serving before them gains little. */
-    private static final long MIN_HEADS_FIRST_DETAILS_BYTES = 3L << 30;
-
+public record RoutePlanner(long missedLogBytes, long stateBytes, long imageBytes, long reusableBytes) {
     public static RoutePlanner fromStatuses(SourceSet sources, long reusableBytes) {
         long missedLogBytes = 0;
         long stateBytes = 0;
-        long headBytes = 0;
+        long imageBytes = 0;
         for (Source source : sources.getAll()) {
             StatusResponse status = source.getStatus();
             if (status != null) {
                 missedLogBytes = Math.max(missedLogBytes, status.logBytes());
                 stateBytes = Math.max(stateBytes, status.stateBytes());
-                headBytes = Math.max(headBytes, status.headBytes());
+                imageBytes = Math.max(imageBytes, status.imageBytes());
             }
         }
-        return new RoutePlanner(missedLogBytes, stateBytes, headBytes, reusableBytes);
+        return new RoutePlanner(missedLogBytes, stateBytes, imageBytes, reusableBytes);
     }
 
     /** Returns {@link Route#NONE} if neither route is possible yet. */
@@ -40,7 +37,7 @@ public record RoutePlanner(long missedLogBytes, long stateBytes, long headBytes,
         }
         return switch (settings.route()) {
             case REPLAY -> Route.REPLAY;
-            case TRANSFER, HEADS_FIRST -> Route.TRANSFER;
+            case TRANSFER -> Route.TRANSFER;
             // A short log is replayed however small the state is, because that needs no marker and no checkpoint.
             case AUTO ->
                 missedLogBytes <= Math.max(settings.shortLogBytes(), getMissingStateBytes())
@@ -49,14 +46,10 @@ public record RoutePlanner(long missedLogBytes, long stateBytes, long headBytes,
         };
     }
 
-    /** Returns all heads, since a source does not know which have changed, plus the growth of the state. */
+    /** Returns all images, most of whose lines change in a long outage, plus the growth of the state. */
     public long getMissingStateBytes() {
-        return Math.min(stateBytes, headBytes + Math.max(0, stateBytes - reusableBytes));
+        return Math.min(stateBytes, imageBytes + Math.max(0, stateBytes - reusableBytes));
     }
 
-    /** Returns whether the replica should serve while the details arrive. See journal/rejoin-large-state.md. */
-    public boolean shouldMoveHeadsFirst(RouteChoice choice) {
-        return choice == RouteChoice.HEADS_FIRST
-                || (reusableBytes > 0 && stateBytes - headBytes >= MIN_HEADS_FIRST_DETAILS_BYTES);
-    }
+
 }

@@ -1,13 +1,18 @@
 package io.cinnabar.recovery.source;
 
+import io.cinnabar.recovery.message.Query.DetailsQuery;
+import io.cinnabar.recovery.message.Query.LinesQuery;
+import io.cinnabar.recovery.message.Query;
+import io.cinnabar.engine.image.VersionClosedException;
+import io.cinnabar.engine.image.ImageVersion;
+import io.cinnabar.engine.image.Image;
+import io.cinnabar.engine.details.FileDetailsStore;
 import static io.cinnabar.recovery.RecoverySettings.LEASE_NANOS;
 import static io.cinnabar.recovery.RecoverySettings.MAX_WINDOW;
 import static io.cinnabar.recovery.RecoverySettings.PROBE_INTERVAL_NANOS;
 
-import io.cinnabar.engine.segment.DamagedSegmentException;
-import io.cinnabar.engine.segment.MemoryUsage;
+import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.snapshot.Snapshot;
-import io.cinnabar.engine.snapshot.SnapshotReleasedException;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.recovery.RecoveryContext;
@@ -17,7 +22,6 @@ import io.cinnabar.recovery.message.Message.FetchRequest;
 import io.cinnabar.recovery.message.Message.StatusRequest;
 import io.cinnabar.recovery.message.Message.StatusResponse;
 import io.cinnabar.recovery.message.Query.LogQuery;
-import io.cinnabar.recovery.message.Query.SnapshotQuery;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.log.EncodedEntries;
 import io.cinnabar.storage.log.Log;
@@ -148,9 +152,14 @@ public final class FetchServer {
                     long lastIndex = Math.min(query.lastIndex(), context.log().getLastReadableIndex());
                     startTask(queued, body -> encodeEntries(query, lastIndex, body));
                 }
-                case SnapshotQuery query -> {
+                case LinesQuery query -> {
                     Snapshot snapshot = snapshotLeases.findSnapshot(queued.peerId(), query.snapshotIndex());
-                    startTask(queued, body -> snapshot != null && encodeSnapshot(snapshot, query, body));
+                    startTask(queued, body -> snapshot != null && encodeLines(snapshot, query, body));
+                }
+                case DetailsQuery query -> {
+                    boolean isLeased = snapshotLeases.findSnapshot(queued.peerId(), query.snapshotIndex()) != null;
+                    FileDetailsStore details = isLeased ? context.host().getDetails() : null;
+                    startTask(queued, body -> details != null && encodeDetails(details, query, body));
                 }
             }
         }
@@ -198,19 +207,26 @@ public final class FetchServer {
         }
     }
 
-    private boolean encodeSnapshot(Snapshot snapshot, SnapshotQuery query, ByteWriter body) {
-        try {
-            SnapshotEncoder.encode(snapshot, query, body);
-            return true;
-        } catch (SnapshotReleasedException | MalformedMessageException e) {
-            LOGGER.debug("refused a query of the snapshot at index={}", query.snapshotIndex(), e);
+    private static boolean encodeLines(Snapshot snapshot, LinesQuery query, ByteWriter body) {
+        ImageVersion version = snapshot.getVersion(query.partitionNumber());
+        if (query.baseIndex() > query.snapshotIndex()
+                || query.lineCount() > version.getLength() / Image.LINE_BYTES - query.fromLine()) {
             return false;
-        } catch (DamagedFileException | DamagedSegmentException e) {
-            context.core().execute(() -> {
-                if (!snapshot.isClosed()) {
-                    context.host().reportDamage(e);
-                }
-            });
+        }
+        try {
+            version.copyRange(query.baseIndex(), query.fromLine(), query.lineCount(), body);
+            return true;
+        } catch (VersionClosedException e) {
+            return false;
+        }
+    }
+
+    private static boolean encodeDetails(FileDetailsStore details, DetailsQuery query, ByteWriter body) {
+        long[] ids = query.ids().array();
+        try {
+            return details.readRecords(ids, 0, ids.length, Query.MAX_RESPONSE_BYTES, body) == ids.length;
+        } catch (DamagedFileException e) {
+            // The store has reported it, and this replica repairs itself.
             return false;
         }
     }

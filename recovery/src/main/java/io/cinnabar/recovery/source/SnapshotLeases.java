@@ -1,8 +1,9 @@
 package io.cinnabar.recovery.source;
 
+import io.cinnabar.recovery.message.ImageList;
+import java.util.stream.IntStream;
 import static io.cinnabar.recovery.RecoverySettings.LEASE_NANOS;
 
-import io.cinnabar.engine.snapshot.HashMode;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.recovery.RecoveryContext;
@@ -63,7 +64,7 @@ public final class SnapshotLeases {
         closeLeases(other -> other.peerId == peerId && !other.isRenewed);
         leases.add(lease);
         snapshot.whenReady(lease::sendOffer);
-        snapshot.computeDigest(HashMode.CACHED, lease::setDigest);
+        
     }
 
     public void renew(int peerId, LeaseRenewal renewal) {
@@ -81,7 +82,7 @@ public final class SnapshotLeases {
         }
         lease.renewalNanos = context.getNanos();
         lease.sendOffer();
-        lease.releaseKeysBelow(renewal.firstNeededKey());
+        lease.releaseImagesBelow(renewal.firstNeededPartition());
     }
 
     public void release(int peerId, long sessionId) {
@@ -147,49 +148,36 @@ public final class SnapshotLeases {
         private final Snapshot snapshot;
         private long renewalNanos = context.getNanos();
         private boolean isRenewed;
-        private boolean hasDigest;
-        private long digest;
-        private long firstHeldKey = Long.MIN_VALUE;
+        private int firstHeldPartition;
 
-        Lease(int peerId, long sessionId, Snapshot snapshot) {
+Lease(int peerId, long sessionId, Snapshot snapshot) {
             this.peerId = peerId;
             this.sessionId = sessionId;
             this.snapshot = snapshot;
         }
 
-        void setDigest(long newDigest) {
-            hasDigest = true;
-            digest = newDigest;
-            sendOffer();
-        }
+
 
         void sendOffer() {
             if (snapshot.isReady()) {
                 LeaseOffer offer = new LeaseOffer(
-                        sessionId, context.host().getLogView().term(), snapshot.getPoint(), hasDigest, digest);
+                        sessionId, context.host().getLogView().term(), snapshot.getPoint(), ImageList.describeSnapshot(snapshot));
                 context.sendMessage(peerId, offer);
             }
         }
 
-        /** Frees the copies that the peer no longer needs, once the digest does not need them either. */
-        void releaseKeysBelow(long firstNeededKey) {
-            if (!hasDigest || firstNeededKey <= firstHeldKey) {
-                return;
+/** Lets the images that the peer has received stop saving the lines that they overwrite. */
+        void releaseImagesBelow(int firstNeededPartition) {
+            if (snapshot.isReady() && firstNeededPartition > firstHeldPartition) {
+                IntStream released = IntStream.range(firstHeldPartition, firstNeededPartition);
+                firstHeldPartition = firstNeededPartition;
+                context.background().execute(() -> released.forEach(number -> snapshot.getVersion(number).close()));
             }
-            long firstKey = firstHeldKey;
-            firstHeldKey = firstNeededKey;
-            context.background().execute(() -> {
-                for (long key : snapshot.getKeys()) {
-                    if (key >= firstKey && key < firstNeededKey) {
-                        snapshot.release(key);
-                    }
-                }
-            });
         }
 
         boolean isOverLimit() {
             long idleNanos = context.getNanos() - renewalNanos;
-            long retainedBytes = snapshot.getRetainedBytes();
+            long retainedBytes = context.host().getStateView().memoryUsage().undoBytes();
             if (idleNanos <= LEASE_NANOS && retainedBytes <= context.settings().maxSnapshotRetainedBytes()) {
                 return false;
             }

@@ -1,193 +1,141 @@
 package io.cinnabar.recovery.transfer;
 
-import io.cinnabar.engine.segment.MissingSuffix;
+import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.recovery.RecoveryContext;
 import io.cinnabar.recovery.fetch.Fetch;
 import io.cinnabar.recovery.fetch.Source;
 import io.cinnabar.recovery.message.Query;
-import io.cinnabar.recovery.message.Query.DetailsChunk;
 import io.cinnabar.recovery.message.Query.DetailsQuery;
-import io.cinnabar.storage.checkpoint.ExtentBatch;
+import io.cinnabar.storage.checkpoint.DetailsRecords;
+import java.nio.LongBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the details that a heads-first transfer has left out, once all heads are installed: first those that reads
- * wait for, then those of busy segments, otherwise by ascending key. Confined to the core thread.
+ * Fetches the details that the local disk lacks, by ascending id, so that sources read and this replica writes
+ * sequentially. Details that a read waits for are also fetched at once, for that read alone. Confined to the core thread.
  */
 final class DetailsFetcher implements Fetch.Supplier {
-    /** Log entries and the details of reads queue behind these requests, at the sources and here. */
-    private static final int MAX_BACKGROUND_FETCH_COUNT = 48;
+    /** This many of the largest details fit in a response. */
+    private static final int MAX_URGENT_COUNT = 7;
 
-    private static final int YIELDING_FETCH_COUNT = 8;
-    private static final int MIN_FETCH_COUNT = 2;
-
-    private static final int MAX_CHUNK_COUNT = 1024;
-
+    private final RecoveryContext context;
     private final SnapshotFetch.Session session;
-    private final SegmentSink sink;
-    private final int chunkBytes;
-    private final long[] keys;
-    private final int[] pendingChunkCounts;
-    private final BitSet unrequested = new BitSet();
-    private final BitSet incomplete = new BitSet();
-    private final BitSet demandedByReads = new BitSet();
-    private final BitSet demandedByCommands = new BitSet();
-    private final ArrayDeque<Chunk> urgentChunks = new ArrayDeque<>();
-    private final ArrayDeque<Chunk> backgroundChunks = new ArrayDeque<>();
-    private int maxBackgroundFetchCount = YIELDING_FETCH_COUNT;
-    private int backgroundFetchCount;
-    private int pendingCount;
+    private final FileDetailsStore store;
+    private final NeededDetails needed;
+    private final ArrayDeque<long[]> batches = new ArrayDeque<>();
+    private final TreeSet<Long> demandedIds = new TreeSet<>();
+    private Listing listing = Listing.NOT_STARTED;
+    private int unstoredBatchCount;
 
-    private record Chunk(int keyIndex, MissingSuffix suffix, DetailsChunk range) {}
-
-    DetailsFetcher(SnapshotFetch.Session session, SegmentSink sink, int chunkBytes, long[] keys) {
-        this.session = session;
-        this.sink = sink;
-        this.chunkBytes = chunkBytes;
-        this.keys = keys;
-        pendingChunkCounts = new int[keys.length];
-        pendingCount = keys.length;
-        unrequested.set(0, keys.length);
-        incomplete.set(0, keys.length);
+    private enum Listing {
+        NOT_STARTED,
+        RUNNING,
+        DONE
     }
 
-    void demand(long key, boolean isRead) {
-        int keyIndex = Arrays.binarySearch(keys, key);
-        if (unrequested.get(keyIndex)) {
-            (isRead ? demandedByReads : demandedByCommands).set(keyIndex);
+    DetailsFetcher(
+            RecoveryContext context, SnapshotFetch.Session session, FileDetailsStore store, NeededDetails needed) {
+        this.context = context;
+        this.session = session;
+        this.store = store;
+        this.needed = needed;
+    }
+
+    /** Reports that every image is installed, so that the needed ids are known. */
+    void start() {
+        if (listing == Listing.NOT_STARTED) {
+            listing = Listing.RUNNING;
+            context.background().execute(this::listBatches);
         }
     }
 
-    /** While yielding, details leave most of the network and the processors to the log. */
-    void setYielding(boolean isYielding) {
-        maxBackgroundFetchCount = isYielding ? YIELDING_FETCH_COUNT : MAX_BACKGROUND_FETCH_COUNT;
+    void demand(long id) {
+        demandedIds.add(id);
     }
 
-    /** Returns whether so few requests are in flight that the next goes before the log. */
-    boolean isStarved() {
-        return backgroundFetchCount < MIN_FETCH_COUNT;
+    boolean isComplete() {
+        return listing == Listing.DONE && unstoredBatchCount == 0;
     }
 
-    /** Returns the number of segments that may still lack details. */
-    int getPendingCount() {
-        return pendingCount;
-    }
-
-    long getFirstNeededKey() {
-        return pendingCount == 0 ? Long.MAX_VALUE : keys[incomplete.nextSetBit(0)];
+    @Nullable
+    Fetch pollUrgentFetch(Source source) {
+        if (demandedIds.isEmpty() || !session.isHeldBy(source)) {
+            return null;
+        }
+        long[] ids = Stream.generate(demandedIds::removeFirst)
+                .limit(Math.min(demandedIds.size(), MAX_URGENT_COUNT))
+                .mapToLong(Long::longValue)
+                .toArray();
+        return new RecordsFetch(ids, /* isStored= */ false);
     }
 
     @Override
     public @Nullable Fetch pollFetch(Source source) {
-        if (!session.isHeldBy(source)) {
-            return null;
-        }
-        Fetch urgent = createFetch(true);
-        return urgent != null || backgroundFetchCount >= maxBackgroundFetchCount ? urgent : createFetch(false);
+        return batches.isEmpty() || !session.isHeldBy(source)
+                ? null
+                : new RecordsFetch(batches.remove(), /* isStored= */ true);
     }
 
-    private @Nullable Fetch createFetch(boolean isUrgent) {
-        ArrayDeque<Chunk> queue = isUrgent ? urgentChunks : backgroundChunks;
-        List<Chunk> chunks = new ArrayList<>();
-        int byteCount = 0;
-        while (chunks.size() < MAX_CHUNK_COUNT) {
-            if (queue.isEmpty()) {
-                int keyIndex = isUrgent ? demandedByReads.nextSetBit(0) : findBackgroundKeyIndex();
-                if (keyIndex < 0) {
-                    break;
-                }
-                addChunks(keyIndex, queue);
-            } else if (byteCount + queue.getFirst().range().length() <= chunkBytes) {
-                byteCount += queue.getFirst().range().length();
-                chunks.add(queue.remove());
-            } else {
-                break;
+    /** Runs on a background thread. An interrupted transfer may have stored some of the details. */
+    private void listBatches() {
+        int batchBytes = context.settings().chunkBytes();
+        for (long[] ids = needed.takeBatch(batchBytes); ids.length > 0; ids = needed.takeBatch(batchBytes)) {
+            long[] missingIds = store.selectMissing(ids);
+            if (missingIds.length > 0) {
+                context.core().execute(() -> {
+                    unstoredBatchCount++;
+                    batches.add(missingIds);
+                });
             }
         }
-        if (chunks.isEmpty()) {
-            return null;
-        }
-        backgroundFetchCount += isUrgent ? 0 : 1;
-        return new ChunksFetch(chunks, byteCount, isUrgent);
+        context.core().execute(() -> listing = Listing.DONE);
     }
 
-    private int findBackgroundKeyIndex() {
-        return (demandedByCommands.isEmpty() ? unrequested : demandedByCommands).nextSetBit(0);
-    }
+    private final class RecordsFetch extends SnapshotFetch {
+        private final long[] ids;
+        private final boolean isStored;
 
-    private void addChunks(int keyIndex, ArrayDeque<Chunk> queue) {
-        unrequested.clear(keyIndex);
-        demandedByReads.clear(keyIndex);
-        demandedByCommands.clear(keyIndex);
-        for (MissingSuffix suffix : sink.takeMissingSuffixes(keys[keyIndex])) {
-            for (int doneBytes = 0; doneBytes < suffix.getLength(); ) {
-                int length = Math.min(chunkBytes, suffix.getLength() - doneBytes);
-                DetailsChunk range =
-                        new DetailsChunk(suffix.getKey(), suffix.getPart(), suffix.getOffset() + doneBytes, length);
-                queue.add(new Chunk(keyIndex, suffix, range));
-                pendingChunkCounts[keyIndex]++;
-                doneBytes += length;
-            }
-        }
-        finishIfComplete(keyIndex);
-    }
-
-    private void finishIfComplete(int keyIndex) {
-        if (pendingChunkCounts[keyIndex] == 0) {
-            incomplete.clear(keyIndex);
-            pendingCount--;
-        }
-    }
-
-    private final class ChunksFetch extends SnapshotFetch {
-        private final List<Chunk> chunks;
-        private final int byteCount;
-        private final boolean isUrgent;
-
-        ChunksFetch(List<Chunk> chunks, int byteCount, boolean isUrgent) {
+        RecordsFetch(long[] ids, boolean isStored) {
             super(session);
-            this.chunks = chunks;
-            this.byteCount = byteCount;
-            this.isUrgent = isUrgent;
+            this.ids = ids;
+            this.isStored = isStored;
         }
 
         @Override
         public Query getQuery() {
-            return new DetailsQuery(
-                    session.getSnapshotIndex(),
-                    chunks.stream().map(Chunk::range).toList());
+            return new DetailsQuery(session.getSnapshotIndex(), LongBuffer.wrap(ids));
         }
 
         @Override
         Runnable consume(ByteReader body) {
-            // Chunks must not repeat, so a response that will be fetched again is rejected before the first write.
-            int offset = body.skip(byteCount);
-            body.requireEnd();
-            try (ExtentBatch batch = sink.openBatch()) {
-                for (Chunk chunk : chunks) {
-                    DetailsChunk range = chunk.range();
-                    // The last chunk can make the segment part of the saved progress, so the engine verifies first.
-                    chunk.suffix().writeChunk(range.offset(), body.getArray(), offset, range.length());
-                    batch.putDetails(
-                            range.key(), range.part(), range.offset(), body.getArray(), offset, range.length());
-                    offset += range.length();
-                }
+            int offset = body.getOffset();
+            int byteCount = body.getRemaining();
+            requireEveryId(body);
+            if (!isStored) {
+                store.answerReads(body.getArray(), offset, byteCount);
+                return () -> {};
             }
-            return this::recordArrival;
+            store.addRecords(body.getArray(), offset, byteCount);
+            return () -> {
+                session.recordChangedBytes(byteCount);
+                unstoredBatchCount--;
+            };
         }
 
-        private void recordArrival() {
-            backgroundFetchCount -= isUrgent ? 0 : 1;
-            session.recordChangedBytes(byteCount);
-            for (Chunk chunk : chunks) {
-                pendingChunkCounts[chunk.keyIndex()]--;
-                finishIfComplete(chunk.keyIndex());
+        private void requireEveryId(ByteReader body) {
+            for (long id : ids) {
+                int offset = body.skip(DetailsRecords.HEADER_BYTES);
+                if (DetailsRecords.getId(body.getArray(), offset) != id) {
+                    throw new MalformedMessageException("a response lacks the details with id=" + id);
+                }
+                body.skip(DetailsRecords.getLength(body.getArray(), offset));
             }
+            body.requireEnd();
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.cinnabar.recovery.transfer;
 
+import io.cinnabar.recovery.message.ImageList;
+import java.util.HashMap;
 import static io.cinnabar.recovery.RecoverySettings.LEASE_NANOS;
 import static io.cinnabar.recovery.RecoverySettings.MARKER_TIMEOUT_NANOS;
 import static io.cinnabar.recovery.RecoverySettings.PROBE_INTERVAL_NANOS;
@@ -33,6 +35,7 @@ final class LeaseClient {
     private final long minIndex;
     private final long startNanos;
     private final Map<Integer, Long> offerNanosByPeerId = new TreeMap<>();
+    private final Map<Long, ImageList> imagesByDigest = new HashMap<>();
     private final DigestTally digests = new DigestTally();
     private @Nullable LogPoint point;
     private long proposalNanos;
@@ -69,8 +72,11 @@ final class LeaseClient {
         return context.getNanos() - lastHeldNanos > (point == null ? 2 * timeoutNanos : timeoutNanos / 2);
     }
 
-    OptionalLong findAgreedDigest() {
-        return digests.findAgreedDigest();
+    /** Returns the images that most peers have at the snapshot, or null while too few have reported theirs. */
+    @Nullable
+    ImageList findAgreedImages() {
+        OptionalLong digest = digests.findAgreedDigest();
+        return digest.isPresent() ? imagesByDigest.get(digest.getAsLong()) : null;
     }
 
     /** Returns whether the peers' digests differ, and no further report has decided between them. */
@@ -96,10 +102,10 @@ final class LeaseClient {
         sources.observeTerm(offer.term());
         lastHeldNanos = context.getNanos();
         offerNanosByPeerId.put(peerId, lastHeldNanos);
-        if (offer.hasDigest()) {
-            firstDigestNanos = digests.getReportCount() == 0 ? lastHeldNanos : firstDigestNanos;
-            digests.add(peerId, offer.digest());
-        }
+        firstDigestNanos = digests.getReportCount() == 0 ? lastHeldNanos : firstDigestNanos;
+        long digest = offer.images().computeDigest();
+        imagesByDigest.putIfAbsent(digest, offer.images());
+        digests.add(peerId, digest);
         return true;
     }
 
@@ -113,7 +119,7 @@ final class LeaseClient {
         offerNanosByPeerId.remove(peerId);
     }
 
-    void tick(long firstNeededKey) {
+    void tick(int firstNeededPartition) {
 
         long nowNanos = context.getNanos();
         offerNanosByPeerId.values().removeIf(offerNanos -> nowNanos - offerNanos > LEASE_NANOS);
@@ -134,7 +140,7 @@ final class LeaseClient {
         boolean isMarkerOverdue = point == null && nowNanos - startNanos > MARKER_TIMEOUT_NANOS;
         Source fallback = isMarkerOverdue ? findMostAdvancedSource() : null;
         for (Source source : sources.getAll()) {
-            context.sendMessage(source.getPeerId(), new LeaseRenewal(sessionId, firstNeededKey, source == fallback));
+            context.sendMessage(source.getPeerId(), new LeaseRenewal(sessionId, firstNeededPartition, source == fallback));
         }
     }
 

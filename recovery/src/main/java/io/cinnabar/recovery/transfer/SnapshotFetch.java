@@ -1,6 +1,7 @@
 package io.cinnabar.recovery.transfer;
 
-import io.cinnabar.engine.segment.DamagedSegmentException;
+import java.util.function.Supplier;
+import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.recovery.fetch.Fetch;
 import io.cinnabar.recovery.fetch.Source;
@@ -18,7 +19,7 @@ abstract class SnapshotFetch implements Fetch {
 
         boolean isEnded();
 
-        void recordProgress();
+        void recordCompletedFetch();
 
         /** Counts bytes that differed from the local checkpoint. */
         void recordChangedBytes(long byteCount);
@@ -45,13 +46,18 @@ abstract class SnapshotFetch implements Fetch {
 
     @Override
     public final Runnable process(ByteReader body) {
+        Runnable completion = runGuarded(session, () -> consume(body));
+        return () -> {
+            session.recordCompletedFetch();
+            completion.run();
+        };
+    }
+
+    /** Runs {@code task}, and returns what follows it on the core thread: its completion, or the session's failure. */
+    static Runnable runGuarded(Session session, Supplier<Runnable> task) {
         try {
-            Runnable completion = consume(body);
-            return () -> {
-                session.recordProgress();
-                completion.run();
-            };
-        } catch (DamagedSegmentException | StorageException e) {
+            return task.get();
+        } catch (DamagedStateException | StorageException e) {
             return () -> session.fail(e);
         }
     }

@@ -2,9 +2,9 @@ package io.cinnabar.recovery.transfer;
 
 import static io.cinnabar.recovery.RecoverySettings.MAX_STALL_NANOS;
 
-import io.cinnabar.engine.checkpoint.CheckpointLoader;
-import io.cinnabar.engine.segment.DamagedSegmentException;
-import io.cinnabar.engine.segment.SegmentInstaller;
+import io.cinnabar.engine.FormatVersion;
+import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.partition.PartitionInstaller;
 import io.cinnabar.recovery.RecoveryContext;
 import io.cinnabar.recovery.RecoveryEffect;
 import io.cinnabar.recovery.RecoveryEffect.LoadSnapshot;
@@ -12,6 +12,7 @@ import io.cinnabar.recovery.RejoinReport;
 import io.cinnabar.recovery.fetch.Fetch;
 import io.cinnabar.recovery.fetch.Source;
 import io.cinnabar.recovery.fetch.SourceSet;
+import io.cinnabar.recovery.message.ImageList;
 import io.cinnabar.recovery.message.Message.LeaseOffer;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
@@ -19,40 +20,25 @@ import io.cinnabar.storage.checkpoint.CheckpointWriter;
 import io.cinnabar.storage.file.StorageException;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt to replace the state by a snapshot of the peers: lease it, list its keys, start an engine, fetch the
- * segments, compare the digest and commit the checkpoint. Confined to the core thread.
+ * One attempt to replace the state by a snapshot of the peers: lease it, start an engine, fetch the lines that changed,
+ * fetch the details that are missing, and commit the checkpoint. Confined to the core thread.
  */
 public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
-    /** Details yield to a backlog for at most this long, because execution may never catch up. */
-    private static final long MAX_YIELD_NANOS = 10_000_000_000L;
-
     private final RecoveryContext context;
     private final List<RecoveryEffect> effects;
     private final RejoinReport report;
-    private final Plan plan;
+    private final boolean isCheckpointTrusted;
     private final LeaseClient leases;
-    private final KeyLister keyLister;
-    private long @Nullable [] listedKeys;
+
     private @Nullable Download download;
     private Status status = new Fetching();
     private long progressNanos;
     private long saveNanos;
-    private long lastHeadPendingNanos;
+    private int activeFetchCount;
     private boolean isSaving;
-    private boolean isStateVerified;
-
-    /**
-     * What the planner decided.
-     *
-     * @param isCheckpointTrusted false if the local checkpoint may be damaged or wrong, so that all bytes are fetched
-     * @param isHeadsFirst whether details are fetched only after all heads
-     * @param expectedBytes an estimate of the bytes that arrive with the heads
-     */
-    public record Plan(boolean isCheckpointTrusted, boolean isHeadsFirst, long expectedBytes) {}
 
     public sealed interface Status {}
 
@@ -72,16 +58,32 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
      */
     public record Failed(String reason, @Nullable RuntimeException cause, boolean isDisputed) implements Status {}
 
+    /** What exists once the peers agree on the snapshot, and the engine has started. */
+    private record Download(
+            ImageList imageList,
+            PartitionInstaller installer,
+            FileDetailsStore store,
+            CheckpointWriter writer,
+            ImageFetcher images,
+            DetailsFetcher details) {
+        boolean isComplete() {
+            return images.isComplete() && details.isComplete();
+        }
+    }
+
+    /** @param isCheckpointTrusted false if the local checkpoint may be damaged or wrong, so that all bytes are fetched */
     public Transfer(
-            RecoveryContext context, List<RecoveryEffect> effects, SourceSet sources, RejoinReport report, Plan plan) {
+            RecoveryContext context,
+            List<RecoveryEffect> effects,
+            SourceSet sources,
+            RejoinReport report,
+            boolean isCheckpointTrusted) {
         this.context = context;
         this.effects = effects;
         this.report = report;
-        this.plan = plan;
+        this.isCheckpointTrusted = isCheckpointTrusted;
         leases = new LeaseClient(context, effects, sources);
-        keyLister = new KeyLister(this, context.settings().chunkBytes(), keys -> listedKeys = keys);
         progressNanos = context.getNanos();
-        lastHeadPendingNanos = progressNanos;
     }
 
     /** Returns false if the offered snapshot is not needed. */
@@ -101,33 +103,25 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         leases.handleDisconnection(peerId);
     }
 
-    /** Returns whether all heads have arrived, and have the peers' digest. */
+    /** Returns whether all images are installed, and have the hashes that most peers report. */
     public boolean isStateVerified() {
-        return isStateVerified;
-    }
-
-    public boolean isHeadsFirst() {
-        return plan.isHeadsFirst();
+        return download != null
+                && !(status instanceof Failed)
+                && download.installer().getPendingCount() == 0
+                && download.imageList().equals(leases.findAgreedImages());
     }
 
     public boolean isDigestAgreed() {
-        return leases.findAgreedDigest().isPresent();
+        return leases.findAgreedImages() != null;
     }
 
-    /** Handles timeouts. While a backlog keeps the replica from serving, details yield to the entries. */
-    public void tick(boolean isExecutingBacklog) {
+    /** Handles timeouts. */
+    public void tick() {
         if (!isFetching()) {
             return;
         }
-        if (download == null || !download.hasAllHeads()) {
-            lastHeadPendingNanos = context.getNanos();
-        } else {
-            download.details()
-                    .setYielding(isExecutingBacklog && context.getNanos() - lastHeadPendingNanos < MAX_YIELD_NANOS);
-        }
-        leases.tick(download == null ? Long.MIN_VALUE : download.getFirstNeededKey());
-        boolean isComplete = download != null && download.getPendingCount() == 0 && isDigestAgreed();
-        if (isComplete) {
+        leases.tick(download == null ? 0 : download.images().getFirstUnfinishedPartition());
+        if (download != null && download.isComplete() && isDigestAgreed()) {
             return;
         }
         if (leases.isDisputed()) {
@@ -143,43 +137,20 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
 
     /** Takes the step that is due, if any. */
     public Status poll() {
-        if (isFetching() && download != null && download.hasAllHeads()) {
+        ImageList agreedImages = isFetching() ? leases.findAgreedImages() : null;
+        if (agreedImages == null) {
+            return status;
+        }
+        if (download == null) {
+            requestEngine(agreedImages);
+        } else if (!download.imageList().equals(agreedImages)) {
+            endWithFailure("most peers now report another digest than the first ones did", null);
+        } else if (download.installer().getPendingCount() == 0) {
+            report.recordEvent("images_verified");
+            download.details().start();
             commitIfComplete(download);
-        } else if (isFetching() && download == null && listedKeys != null) {
-            requestEngine(listedKeys);
         }
         return status;
-    }
-
-    /** Compares the digest once every head has arrived, and commits the checkpoint once all details have too. */
-    private void commitIfComplete(Download download) {
-        boolean isComplete = download.getPendingCount() == 0;
-        if (isComplete) {
-            report.recordEvent("segments_received");
-        }
-        isStateVerified = false; // A further report can undo an agreement.
-        OptionalLong agreedDigest = leases.findAgreedDigest();
-        if (agreedDigest.isEmpty()) {
-            return;
-        }
-        long digest = download.segments().getDigest();
-        if (digest != agreedDigest.getAsLong()) {
-            fail(new DamagedSegmentException("digest=%x of the received state differs from the peers' at index=%d"
-                    .formatted(digest, getSnapshotIndex())));
-            return;
-        }
-        isStateVerified = true;
-        if (plan.isHeadsFirst()) {
-            report.recordEvent("heads_verified");
-        }
-        if (!isComplete || isSaving) {
-            return;
-        }
-        status = new Committing();
-        leases.release();
-        LogPoint point = getPoint();
-        CheckpointWriter writer = download.writer();
-        context.background().execute(() -> commit(writer, point, digest));
     }
 
     /** A transfer that is committing may still store its checkpoint. */
@@ -189,15 +160,20 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
 
     @Override
     public @Nullable Fetch pollFetch(Source source) {
-        if (!isFetching()) {
+        if (!isFetching() || download == null) {
             return null;
         }
-        return download == null ? keyLister.pollFetch(source) : download.pollFetch(source);
+        Fetch fetch = download.images().pollFetch(source);
+        return countFetch(fetch != null ? fetch : download.details().pollFetch(source));
     }
 
-    /** Returns the work that goes before the log, which on a slow link would otherwise take every request. */
-    public @Nullable Fetch pollStarvedFetch(Source source) {
-        return download != null && download.hasAllHeads() && download.details().isStarved() ? pollFetch(source) : null;
+    /**
+     * Returns the work that goes before the log: details that a read waits for, and enough other work that the log
+     * cannot take every request on a slow link.
+     */
+    public @Nullable Fetch pollUrgentFetch(Source source) {
+        Fetch fetch = isFetching() && download != null ? download.details().pollUrgentFetch(source) : null;
+        return fetch != null || activeFetchCount >= 2 ? countFetch(fetch) : pollFetch(source);
     }
 
     @Override
@@ -216,7 +192,8 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
     }
 
     @Override
-    public void recordProgress() {
+    public void recordCompletedFetch() {
+        activeFetchCount--;
         progressNanos = context.getNanos();
     }
 
@@ -230,6 +207,11 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         endWithFailure(String.valueOf(cause.getMessage()), cause);
     }
 
+    private @Nullable Fetch countFetch(@Nullable Fetch fetch) {
+        activeFetchCount += fetch == null ? 0 : 1;
+        return fetch;
+    }
+
     private LogPoint getPoint() {
         return Objects.requireNonNull(leases.getPoint());
     }
@@ -238,57 +220,72 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         return status instanceof Fetching;
     }
 
-    private void requestEngine(long[] keys) {
-        Checkpoint base = context.store().acquireReusable();
-        effects.add(new LoadSnapshot(
-                getPoint(), keys, base, key -> context.core().execute(() -> demand(key)), (installer, loader) -> {
-                    try (base) {
-                        download = createDownload(keys, base, installer, loader);
-                    }
-                }));
+    private void requestEngine(ImageList imageList) {
+        Checkpoint base = acquireBase();
+        effects.add(new LoadSnapshot(getPoint(), base, this::demandPartition, (installer, store) -> {
+            try (base) {
+                download = startDownload(imageList, base, installer, store);
+            }
+        }));
         saveNanos = context.getNanos();
     }
 
-    private Download createDownload(long[] keys, Checkpoint base, SegmentInstaller installer, CheckpointLoader loader) {
-        loader.attach(installer, plan.isCheckpointTrusted() ? keys : new long[0]);
-        CheckpointWriter writer = context.store().createWriter(base);
-        SegmentSink sink = new SegmentSink(
-                installer, writer, base, plan.isCheckpointTrusted(), plan.isHeadsFirst() ? this::demandDetails : null);
-        return new Download(
-                new SegmentFetcher(
-                        this, sink, new BaseHeadReader(context, base), loader, context.settings(), keys, plan),
-                new DetailsFetcher(
-                        this, sink, context.settings().chunkBytes(), plan.isHeadsFirst() ? keys : new long[0]),
-                writer);
-    }
-
-    private void demand(long key) {
-        if (download != null) {
-            download.segments().demand(key);
+    /** An interrupted transfer may have saved a newer state than the one peer that is left can offer. */
+    private Checkpoint acquireBase() {
+        try (Checkpoint reusable = context.store().acquireReusable()) {
+            boolean isUsable = isCheckpointTrusted && reusable.getPoint().index() <= getSnapshotIndex();
+            return isUsable ? reusable.retain() : Checkpoint.createEmpty();
         }
     }
 
-    /** Thread-safe. */
-    private void demandDetails(long key, boolean isRead) {
-        context.core().execute(() -> {
-            if (isFetching() && download != null) {
-                report.recordEvent(isRead ? "read_demanded_details" : "command_demanded_details");
-                download.details().demand(key, isRead);
-            }
-        });
+    private Download startDownload(
+            ImageList imageList, Checkpoint base, PartitionInstaller installer, FileDetailsStore store) {
+        store.startReceiving(getPoint().position(), id -> context.core().execute(() -> demandDetails(id)));
+        CheckpointWriter writer = context.store().createWriter(base, getPoint(), FormatVersion.CURRENT);
+        NeededDetails needed = new NeededDetails(context.stateMachines(), base.getCompletePosition());
+        return new Download(
+                imageList,
+                installer,
+                store,
+                writer,
+                new ImageFetcher(context, this, new ImageSink(installer, writer, base, needed), imageList),
+                new DetailsFetcher(context, this, store, needed));
     }
 
-    /** Near the end a save would only delay the commit, which has to wait for it. */
+    private void demandPartition(int partitionNumber) {
+        if (download != null) {
+            download.images().demand(partitionNumber);
+        }
+    }
+
+    private void demandDetails(long id) {
+        if (isFetching() && download != null) {
+            report.recordEvent("read_demanded_details");
+            download.details().demand(id);
+        }
+    }
+
+    private void commitIfComplete(Download current) {
+        if (!current.isComplete()) {
+            return;
+        }
+        report.recordEvent("details_received");
+        if (!isSaving) {
+            status = new Committing();
+            leases.release();
+            LogPoint point = getPoint();
+            context.background().execute(() -> commit(current, point));
+        }
+    }
+
     private void saveProgressIfDue(Download current) {
-        long intervalNanos = context.settings().progressIntervalNanos();
-        if (isSaving
-                || context.getNanos() - saveNanos < intervalNanos
-                || current.getPendingCount() < current.segments().getTotalCount() / 4) {
+        if (isSaving || context.getNanos() - saveNanos < context.settings().progressIntervalNanos()) {
             return;
         }
         isSaving = true;
         context.background().execute(() -> {
             try {
+                current.store().addTo(current.writer());
                 current.writer().saveProgress();
                 context.core().execute(() -> {
                     isSaving = false;
@@ -300,9 +297,11 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         });
     }
 
-    private void commit(CheckpointWriter writer, LogPoint point, long digest) {
+    private void commit(Download current, LogPoint point) {
         try {
-            boolean isCommitted = writer.commit(point, digest);
+            current.store().finishReceiving();
+            current.store().addTo(current.writer());
+            boolean isCommitted = current.writer().commit(current.imageList().computeDigest());
             context.core().execute(() -> {
                 if (isCommitted) {
                     status = new Committed(point);
@@ -321,7 +320,8 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
             status = new Failed(reason, cause, leases.isDisputed());
             leases.release();
             if (download != null) {
-                download.writer().abort();
+                download.writer().close();
+                download.store().close();
             }
         }
     }

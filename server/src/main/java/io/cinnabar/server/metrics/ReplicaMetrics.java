@@ -166,7 +166,7 @@ public final class ReplicaMetrics {
                 createGauge(
                         "memory_utilization_ratio",
                         "The used fraction of the memory limit or of the segment limit, whichever is higher.",
-                        diagnostics.memoryLimit().computeUtilization(diagnostics.memory(), status.segmentCount())),
+                        diagnostics.memoryLimit().computeUtilization(diagnostics.memory())),
                 createFlag(
                         "is_memory_full",
                         "Whether commands that add to the state are refused.",

@@ -1,7 +1,6 @@
 package io.cinnabar.server.replica;
 
 import io.cinnabar.engine.Engine;
-import io.cinnabar.engine.segment.MemoryUsage;
 import io.cinnabar.recovery.Readiness;
 import io.cinnabar.recovery.Recovery;
 import io.cinnabar.storage.EntryType;
@@ -17,9 +16,9 @@ final class Maintenance {
     private final DiskMonitor disk;
     private final PurgeScheduler purges;
     private final MemoryMonitor memory;
-    private final MemoryForecaster forecaster = new MemoryForecaster();
+    
     private volatile MemoryLimit memoryLimit = MemoryLimit.NONE;
-    private volatile MemoryForecast memoryForecast = MemoryForecast.INITIAL;
+    
 
     Maintenance(
             ReplicaEnvironment environment,
@@ -48,7 +47,7 @@ final class Maintenance {
     }
 
     void tick(long nowNanos, long logTime, StateApplier applier, Recovery recovery, boolean isLeader) {
-        updateMemory(nowNanos, recovery);
+        memory.update(memoryLimit.computeUtilization(state.getEngine().getMemoryUsage()), nowNanos);
         if (applier.isBasedOnCheckpoint()) {
             storage.log().discardBefore(storage.checkpoints().getPoint().index(), recovery.getRetainIndex());
         }
@@ -83,23 +82,9 @@ final class Maintenance {
         memoryLimit = limit;
     }
 
-    /** Thread-safe. */
-    MemoryForecast getMemoryForecast() {
-        return memoryForecast;
-    }
 
-    private void updateMemory(long nowNanos, Recovery recovery) {
-        Engine engine = state.getEngine();
-        MemoryUsage usage = engine.getMemoryUsage();
-        memoryForecast = recovery.getReadiness() != Readiness.COMPLETE
-                ? forecaster.forecastRecovery(usage, recovery.getExpectedStateBytes())
-                : forecaster.forecastServing(
-                        usage,
-                        engine.getSegmentCount(),
-                        engine.getAppliedPoint().position(),
-                        nowNanos);
-        memory.update(memoryLimit.computeUtilization(usage, engine.getSegmentCount()), nowNanos);
-    }
+
+
 
     private long getHeadBytes() {
         return state.getEngine().getMemoryUsage().mutableBytes();

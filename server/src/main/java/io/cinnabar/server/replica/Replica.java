@@ -187,9 +187,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                     maintenance.getMemoryMonitor().getPressure(),
                     raftEffects.getSyncDurations(),
                     engine.getHotSegments(ReplicaDiagnostics.MAX_HOT_SEGMENT_COUNT),
-                    engine.isStarted()
-                            ? engine.getInstaller().getResidencyMap(ReplicaDiagnostics.SEGMENT_MAP_CELL_COUNT)
-                            : new byte[0]));
+                    ReplicaDiagnostics.mapPartitions(engine)));
         });
     }
 
@@ -227,8 +225,9 @@ public final class Replica implements RequestHandler, AutoCloseable {
         return isPeerRecovering;
     }
 
-    public MemoryForecast getMemoryForecast() {
-        return maintenance.getMemoryForecast();
+    /** Touches the memory that the state will grow into next. It may block for milliseconds. */
+    public void prefaultState() {
+        state.getEngine().prefault();
     }
 
     /** Refuses new requests, and runs {@code listener} once the others are answered and another replica leads. */
@@ -250,7 +249,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         isLeader = raft.getRole() == Role.LEADER;
         raftEffects.getPayloadResolver().tick(nowNanos, latencyMonitor.getRecentNanos());
         recovery.tick(latencyMonitor.getRatio());
-        applier.tick(nowNanos, isRecovering());
+        
         raftEffects
                 .getPayloadResolver()
                 .getRecipients()
@@ -271,7 +270,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 && requests.getOutstandingBytes() == 0
                 && !state.isCheckpointing()
                 && !recovery.isPeerRecovering()
-                && state.getEngine().getMemoryUsage().nonResidentBytes() == 0;
+                ;
         if (drainListener != null
                 && !leadership.transferLeadership(Raft.NO_REPLICA)
                 && requests.getOutstandingBytes() == 0) {

@@ -1,7 +1,9 @@
 package io.cinnabar.server.replica;
 
+import io.cinnabar.engine.partition.Partition;
+import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.HotSegment;
-import io.cinnabar.engine.segment.MemoryUsage;
+import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import java.util.List;
 
@@ -11,8 +13,7 @@ import java.util.List;
  * @param scheduledCommandCount commands that are dispatched and not yet applied
  * @param checkpointLogTime 0 if there is no checkpoint
  * @param diskFreeBytes {@link Long#MAX_VALUE} until it is first measured
- * @param segmentMap the percentage of installed segments in each of {@link #SEGMENT_MAP_CELL_COUNT} key ranges; empty
- *     while the replica does not know its segments
+ * @param segmentMap for each partition 100 if it is installed, or else 0; empty while the replica has no state
  */
 public record ReplicaDiagnostics(
         ReplicaStatus status,
@@ -26,6 +27,14 @@ public record ReplicaDiagnostics(
         LatencyHistogram logSyncDurations,
         List<HotSegment> hotSegments,
         byte[] segmentMap) {
-    public static final int SEGMENT_MAP_CELL_COUNT = 512;
+    
     static final int MAX_HOT_SEGMENT_COUNT = 8;
+
+    static byte[] mapPartitions(Engine engine) {
+        byte[] percentages = new byte[engine.isStarted() ? Partition.COUNT : 0];
+        for (int number = 0; number < percentages.length; number++) {
+            percentages[number] = (byte) (engine.isPending(number) ? 0 : 100);
+        }
+        return percentages;
+    }
 }

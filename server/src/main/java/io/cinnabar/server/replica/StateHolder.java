@@ -29,7 +29,7 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     private final Consumer<String> damageListener;
     private final Checkpointer checkpointer;
     private final DigestMonitor digestMonitor;
-    private Engine engine;
+    private volatile Engine engine;
     private int engineGeneration;
     private int runningDigestCount;
 

@@ -17,6 +17,8 @@ import org.slf4j.LoggerFactory;
  * does not shrink meanwhile, which {@code bin/replica.options} ensures.
  */
 public final class JavaHeapPrefaulter {
+    private static final int THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 8);
+
     private static final int PAGE_BYTES = 4096;
     private static final long HUGE_PAGE_BYTES = 2L << 20;
 
@@ -35,7 +37,7 @@ public final class JavaHeapPrefaulter {
             try {
                 for (AddressRange range : findHeapRanges(Files.readAllLines(Path.of("/proc/self/maps")))) {
                     AtomicLong untouchedEnd = new AtomicLong(range.end());
-                    for (int index = 0; index < StatePrefaulter.PARALLEL_THREAD_COUNT; index++) {
+                    for (int index = 0; index < THREAD_COUNT; index++) {
                         builder.start(() -> touchPages(range.start(), untouchedEnd));
                     }
                 }

@@ -14,9 +14,6 @@ public final class MachineMemory {
     /** The JVM's code, stacks and network buffers. */
     private static final long NON_HEAP_BYTES = 256L << 20;
 
-    /** A segment's objects and its rows in two manifests take under half of this. */
-    private static final int HEAP_BYTES_PER_SEGMENT = 2048;
-
     private MachineMemory() {}
 
     /** Reads the control group's files, with blocking I/O. */
@@ -28,7 +25,7 @@ public final class MachineMemory {
                     ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
             stateBytes = computeStateBytes(totalBytes, heapBytes, configuration.cluster(), configuration.replicaId());
         }
-        return new MemoryLimit(stateBytes, heapBytes / HEAP_BYTES_PER_SEGMENT);
+        return new MemoryLimit(stateBytes);
     }
 
     /** Replicas with the same host share {@code totalBytes}. */

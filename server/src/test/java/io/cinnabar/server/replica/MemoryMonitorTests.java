@@ -42,13 +42,10 @@ class MemoryMonitorTests implements PeerTransport {
     }
 
     @Test
-    void utilizationCountsUnloadedDetailsOneCopyOfTheHeadsAndSegments() {
-        MemoryLimit limit = new MemoryLimit(1000, 10);
-        assertThat(limit.computeUtilization(new MemoryUsage(100, 600, 400, 400, 0), 1))
-                .isEqualTo(0.9);
-        assertThat(limit.computeUtilization(new MemoryUsage(100, 600, 0, 850, 50), 1))
-                .isEqualTo(0.9);
-        assertThat(limit.computeUtilization(new MemoryUsage(0, 0, 0, 0, 0), 10)).isEqualTo(1);
+    void utilizationCountsImagesAndUnbuiltIndexesButNoDetails() {
+        MemoryLimit limit = new MemoryLimit(1000);
+        assertThat(limit.computeUtilization(new MemoryUsage(400, 5000, 0, 0, 400))).isEqualTo(0.6);
+        assertThat(limit.computeUtilization(new MemoryUsage(400, 0, 400, 0, 800))).isEqualTo(0.9);
     }
 
     @Override

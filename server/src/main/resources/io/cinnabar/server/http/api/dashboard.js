@@ -117,7 +117,7 @@ function renderReplicas(cluster, requestRates) {
   }));
 }
 
-/** Returns the text and the graphic of a recovery's current step: loading segments, and then applying the log. */
+/** Returns the text and the graphic of a recovery's current step: loading partitions, and then applying the log. */
 function describeProgress({ status, segment_map }, commitIndex) {
   const { route, pending_segment_count } = status.recovery;
   if (segment_map === '') {
@@ -125,7 +125,7 @@ function describeProgress({ status, segment_map }, commitIndex) {
   }
   const backlog = `${integerFormat.format(Math.max(0, commitIndex - status.applied_index))} log entries to apply`;
   if (route !== 'transfer' || pending_segment_count === 0) {
-    // A replay starts at the replica's checkpoint, and has all its segments from the start.
+    // A replay starts at the replica's checkpoint, and has all its partitions from the start.
     const bar = document.createElement('progress');
     if (route === 'replay' && commitIndex > status.applied_index) {
       bar.max = Math.max(1, commitIndex - status.checkpoint_index);
@@ -138,9 +138,9 @@ function describeProgress({ status, segment_map }, commitIndex) {
     cell.style.setProperty('--loaded', `${percentage.charCodeAt(0)}%`);
     return cell;
   });
-  const loadedCount = integerFormat.format(status.segment_count - pending_segment_count);
+  const loadedCount = cells.length - pending_segment_count;
   return [
-    `${route}, ${loadedCount} of ${integerFormat.format(status.segment_count)} segments loaded, ${backlog}`,
+    `${route}, ${loadedCount} of ${cells.length} partitions loaded, ${backlog}`,
     createElement('div', 'segment-map', ...cells),
   ];
 }

@@ -994,7 +994,7 @@ components:
         status: {$ref: '#/components/schemas/Status'}
         command_counts: {type: array, items: {$ref: '#/components/schemas/Count'}}
         read_counts: {type: array, items: {$ref: '#/components/schemas/Count'}}
-        segment_map: {type: string, contentEncoding: base64, description: The percentage loaded of each key range.}
+        segment_map: {type: string, contentEncoding: base64, description: The percentage loaded of each partition.}
     HotTrain:
       type: object
       additionalProperties: false

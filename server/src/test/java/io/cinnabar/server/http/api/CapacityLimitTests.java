@@ -79,7 +79,7 @@ class CapacityLimitTests {
                 .join()
                 .getValue()
                 .reference();
-        cluster.getServer(3).getReplica().setMemoryLimit(new MemoryLimit(4 << 20, 1000));
+        cluster.getServer(3).getReplica().setMemoryLimit(new MemoryLimit(4 << 20));
 
         Throwable refusal = catchThrowable(() -> {
             for (int count = 0; count < 256; count++) {
@@ -134,7 +134,7 @@ class CapacityLimitTests {
         String body = "{'lines': [%s]}".formatted(formatLine("1", ""));
         String firstBody =
                 api.send("POST", "/v1/bookings", body, "order-1").response().body();
-        cluster.getServer(3).getReplica().setMemoryLimit(new MemoryLimit(4 << 20, 1000));
+        cluster.getServer(3).getReplica().setMemoryLimit(new MemoryLimit(4 << 20));
         catchThrowable(() -> IntStream.range(0, 256)
                 .forEach(
                         _ -> client.submit(createPurchase(TRAIN, LARGE_DETAILS)).join()));
