@@ -3,7 +3,7 @@
 ## Problem
 
 A feed must load completely or not at all, and a later edition must never drop or move a sold seat unnoticed. The
-cluster offers only an atomic load of one departure, and has no list of its departures.
+cluster offers only an atomic load of one departure.
 
 ## Decisions
 
@@ -11,14 +11,50 @@ cluster offers only an atomic load of one departure, and has no list of its depa
   timetable half replaced. So the import reads each loaded definition and, for a changed one, its manifest, and predicts
   the replicas' rule. That repeats the rule on the client, but it lists every affected booking, where a rejection names
   one. The replicas stay the authority, for a sale between the two phases.
-- **Withdrawn departures are found by probing** the feed's train numbers on every date. A catalogue in the state would
-  be exact, but would be a key shared by all loads. The gap, a number that has left the feed, is covered by `--previous`.
-  They stay on sale by default, because a feed that is merely incomplete must not close a day's trains.
-- **Suffixes for a duplicate number** prefer the first stop to the start time, since a retimed train would otherwise get
-  a new name and a second set of seats. They depend only on one date's trips, so overlapping imports agree.
-- **Definitions are built on demand** from shared trips. A dry run of 72,000 departures fits in `-Xmx128m`.
+- **Withdrawn departures stay on sale until the operator decides**, because a feed that is merely incomplete must not
+  close a day's trains.
+- **Definitions are built on demand** from shared trips.
 - **No guessing of encodings.** Invalid bytes are an error that names the flag. The delimiter is not a guess: it is the
   one that yields the required columns.
+
+## Identity across editions
+
+Up to 0.1.2 a departure was whatever had the same name, and the name was computed from the feed: the number, else the
+trip id, with a suffix for duplicates. Withdrawn departures were found by probing the feed's own numbers. Every change
+of the name, by a new trip id, a moved time suffix or `4.8E+01`, made a second departure with free seats, and exited
+with 0. Preferring stable suffixes only made that rarer.
+
+| Option | Why not |
+|---|---|
+| A better name, such as first stop and time | Any name computed from one edition changes with some edition. |
+| Compare with the previous feed | It is not what the cluster has: imports fail halfway, and operators edit. |
+| Refuse every edition that adds and removes trains | National feeds renumber all trips in each edition. |
+| Minimum-cost assignment by time | It always answers. A clock-face timetable moved by half its headway has two answers. |
+| **Match against the cluster's list, by tiers of evidence** | Chosen. A name is given once, and is then only a label. |
+
+- **Ask only where something is at stake.** A departure without bookings or manual changes can be withdrawn and loaded
+  again at no cost, so it is never ambiguous. A second listing after the withdrawals catches a first booking in between.
+- **The import's record is stored with the departure**: number, trip id hash, and a hash each of stops, coaches and
+  schedule. One hash of the whole definition would detect a resized coach, but every later retiming would then need a
+  decision.
+- **The cluster's division into sections stays.** Merging consecutive trips in the feed was simpler, but bookings cannot
+  move between departures, so two booked sections would have had no resolution.
+- **One day of margin on both sides**, and absolute times. Matching by service date moves the bookings of a train at
+  24:10 by a day when the next edition writes it as 00:10.
+- The thresholds (30 minutes, 3 hours, three renumbered trips) are judgement, not measurement: no second edition of a
+  real feed was at hand.
+
+The property test passed its first 40 seeds long before the matcher was right. With 600 and 2,000 seeds it found:
+
+| Failure | Cause |
+|---|---|
+| A seat sold twice (20 of 600 seeds) | Two booked sections were joined and renumbered at once. One matched; the other had a different number, so it was withdrawn while the first grew over it. |
+| A repeated import changed something (24 of 600) | A train on a margin date reopened a withdrawn departure, and earlier kept it ambiguous for ever. |
+| A needless conflict (2 of 600) | A trip id identified only the first half of a split train. |
+| A seat sold twice, or no resolution (8 of 2,000) | A section of the neighbouring train joined the chain. Sections must now have the same shift. |
+
+`-Dcinnabar.editionSeeds=2000` passes. The model keeps trains of one direction more than 30 minutes apart, and never
+reuses a trip id for another train; inside those bounds, a cancelled and an added train look like one that has moved.
 
 ## Real feed
 
@@ -36,7 +72,10 @@ About 50 variants of each of the 11 input files were read and compared with the 
 | A train name with decomposed accents missed its composition, and got the default coaches. | All values are normalized to NFC in the reader, not per field. |
 | An empty weekday counted as 0, and dropped trains. | An error. |
 | A mistyped service in `calendar_dates.txt` left a cancelled train on sale; a zero-byte optional file changed the result. | Warnings. |
-| `6.0E+01` and `20260301.0` were refused. | Accepted. `1,200` and `1.200` stay errors. |
+| `6.0E+01` and `20260301.0` were refused. | Accepted. As counts, `1,200` and `1.200` stay errors. |
+
+A second pass over 12 files found silent misreads only in numbers used as labels: a coach `1.0` or `1.2E+01`, a train
+`1,200`, and both in `--train-names`. They share one normalization now.
 
 A trip whose `service_id` is in no calendar stays a warning, because real feeds have them.
 

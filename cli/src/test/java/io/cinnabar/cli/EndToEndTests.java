@@ -226,6 +226,20 @@ class EndToEndTests {
     }
 
     @Test
+    void ambiguousTrainLoadsNothingUntilItIsNamed() throws IOException {
+        String reference = succeed("buy 20@").getText("/reference");
+        String moved = TRAIN_10 + TRAIN_20.replace("20,1", "20,2");
+        Invocation refused = importFeed(moved, "--close-withdrawn").assertExitCode(ExitCodes.REJECTED);
+        assertThat(refused.getText("/differences/0/kind")).isEqualTo("AMBIGUOUS");
+        assertThat(refused.err()).contains("--train-names");
+
+        Path names = Files.writeString(directory.resolve("names.csv"), "trip_id,train\n20,20");
+        importFeed(moved, "--train-names " + names).assertExitCode(0);
+        assertThat(succeed("booking " + reference).getText("/lines/0/from/time"))
+                .endsWith("T21:00:00Z");
+    }
+
+    @Test
     void smallerCoachConflictsWithASoldSeat() throws IOException {
         succeed("buy 10@ --seats 2/72");
         Path compositions = Files.writeString(directory.resolve("compositions.csv"), "train,coach,layout\n*,2,first");

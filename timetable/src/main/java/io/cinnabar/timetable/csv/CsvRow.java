@@ -84,7 +84,7 @@ public final class CsvRow {
     }
 
     public int requireInteger(String column, int min, int max) {
-        Matcher matcher = INTEGER.matcher(expandExponent(requireText(column)));
+        Matcher matcher = INTEGER.matcher(normalizeNumber(requireText(column)));
         long value = matcher.matches() ? Long.parseLong(matcher.group(1)) : Long.MIN_VALUE;
         if (value < min || value > max) {
             throw createError(column, "is not an integer in %d..%d".formatted(min, max));
@@ -104,7 +104,7 @@ public final class CsvRow {
 
     /** Accepts only dates that start with the year, because the order of day and month is otherwise ambiguous. */
     public LocalDate requireDate(String column) {
-        Matcher matcher = DATE.matcher(expandExponent(requireText(column)));
+        Matcher matcher = DATE.matcher(normalizeNumber(requireText(column)));
         if (!matcher.matches()) {
             throw createError(column, "is not a date of the form YYYYMMDD or YYYY-MM-DD");
         }
@@ -123,7 +123,9 @@ public final class CsvRow {
         return location.createError(column, getText(column), problem);
     }
 
-    private static String expandExponent(String text) {
+    /** Converts full-width digits and the exponent form. */
+    private static String normalizeNumber(String value) {
+        String text = Normalizer.normalize(value, Normalizer.Form.NFKC);
         return text.indexOf('+') > 0 && EXPONENT_FORM.matcher(text).matches()
                 ? new BigDecimal(text).stripTrailingZeros().toPlainString()
                 : text;

@@ -5,12 +5,14 @@ import java.text.Normalizer;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
-/** Undoes what spreadsheets and input methods do to a train number, so that it names the same train in every file. */
+/** Undoes what spreadsheets and input methods do to the number of a train or coach, so that every file agrees on it. */
 public final class TrainNumbers {
     /** The sign is required, because 1E05 is a British train number. */
     private static final Pattern EXPONENT_FORM = Pattern.compile("[0-9](?:[.,][0-9]{1,20})?[Ee]\\+[0-9]{1,2}");
 
     private static final Pattern ZERO_FRACTION = Pattern.compile("^([0-9]+)[.,]00?$");
+    private static final Pattern THOUSANDS_GROUPS = Pattern.compile("[1-9][0-9]{0,2}(?:[,.' ][0-9]{3})+");
+    private static final Pattern SPREADSHEET_ERROR = Pattern.compile("#(?:N/A|[A-Z/0]+[!?]|#+)");
     private static final Pattern NON_ASCII_DIGIT = Pattern.compile("[\\p{Nd}&&[^0-9]]");
     private static final Pattern IGNORED_IN_KEY = Pattern.compile("^0+(?=.)|\\h");
 
@@ -20,10 +22,18 @@ public final class TrainNumbers {
     public static String readNumber(CsvRow row, String column) {
         String number = normalize(row.getText(column));
         if (EXPONENT_FORM.matcher(number).matches()) {
-            throw row.createError(
-                    column, "may be a train number that a spreadsheet has rounded; format the column as text");
+            throw row.createError(column, "may be a number that a spreadsheet has rounded; format the column as text");
+        }
+        if (SPREADSHEET_ERROR.matcher(number).matches()) {
+            throw row.createError(column, "is a spreadsheet's error value");
         }
         return number;
+    }
+
+    /** Returns a required label, such as a coach's, which is normalized only if it is a number. */
+    public static String requireLabel(CsvRow row, String column) {
+        String number = readNumber(row, column);
+        return number.matches("[0-9]+") ? number : row.requireText(column);
     }
 
     /** Returns a key that is equal for all spellings of a number: it also ignores case, spaces and leading zeros. */
@@ -41,6 +51,9 @@ public final class TrainNumbers {
             boolean hasEveryDigit =
                     value.scale() >= 0 && value.stripTrailingZeros().scale() <= 0;
             return hasEveryDigit ? value.toBigInteger().toString() : number;
+        }
+        if (THOUSANDS_GROUPS.matcher(number).matches()) {
+            return number.replaceAll("[^0-9]", "");
         }
         return ZERO_FRACTION.matcher(number).replaceFirst("$1");
     }

@@ -3,6 +3,7 @@ package io.cinnabar.timetable.gtfs;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.timetable.csv.CsvFile;
 import io.cinnabar.timetable.csv.Location;
+import io.cinnabar.timetable.csv.TrainNumbers;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -30,7 +31,7 @@ public final class AssignedNames {
         AssignedNames names = new AssignedNames();
         CsvFile.read(file.toString(), CsvFile.open(file), encoding, COLUMNS.subList(0, 2), row -> {
             row.requireKnownColumns(COLUMNS);
-            String name = row.requireText("train");
+            String name = TrainNumbers.requireLabel(row, "train");
             if (!name.equals(Labels.toLabel(name))) {
                 throw row.createError("train", "is not one line of at most %d bytes".formatted(Limits.MAX_LABEL_BYTES));
             }

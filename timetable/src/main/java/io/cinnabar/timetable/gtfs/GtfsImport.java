@@ -72,7 +72,10 @@ public final class GtfsImport {
         settings.rollingStock()
                 .reportUnusedCompositions(
                         names, (location, train) -> warnings.add(location, "train", train, "is not in the feed"));
-        return new Timetable(settings, trains, validity, summarize(importedTrains, zone));
+        Set<LocalDate> coveredDates = new HashSet<>(settings.dates().addMargin().listDates());
+        coveredDates.removeIf(date -> !validity.contains(date));
+        trains.forEach(train -> coveredDates.add(train.getDate()));
+        return new Timetable(settings, trains, coveredDates, summarize(importedTrains, zone));
     }
 
     private static ZoneId readTimeZone(Feed feed) {

@@ -83,7 +83,8 @@ final class OverlappingTrips {
                 first.getNumberKey().isEmpty() || second.getNumberKey().isEmpty()
                         ? first.getRun().routeId().equals(second.getRun().routeId())
                         : first.getNumberKey().equals(second.getNumberKey());
-        return alignment.isSimultaneous() || (hasSameLine && alignment.getShiftSeconds() < MIN_HEADWAY_SECONDS);
+        return alignment.isSimultaneous()
+                || (hasSameLine && alignment.hasCommonLeg() && alignment.getShiftSeconds() < MIN_HEADWAY_SECONDS);
     }
 
     /** Trains of different numbers that run coupled have coaches of their own. */

@@ -4,14 +4,15 @@ import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The validated trains of a feed.
  *
  * @param trains in order of date, on the imported dates {@linkplain DateRange#addMargin and their margin}
- * @param validity the dates of which the feed claims to know every train
+ * @param coveredDates those of these dates on which the feed is valid or has a train
  */
-public record Timetable(ImportSettings settings, List<Train> trains, DateRange validity, Summary summary) {
+public record Timetable(ImportSettings settings, List<Train> trains, Set<LocalDate> coveredDates, Summary summary) {
     public static final int MAX_DEPARTURE_COUNT = 1_000_000;
 
     /** {@code stopCount} and {@code seatCount} are summed over departures; {@code tripCount} counts distinct trips. */

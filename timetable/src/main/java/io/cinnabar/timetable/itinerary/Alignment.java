@@ -15,20 +15,29 @@ public final class Alignment {
     private final Itinerary second;
     private final List<Pair> pairs = new ArrayList<>();
     private int timedPairCount;
-    private int simultaneousPairCount;
+    private boolean hasCommonLeg;
+    private boolean isSimultaneous;
     private long totalShiftSeconds;
 
     public Alignment(Itinerary first, Itinerary second) {
         this.first = first;
         this.second = second;
         findPairs();
+        Pair previous = new Pair(-1, -1);
+        boolean hasLeftTogether = false;
         for (Pair pair : pairs) {
+            boolean hasOwnRoutes =
+                    pair.firstIndex() > previous.firstIndex() + 1 && pair.secondIndex() > previous.secondIndex() + 1;
+            hasCommonLeg |= previous.firstIndex() >= 0 && !hasOwnRoutes;
+            hasLeftTogether &= !hasOwnRoutes;
             long shift = computeShift(pair.firstIndex(), pair.secondIndex());
             if (shift != UNRELATED) {
                 timedPairCount++;
-                simultaneousPairCount += shift == 0 ? 1 : 0;
                 totalShiftSeconds += shift;
+                isSimultaneous |= hasLeftTogether && shift == 0;
+                hasLeftTogether = shift == 0;
             }
+            previous = pair;
         }
     }
 
@@ -37,13 +46,18 @@ public final class Alignment {
         return pairs.size() >= 2;
     }
 
+    /** Returns whether both run between two stations without each having other stops in between. */
+    public boolean hasCommonLeg() {
+        return hasCommonLeg;
+    }
+
     public int countCommonCalls() {
         return pairs.size();
     }
 
-    /** Returns whether both are at two stations at the same times. */
+    /** Returns whether both run from one station to another at the same times, and not by different routes. */
     public boolean isSimultaneous() {
-        return simultaneousPairCount >= 2;
+        return isSimultaneous;
     }
 
     /** Returns whether both have the same stations, at the same times. */

@@ -198,10 +198,8 @@ final class ImportPlan {
             reasonToKeep = "created by an operator";
         } else if (departure.isReopened() && options.manualChanges() != Policy.APPLY_FEED) {
             reasonToKeep = "reopened by an operator";
-        } else if (!timetable.validity().contains(departure.getId().getServiceDate())) {
-            reasonToKeep = "the feed is valid only from %s to %s"
-                    .formatted(
-                            timetable.validity().first(), timetable.validity().last());
+        } else if (!timetable.coveredDates().contains(departure.getId().getServiceDate())) {
+            reasonToKeep = "the feed does not cover this date";
         }
         if (reasonToKeep == null) {
             withdrawals.add(departure);

@@ -3,6 +3,7 @@ package io.cinnabar.timetable.match;
 import static java.util.Objects.requireNonNull;
 
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.timetable.csv.TrainNumbers;
 import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.gtfs.Timetable;
 import io.cinnabar.timetable.gtfs.Train;
@@ -82,11 +83,17 @@ public final class TrainMatcher {
     }
 
     private void matchAssignedNames() {
+        // Release 0.1 did not normalize the numbers in its names.
+        Map<String, LoadedDeparture> departuresByKey = new HashMap<>();
+        if (timetable.trains().stream().anyMatch(train -> train.getAssignedName() != null)) {
+            departures.forEach(departure -> departuresByKey.put(toKey(departure.getId()), departure));
+        }
         for (Train train : timetable.trains()) {
             if (train.getAssignedName() != null) {
                 Stream.of(0, -1, 1)
-                        .map(dayCount -> departuresById.get(
-                                new DepartureId(train.getName(), train.getDate().plusDays(dayCount))))
+                        .map(dayCount ->
+                                new DepartureId(train.getName(), train.getDate().plusDays(dayCount)))
+                        .map(id -> departuresById.getOrDefault(id, departuresByKey.get(toKey(id))))
                         .filter(remainingDepartures::contains)
                         .map(departure -> Candidate.compare(train, departure))
                         .filter(candidate ->
@@ -95,6 +102,10 @@ public final class TrainMatcher {
                         .ifPresent(this::accept);
             }
         }
+    }
+
+    private static String toKey(DepartureId id) {
+        return TrainNumbers.toKey(id.getTrain()) + "@" + id.getServiceDate();
     }
 
     private void matchByEvidence(List<LoadedDeparture> pool) {
@@ -340,7 +351,7 @@ public final class TrainMatcher {
     private boolean isInScope(Candidate candidate) {
         LoadedDeparture departure = candidate.departure();
         return (candidate.hasSameDate()
-                        || timetable.validity().contains(departure.getId().getServiceDate()))
+                        || timetable.coveredDates().contains(departure.getId().getServiceDate()))
                 && (!departure.belongsToOtherFeed(feedName)
                         || (candidate.hasSameNumber() && candidate.hasCommonSection()));
     }

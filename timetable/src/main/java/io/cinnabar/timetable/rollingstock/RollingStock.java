@@ -179,8 +179,7 @@ public final class RollingStock {
         CsvFile.read(fileName, input, encoding, COMPOSITION_COLUMNS, row -> {
             countRow(row);
             row.requireKnownColumns(KNOWN_COMPOSITION_COLUMNS);
-            row.requireText("train");
-            String train = TrainNumbers.readNumber(row, "train");
+            String train = TrainNumbers.requireLabel(row, "train");
             String label = requireLabel(row, "coach");
             Coach layout = layouts.get(row.requireText("layout").toLowerCase(Locale.ROOT));
             if (layout == null) {
@@ -221,7 +220,7 @@ public final class RollingStock {
     }
 
     private static String requireLabel(CsvRow row, String column) {
-        String label = row.requireText(column);
+        String label = TrainNumbers.requireLabel(row, column);
         if (label.getBytes(UTF_8).length > Limits.MAX_LABEL_BYTES
                 || label.chars().anyMatch(Character::isISOControl)) {
             throw row.createError(column, "is not one line of at most %d bytes".formatted(Limits.MAX_LABEL_BYTES));

@@ -42,7 +42,7 @@ record ServiceDays(LocalDate first, LocalDate last, Set<DayOfWeek> weekdays) {
 
     /** Returns whether these days are an exception to {@code other}: a shorter period within it, or fewer weekdays. */
     boolean isExceptionTo(ServiceDays other) {
-        return first.equals(other.first) && last.equals(other.last)
+        return (first.equals(other.first) && last.equals(other.last))
                 ? other.weekdays.containsAll(weekdays)
                 : !first.isBefore(other.first) && !last.isAfter(other.last);
     }

@@ -87,7 +87,10 @@ class GtfsImportTests {
         }
         feed.putTrips("rail,daily,t1,1E05");
         assertThat(listTrains()).containsExactly("1E05");
-        assertError(feed.putTrips("rail,daily,t1,1.23E+04"), "trip_short_name='1.23E+04' may be a train number");
+        assertError(feed.putTrips("rail,daily,t1,1.23E+04"), "trip_short_name='1.23E+04' may be a number");
+        assertError(feed.putTrips("rail,daily,t1,#REF!"), "is a spreadsheet's error value");
+        feed.putTrips("rail,daily,t1,\"1,200\"");
+        assertThat(listTrains()).containsExactly("1200");
     }
 
     @Test

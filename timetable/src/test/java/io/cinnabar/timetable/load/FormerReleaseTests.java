@@ -23,6 +23,14 @@ class FormerReleaseTests extends ImportTestBase {
     }
 
     @Test
+    void acceptsAnUnnormalizedNameAsAnAssignedName() {
+        loadWithoutRecord("4.8E+01", "C=8:00 D=9:00");
+        harness.trainNames = "trip_id,train\nt1,4.8E+01";
+        load("t1 - C=14:00 D=15:00");
+        assertOnSale("4.8E+01 CD 14:00");
+    }
+
+    @Test
     void keepsTheBookedOneOfTwoDeparturesOfOneTrain() {
         loadWithoutRecord("412-A", "A=8:00 B=9:00 C=10:00");
         loadWithoutRecord("412-B", "B=9:00 C=10:00");

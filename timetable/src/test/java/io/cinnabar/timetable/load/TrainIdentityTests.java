@@ -107,6 +107,12 @@ class TrainIdentityTests extends ImportTestBase {
     }
 
     @Test
+    void keepsTrainsOfDifferentLinesApartThatOnlyMeetTwice() {
+        load("t1 - A=8:00 B=9:00 D=10:00 E=11:00", "t2 - A=8:00 C=9:00 D=10:00 F=11:00");
+        assertOnSale("t1 ABDE 08:00", "t2 ACDF 08:00");
+    }
+
+    @Test
     void asksWhetherTripsThatDivideOrDifferByAMinuteAreOneTrain() {
         String[] dividing = {"t1 412 A=8:00 B=9:00 C=10:00", "t2 412 A=8:00 B=9:00 D=10:00"};
         String[] rounded = {"t1 412 A=8:00 B=9:00 C=10:00", "t2 412 B=9:01 C=10:01"};
@@ -127,6 +133,24 @@ class TrainIdentityTests extends ImportTestBase {
         load("u1 412 A=8:05 B=9:00", "u2 412 B=9:10 C=10:10");
         assertOnSale("412 ABC 08:05");
         assertSold("412", "B", "C");
+    }
+
+    @Test
+    void keepsASplitTrainThatOnlyItsFirstTripIdIdentifies() {
+        load("t1 - A=8:00 B=9:00 C=10:00");
+        sell("t1", "A", "C");
+        load("t1 - A=9:30 B=10:30", "t2 - B=10:30 C=11:30");
+        assertOnSale("t1 ABC 09:30");
+    }
+
+    @Test
+    void keepsBothSectionsOfARenumberedTrainButNotThoseOfAnother() {
+        load("t1 402 A=8:00 B=9:00", "t2 402 B=9:00 C=10:00", "t3 - B=10:30 C=11:30");
+        sell("402-A", "A", "B");
+        sell("402-B", "B", "C");
+        harness.trainNames = "trip_id,train\nu1,402-A";
+        load(CLOSE_WITHDRAWN, "u1 1402 A=8:00 B=9:00 C=10:00");
+        assertOnSale("402-A AB 08:00", "402-B BC 09:00");
     }
 
     @Test

@@ -33,7 +33,7 @@ class WithdrawalTests extends ImportTestBase {
         harness.dates = new DateRange(DATE, DATE.plusDays(1));
         harness.serviceDates = new DateRange(DATE.plusDays(1), DATE.plusDays(9));
         TimetableLoader.Report report = load(CLOSE_WITHDRAWN, FIRST);
-        assertThat(describe(report, Kind.KEPT)).contains("1: not in the feed, but the feed is valid only from");
+        assertThat(describe(report, Kind.KEPT)).contains("1: not in the feed, but the feed does not cover this date");
         assertThat(harness.listDepartures().stream()
                         .filter(summary -> !summary.salesOpen())
                         .map(summary -> summary.id().toString()))

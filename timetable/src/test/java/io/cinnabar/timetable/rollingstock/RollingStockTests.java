@@ -101,6 +101,14 @@ class RollingStockTests {
     }
 
     @Test
+    void normalizesCoachNumbersButNoOtherLabels() throws IOException {
+        assertThat(load("small,2,,２,", "7,1.0,small\n7,1.2E+01,small\n7,３,small\n7,Ⅳ,small")
+                        .getCoaches(List.of("7"), MONDAY))
+                .extracting(Coach::label)
+                .containsExactly("1", "12", "3", "Ⅳ");
+    }
+
+    @Test
     void errorsNameFileLineAndValue() {
         assertError("x,2,,,12-Jan", DEFAULT_COMPOSITION, "layouts.csv line 2: seat_labels='12-Jan'");
         assertError("x,2,,,1..3 2", DEFAULT_COMPOSITION, "layouts.csv line 2: seat_labels='1..3 2'");
