@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -15,6 +14,9 @@ import java.util.stream.LongStream;
 /** Finds items by station and time, so that an import does not compare every train with every other. */
 public final class ItineraryIndex<T> {
     private static final int INDEX_BITS = 24;
+
+    /** A longer stay is also found by its arrival. */
+    private static final int LONG_DWELL_SECONDS = 60;
 
     private final List<T> items;
     private final Function<T, Itinerary> getItinerary;
@@ -35,6 +37,9 @@ public final class ItineraryIndex<T> {
                 for (String key : listKeys(call)) {
                     LongStream.Builder entries = builders.computeIfAbsent(key, _ -> LongStream.builder());
                     entries.add((itinerary.originSeconds() + call.departureSeconds()) << INDEX_BITS | index);
+                    if (call.arrivalSeconds() + LONG_DWELL_SECONDS < call.departureSeconds()) {
+                        entries.add((itinerary.originSeconds() + call.arrivalSeconds()) << INDEX_BITS | index);
+                    }
                 }
             }
         }
@@ -43,12 +48,26 @@ public final class ItineraryIndex<T> {
     }
 
     /**
-     * Returns the items that leave a station of {@code itinerary} within {@code windowSeconds} of its stay there, in
-     * the order of the constructor's list. An item need not share a second station.
+     * Returns the items that are at a station of {@code itinerary} within {@code windowSeconds} of its stay there, in
+     * the order of the constructor's list.
      */
     public List<T> findNear(Itinerary itinerary, long windowSeconds) {
-        Map<Integer, T> found = new TreeMap<>();
-        for (Call call : itinerary.calls()) {
+        return find(itinerary, windowSeconds, 1);
+    }
+
+    /** Returns the items that are near at two calls, which excludes the many that only cross {@code itinerary}. */
+    public List<T> findAlong(Itinerary itinerary, long windowSeconds) {
+        return find(itinerary, windowSeconds, 2);
+    }
+
+    private List<T> find(Itinerary itinerary, long windowSeconds, int minCallCount) {
+        if (items.isEmpty()) {
+            return List.of();
+        }
+        // Each hit is an item's index, followed by the index of the call.
+        LongStream.Builder hitBuilder = LongStream.builder();
+        for (int callIndex = 0; callIndex < itinerary.calls().size(); callIndex++) {
+            Call call = itinerary.calls().get(callIndex);
             long start = (itinerary.originSeconds() + call.arrivalSeconds() - windowSeconds) << INDEX_BITS;
             long end = (itinerary.originSeconds() + call.departureSeconds() + windowSeconds + 1) << INDEX_BITS;
             for (String key : listKeys(call)) {
@@ -57,11 +76,23 @@ public final class ItineraryIndex<T> {
                 for (position = position < 0 ? -position - 1 : position;
                         position < entries.length && entries[position] < end;
                         position++) {
-                    found.computeIfAbsent((int) (entries[position] & ((1 << INDEX_BITS) - 1)), items::get);
+                    hitBuilder.add((entries[position] & ((1 << INDEX_BITS) - 1)) << Integer.SIZE | callIndex);
                 }
             }
         }
-        return new ArrayList<>(found.values());
+        long[] hits = hitBuilder.build().toArray();
+        Arrays.sort(hits);
+        List<T> found = new ArrayList<>();
+        long previousHit = -1;
+        int callCount = 0;
+        for (long hit : hits) {
+            callCount = (hit >> Integer.SIZE == previousHit >> Integer.SIZE) ? callCount : 0;
+            if (hit != previousHit && ++callCount == minCallCount) {
+                found.add(items.get((int) (hit >> Integer.SIZE)));
+            }
+            previousHit = hit;
+        }
+        return found;
     }
 
     /** Returns {@code start} and the chain of accepted items before and after it, with the shortest stops between. */

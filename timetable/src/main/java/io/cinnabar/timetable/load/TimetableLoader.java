@@ -214,7 +214,7 @@ public final class TimetableLoader {
             for (Load load : safeLoads) {
                 Match match = load.match();
                 Optional<LoadedDeparture> blocker =
-                        index.findNear(match.train().getItinerary(), Matching.MAX_SHIFT_SECONDS).stream()
+                        index.findAlong(match.train().getItinerary(), Matching.MAX_SHIFT_SECONDS).stream()
                                 .filter(match::takesOverSection)
                                 .findFirst();
                 if (blocker.isPresent()) {

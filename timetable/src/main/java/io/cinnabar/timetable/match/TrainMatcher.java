@@ -7,6 +7,7 @@ import io.cinnabar.timetable.csv.TrainNumbers;
 import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.gtfs.Timetable;
 import io.cinnabar.timetable.gtfs.Train;
+import io.cinnabar.timetable.itinerary.Itinerary;
 import io.cinnabar.timetable.itinerary.ItineraryIndex;
 import io.cinnabar.timetable.match.Matching.Ambiguity;
 import io.cinnabar.timetable.match.Matching.Match;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -114,13 +116,14 @@ public final class TrainMatcher {
         }
         ItineraryIndex<LoadedDeparture> index = new ItineraryIndex<>(pool, LoadedDeparture::getItinerary);
         // Most trains are unchanged, and need no comparison with the trains before and after them.
-        CandidateGraph simultaneous = CandidateGraph.create(findCandidates(index, SIMULTANEOUS_WINDOW_SECONDS)
-                .filter(candidate -> candidate.isSimultaneous() && candidate.hasCompatibleNumber()));
+        CandidateGraph simultaneous = CandidateGraph.create(
+                findCandidates(itinerary -> index.findNear(itinerary, SIMULTANEOUS_WINDOW_SECONDS))
+                        .filter(candidate -> candidate.isSimultaneous() && candidate.hasCompatibleNumber()));
         Identifiers identifiers = new Identifiers(timetable.trains(), pool, simultaneous.streamCandidates());
         matchSimultaneous(simultaneous, identifiers, true);
 
-        List<Candidate> nearby =
-                findCandidates(index, 2 * Candidate.NEAR_SECONDS).toList();
+        List<Candidate> nearby = findCandidates(itinerary -> index.findAlong(itinerary, 2 * Candidate.NEAR_SECONDS))
+                .toList();
         matchSections(simultaneous.streamCandidates());
         matchSections(nearby.stream()
                 .filter(candidate ->
@@ -131,9 +134,9 @@ public final class TrainMatcher {
     }
 
     /** Returns the remaining departures that have a section of a remaining train, and no other number or its times. */
-    private Stream<Candidate> findCandidates(ItineraryIndex<LoadedDeparture> index, long windowSeconds) {
+    private Stream<Candidate> findCandidates(Function<Itinerary, List<LoadedDeparture>> search) {
         return streamUndecidedTrains()
-                .flatMap(train -> index.findNear(train.getItinerary(), windowSeconds).stream()
+                .flatMap(train -> search.apply(train.getItinerary()).stream()
                         .filter(departure -> remainingDepartures.contains(departure)
                                 && (Candidate.haveCompatibleNumbers(train, departure)
                                         || departure.getItinerary().getStartSeconds()
@@ -274,7 +277,7 @@ public final class TrainMatcher {
         CandidateGraph graph = CandidateGraph.create(remainingDepartures.stream()
                 .filter(departure -> !isReplaceable(departure) && !isObsolete(departure))
                 .flatMap(departure -> Stream.concat(
-                                index.findNear(departure.getItinerary(), 24 * 3600).stream(),
+                                index.findAlong(departure.getItinerary(), 24 * 3600).stream(),
                                 Stream.ofNullable(trainsByName.get(departure.getId())))
                         .distinct()
                         .filter(train -> isAffected(train, departure))
@@ -323,7 +326,8 @@ public final class TrainMatcher {
         ItineraryIndex<LoadedDeparture> index = new ItineraryIndex<>(occupied, LoadedDeparture::getItinerary);
         Set<Match> duplicatingMatches = new HashSet<>();
         for (Match match : occupied.isEmpty() ? List.<Match>of() : matches) {
-            for (LoadedDeparture departure : index.findNear(match.train().getItinerary(), Matching.MAX_SHIFT_SECONDS)) {
+            for (LoadedDeparture departure :
+                    index.findAlong(match.train().getItinerary(), Matching.MAX_SHIFT_SECONDS)) {
                 if (isAffected(match.train(), departure) && isDuplicate(match, departure)) {
                     duplicatingMatches.add(match);
                     remainingDepartures.remove(departure);
