@@ -60,10 +60,8 @@ public final class Alignment {
         return isSimultaneous;
     }
 
-    /** Returns whether both have the same stations, at the same times. */
-    public boolean isIdentical() {
-        return getShiftSeconds() == 0
-                && pairs.size() == first.calls().size()
+    public boolean hasSameStations() {
+        return pairs.size() == first.calls().size()
                 && pairs.size() == second.calls().size();
     }
 

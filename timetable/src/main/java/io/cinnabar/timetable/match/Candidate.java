@@ -9,7 +9,7 @@ record Candidate(
         LoadedDeparture departure,
         boolean hasCommonSection,
         boolean isSimultaneous,
-        boolean isIdentical,
+        boolean hasSameStations,
         long shiftSeconds) {
     /** The largest shift at which stops and times alone identify a train. */
     static final long NEAR_SECONDS = 30 * 60;
@@ -21,7 +21,7 @@ record Candidate(
                 departure,
                 alignment.hasCommonSection(),
                 alignment.isSimultaneous(),
-                alignment.isIdentical(),
+                alignment.hasSameStations(),
                 alignment.getShiftSeconds());
     }
 
@@ -29,6 +29,15 @@ record Candidate(
         return train.getNumberKey().isEmpty()
                 || departure.getNumberKeys().isEmpty()
                 || departure.getNumberKeys().contains(train.getNumberKey());
+    }
+
+    boolean isIdentical() {
+        return hasSameStations && shiftSeconds == 0;
+    }
+
+    /** Returns whether this is the same line at about the same time, while {@code other} only shares a part of it. */
+    boolean outranks(Candidate other) {
+        return hasSameStations && shiftSeconds <= NEAR_SECONDS && !other.hasSameStations;
     }
 
     boolean hasCompatibleNumber() {

@@ -26,6 +26,14 @@ record CandidateGraph(Map<Train, List<Candidate>> byTrain, Map<LoadedDeparture, 
         return byTrain.values().stream().flatMap(List::stream);
     }
 
+    /** Returns whether both the train and the departure of {@code candidate} have a candidate that outranks it. */
+    boolean isCoincidence(Candidate candidate) {
+        return Stream.of(
+                        byTrain.getOrDefault(candidate.train(), List.of()),
+                        byDeparture.getOrDefault(candidate.departure(), List.of()))
+                .allMatch(others -> others.stream().anyMatch(other -> other.outranks(candidate)));
+    }
+
     /** Returns the other candidates that have the train or the departure of {@code candidate}. */
     Stream<Candidate> streamAlternatives(Candidate candidate) {
         return Stream.concat(

@@ -124,12 +124,18 @@ public final class TrainMatcher {
 
         List<Candidate> nearby = findCandidates(itinerary -> index.findAlong(itinerary, 2 * Candidate.NEAR_SECONDS))
                 .toList();
-        matchSections(simultaneous.streamCandidates());
+        // A retimed train can get the former times of another line on a section that they share.
+        CandidateGraph nearbyGraph = CandidateGraph.create(nearby.stream());
+        List<Candidate> overlapping = simultaneous
+                .streamCandidates()
+                .filter(candidate -> !nearbyGraph.isCoincidence(candidate))
+                .toList();
+        matchSections(overlapping.stream());
         matchSections(nearby.stream()
-                .filter(candidate ->
-                        candidate.hasCompatibleNumber() && candidate.shiftSeconds() <= Candidate.NEAR_SECONDS));
-        matchSimultaneous(
-                CandidateGraph.create(simultaneous.streamCandidates().filter(this::isOpen)), identifiers, false);
+                .filter(candidate -> candidate.hasCompatibleNumber()
+                        && candidate.shiftSeconds() <= Candidate.NEAR_SECONDS
+                        && !nearbyGraph.isCoincidence(candidate)));
+        matchSimultaneous(CandidateGraph.create(overlapping.stream().filter(this::isOpen)), identifiers, false);
         matchShifted(nearby, identifiers);
     }
 
@@ -211,12 +217,14 @@ public final class TrainMatcher {
                 .filter(candidate -> graph.streamAlternatives(candidate).noneMatch(identified::contains))
                 .filter(candidate -> {
                     long shift = candidate.shiftSeconds();
+                    Stream<Candidate> rivals =
+                            graph.streamAlternatives(candidate).filter(other -> !candidate.outranks(other));
                     if (identified.contains(candidate)) {
-                        return graph.streamAlternatives(candidate).noneMatch(other -> 2 * other.shiftSeconds() < shift);
+                        return rivals.noneMatch(other -> 2 * other.shiftSeconds() < shift);
                     }
                     return shift <= Candidate.NEAR_SECONDS
                             && (!isPartialFeed || candidate.hasSameNumber())
-                            && graph.streamAlternatives(candidate).allMatch(other -> other.shiftSeconds() > 2 * shift);
+                            && rivals.allMatch(other -> other.shiftSeconds() > 2 * shift && !other.outranks(candidate));
                 })
                 .forEach(this::accept);
     }

@@ -26,6 +26,18 @@ class TrainIdentityTests extends ImportTestBase {
     }
 
     @Test
+    void tellsShiftedTrainsOnASharedSectionApartByTheirStops() {
+        load("t1 - A=8:00 B=9:00 C=10:00", "t2 - F=8:00 B=9:05 C=10:05");
+        sell("t1", "A", "C");
+        sell("t2", "F", "C");
+        load("u1 - A=8:03 B=9:03 C=10:03", "u2 - F=8:03 B=9:08 C=10:08");
+        assertOnSale("t1 ABC 08:03", "t2 FBC 08:03");
+        // The first train gets the second one's former times from B to C.
+        load("v1 - A=8:08 B=9:08 C=10:08", "v2 - F=8:08 B=9:13 C=10:13");
+        assertOnSale("t1 ABC 08:08", "t2 FBC 08:08");
+    }
+
+    @Test
     void keepsATimeSuffixAndItsCoachesWhenTheTrainMoves() {
         harness.compositions += "\n26-2120,NIGHT,open";
         load("t1 26 A=8:00 B=9:00", "t2 26 A=21:20 B=22:20");
