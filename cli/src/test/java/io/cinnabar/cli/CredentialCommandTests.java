@@ -33,6 +33,8 @@ class CredentialCommandTests {
     void revokeSucceedsOnlyOnceEveryReplicaRefusesTheToken() throws IOException {
         Path moved = Files.move(directory.resolve("replica-2"), root.resolve("moved"));
         Path clientFile = Files.copy(directory.resolve("client.properties"), directory.resolve("copy.properties"));
+        Path certificate = directory.resolve("ca.pem");
+        Files.writeString(certificate, "\uFEFF" + Files.readString(certificate).replace("\n", "  \r\n"));
         try (EmbeddedCluster cluster = new EmbeddedCluster(directory, InventoryStateMachine::create)) {
             cluster.start(1, directory.resolve("replica-1"));
             cluster.start(2, moved);

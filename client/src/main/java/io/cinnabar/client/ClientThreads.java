@@ -5,14 +5,16 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import java.io.UncheckedIOException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import javax.net.ssl.SSLException;
+import java.util.stream.Collectors;
 
 /** I/O threads and TLS contexts that many clients share. Each client uses one of the threads. */
 public final class ClientThreads implements AutoCloseable {
@@ -62,14 +64,20 @@ public final class ClientThreads implements AutoCloseable {
 
     private static SslContext createTlsContext(Path certificateAuthority) {
         try {
+            // Netty's PEM reader refuses the trailing spaces that a copy from a terminal adds.
+            String pem = SettingsFiles.readText(certificateAuthority)
+                    .lines()
+                    .map(String::strip)
+                    .collect(Collectors.joining("\n"));
             // The CA signs only this cluster's replicas, so the host name adds nothing, and a replica is free to move.
             return SslContextBuilder.forClient()
                     .protocols("TLSv1.3")
-                    .trustManager(certificateAuthority.toFile())
+                    .trustManager(new ByteArrayInputStream(pem.getBytes(StandardCharsets.UTF_8)))
                     .endpointIdentificationAlgorithm(null)
                     .build();
-        } catch (SSLException failure) {
-            throw new UncheckedIOException("cannot use certificateAuthority=" + certificateAuthority, failure);
+        } catch (IOException | IllegalArgumentException failure) {
+            throw new IllegalArgumentException(
+                    "cannot use certificateAuthority=%s: %s".formatted(certificateAuthority, failure), failure);
         }
     }
 }

@@ -88,6 +88,7 @@ public final class StartArguments {
             throw new IllegalArgumentException(
                     "data-directory='%s' in file=%s ends with whitespace".formatted(dataDirectory, file));
         }
+        properties.replaceAll((key, value) -> value.toString().strip());
         return properties;
     }
 

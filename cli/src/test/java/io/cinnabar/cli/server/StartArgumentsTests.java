@@ -56,9 +56,9 @@ class StartArgumentsTests {
     }
 
     @Test
-    void readsAFileWithAByteOrderMark() throws IOException {
+    void readsAFileWithAByteOrderMarkAndTrailingSpaces() throws IOException {
         Path file = directory.resolve(ClusterFormatter.CONFIGURATION_FILE);
-        Files.writeString(file, "\uFEFF" + Files.readString(file));
+        Files.writeString(file, "\uFEFF" + Files.readString(file).replace("\n", " \r\n"));
 
         assertThat(StartArguments.tryParse(createArguments(""), Map.of()).orElseThrow().replica.clusterId)
                 .isNotNull();

@@ -9,16 +9,17 @@ import org.jspecify.annotations.Nullable;
 /** Logs, at a limited rate, why a peer cannot be reached. Confined to one thread. */
 final class UnreachablePeerLogger {
     /** A peer that restarts is back within this time. */
-    static final long FIRST_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long FIRST_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    static final long INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+    private static final long SAME_CAUSE_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+    private static final long NEW_CAUSE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final int peerId;
     private final Consumer<String> output;
     private boolean isFailing;
-    private boolean hasLogged;
+    private @Nullable String loggedCause;
     private long firstFailureNanos;
-    private long nextLogNanos;
+    private long lastLogNanos;
 
     UnreachablePeerLogger(int peerId, Consumer<String> output) {
         this.peerId = peerId;
@@ -29,27 +30,35 @@ final class UnreachablePeerLogger {
         if (!isFailing) {
             isFailing = true;
             firstFailureNanos = nowNanos;
-            nextLogNanos = nowNanos + FIRST_DELAY_NANOS;
+            lastLogNanos = nowNanos;
         }
-        if (nowNanos - nextLogNanos >= 0) {
-            hasLogged = true;
-            nextLogNanos = nowNanos + INTERVAL_NANOS;
+        String description = describeCause(cause);
+        if (nowNanos - lastLogNanos >= getDelayNanos(description)) {
+            loggedCause = description;
+            lastLogNanos = nowNanos;
             output.accept("cannot connect to replicaId=%d at address=%s:%d for seconds=%d: %s"
                     .formatted(
                             peerId,
                             address.getHostString(),
                             address.getPort(),
                             TimeUnit.NANOSECONDS.toSeconds(nowNanos - firstFailureNanos),
-                            describeCause(cause)));
+                            description));
         }
     }
 
     void recordConnection() {
-        if (hasLogged) {
+        if (loggedCause != null) {
             output.accept("connected to replicaId=%d, which was unreachable".formatted(peerId));
         }
         isFailing = false;
-        hasLogged = false;
+        loggedCause = null;
+    }
+
+    private long getDelayNanos(String description) {
+        if (loggedCause == null) {
+            return FIRST_DELAY_NANOS;
+        }
+        return description.equals(loggedCause) ? SAME_CAUSE_INTERVAL_NANOS : NEW_CAUSE_INTERVAL_NANOS;
     }
 
     private static String describeCause(@Nullable Throwable cause) {

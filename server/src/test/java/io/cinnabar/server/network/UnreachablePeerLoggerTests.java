@@ -17,7 +17,7 @@ final class UnreachablePeerLoggerTests {
     private final UnreachablePeerLogger logger = new UnreachablePeerLogger(2, lines::add);
 
     @Test
-    void logsTheCauseOnceAMinuteAndThenTheReconnection() {
+    void logsEachCauseOnceAMinuteAndThenTheReconnection() {
         for (int second = 0; second < 100; second++) {
             Throwable cause =
                     second < 30 ? new ConnectException("Connection refused") : new UnresolvedAddressException();
@@ -28,7 +28,8 @@ final class UnreachablePeerLoggerTests {
         assertThat(lines)
                 .containsExactly(
                         "cannot connect to replicaId=2 at address=b.example:7101 for seconds=2: java.net.ConnectException: Connection refused",
-                        "cannot connect to replicaId=2 at address=b.example:7101 for seconds=62: the host name does not resolve",
+                        "cannot connect to replicaId=2 at address=b.example:7101 for seconds=30: the host name does not resolve",
+                        "cannot connect to replicaId=2 at address=b.example:7101 for seconds=90: the host name does not resolve",
                         "connected to replicaId=2, which was unreachable");
     }
 
