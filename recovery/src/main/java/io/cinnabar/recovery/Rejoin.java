@@ -97,7 +97,7 @@ final class Rejoin {
         scheduler = new FetchScheduler(context, sources, report);
         logCatchUp = new LogCatchUp(context, sources, effects);
         statePuller = new LogPuller(context, sources);
-        servingCriterion = new ServingCriterion(context);
+        servingCriterion = new ServingCriterion(context, report);
         expectedStateBytes = getStoredBytes();
         nextCheckpointNanos = context.getNanos();
         phase = startPlanning(0, false);
@@ -281,8 +281,7 @@ final class Rejoin {
 
     private Phase replay(Replaying replaying, LogView log, StateView state) {
         boolean isFollowing = logCatchUp.getMode() == Mode.FOLLOWING;
-        boolean isAheadOfLog = servingCriterion.isMet() && !isFollowing && state.nextIndex() > log.commitIndex() + 1;
-        pullForState(state, isAheadOfLog ? Long.MAX_VALUE : getLastUnloggedIndex(log));
+        pullForState(log, state);
         if (statePuller.isStuck() || logCatchUp.getPuller().isStuck()) {
             return startPlanning(0, true);
         }
@@ -292,12 +291,8 @@ final class Rejoin {
         if (context.store().getPoint().index() < log.gapIndex()) {
             closeGapWhenExecuted(log, state);
         }
-        servingCriterion.update(isFollowing || servingCriterion.isMet(), log, state);
-        if (!servingCriterion.isMet()) {
-            return replaying;
-        }
-        report.recordEvent("execution_done");
-        if (!isFollowing || log.syncedIndex() < servingCriterion.getTargetIndex()) {
+        servingCriterion.update(isFollowing, log, state);
+        if (!servingCriterion.isMet() || log.syncedIndex() < servingCriterion.getTargetIndex()) {
             return replaying;
         }
         report.recordEvent("sync_done");
@@ -313,11 +308,11 @@ final class Rejoin {
     private Phase transfer(Transferring transferring, LogView log, StateView state) {
         Transfer transfer = transferring.transfer();
         boolean isSuspended = logCatchUp.getMode() == Mode.SUSPENDED;
-        if (state.origin() == Origin.TRANSFER && isSuspended && !transfer.isHeadsFirst()) {
+        if (state.origin() == Origin.TRANSFER && isSuspended) {
             logCatchUp.getPuller().setRange(transfer.getSnapshotIndex() + 1, Long.MAX_VALUE);
             executePulledEntries(logCatchUp.getPuller(), state);
         } else if (state.origin() == Origin.TRANSFER) {
-            pullForState(state, isSuspended ? Long.MAX_VALUE : getLastUnloggedIndex(log));
+            pullForState(log, state);
         }
         Phase next = switch (transfer.poll()) {
             case Transfer.Fetching _, Transfer.Committing _ -> transferring;
@@ -333,10 +328,7 @@ final class Rejoin {
             }
             case Transfer.Failed failure -> handleFailure(failure, state);
         };
-        servingCriterion.update(transfer.isStateVerified() && transfer.isHeadsFirst() && !isRepairing(), log, state);
-        if (servingCriterion.isMet()) {
-            report.recordEvent("execution_done");
-        }
+        servingCriterion.update(transfer.isStateVerified() && logCatchUp.getMode() == Mode.FOLLOWING, log, state);
         return next;
     }
 
@@ -359,8 +351,8 @@ final class Rejoin {
         }
     }
 
-    private void pullForState(StateView state, long lastIndex) {
-        statePuller.setRange(state.nextIndex(), lastIndex);
+    private void pullForState(LogView log, StateView state) {
+        statePuller.setRange(state.nextIndex(), getLastUnloggedIndex(log));
         executePulledEntries(statePuller, state);
     }
 

@@ -8,11 +8,13 @@ import static io.cinnabar.recovery.RecoverySettings.PROBE_INTERVAL_NANOS;
  */
 final class ServingCriterion {
     private final RecoveryContext context;
+    private final RejoinReport report;
     private long targetIndex = Long.MAX_VALUE;
     private long targetNanos;
     private boolean isMet;
 
-    ServingCriterion(RecoveryContext context) {
+    ServingCriterion(RecoveryContext context, RejoinReport report) {
+        this.report = report;
         this.context = context;
     }
 
@@ -35,19 +37,21 @@ final class ServingCriterion {
         if (!isStateLive || state.hasLargeBacklog()) {
             reset();
         } else if (targetIndex == Long.MAX_VALUE) {
-            setTarget(log, state);
+            setTarget(log);
         } else if (!isMet && state.appliedIndex() >= targetIndex) {
             // The entries that were committed meanwhile are a new backlog, unless they are few.
             isMet = context.getNanos() - targetNanos <= PROBE_INTERVAL_NANOS
-                    || state.appliedIndex() >= Math.max(log.commitIndex(), state.nextIndex() - 1);
-            if (!isMet) {
-                setTarget(log, state);
+                    || state.appliedIndex() >= log.commitIndex();
+            if (isMet) {
+                report.recordEvent("execution_done");
+            } else {
+                setTarget(log);
             }
         }
     }
 
-    private void setTarget(LogView log, StateView state) {
-        targetIndex = Math.max(log.commitIndex(), state.nextIndex() - 1);
+    private void setTarget(LogView log) {
+        targetIndex = log.commitIndex();
         targetNanos = context.getNanos();
     }
 }

@@ -82,6 +82,11 @@ public final class RejoinMeter implements AutoCloseable {
         return monitor.isHealthySince(nanos);
     }
 
+    /** Returns whether the latest status is from after {@code nanos}, and says that the replica votes. */
+    public boolean isVotingSince(long nanos) {
+        return monitor.isVotingSince(nanos);
+    }
+
     /**
      * Waits until a whole window has met the criteria, for a process that was started at {@code startNanos}. If that takes long, tells {@code progress} which of them are not met.
      */

@@ -64,6 +64,12 @@ final class StatusMonitor implements AutoCloseable {
         return !samples.isEmpty() && samples.getLast().nanos() >= nanos && RejoinCriteria.isHealthy(samples.getLast());
     }
 
+    synchronized boolean isVotingSince(long nanos) {
+        return !samples.isEmpty()
+                && samples.getLast().nanos() >= nanos
+                && samples.getLast().isVoting();
+    }
+
     @Override
     public void close() {
         executor.close();
@@ -90,8 +96,7 @@ final class StatusMonitor implements AutoCloseable {
         Map.Entry<Long, Long> applied = requestNanosByCommitIndex.floorEntry(appliedIndex);
         long lagNanos = nanos - (applied == null ? startNanos : applied.getValue());
         boolean isVoting = status != null && status.isVoting();
-        // A replica that needs anything from its peers is recovering, and does not serve.
-        boolean isMember = status != null && status.isVoting() && status.isServing();
+        boolean isMember = status != null && status.isFullMember();
         series.recordLag(nanos, lagNanos);
         synchronized (this) {
             samples.add(new StatusSample(nanos, lagNanos, isVoting, isMember));

@@ -243,7 +243,7 @@ final class RejoinCycle {
     private void proveQuorum(int replicaId, RejoinMeter meter, long startNanos) {
         int leaderId = observer.fetchLeaderStatus().replicaId();
         int replicaCount = run.getSystem().getReplicaCount();
-        waitForInstant("the replica reports that it is a member", () -> meter.isHealthySince(startNanos));
+        waitForInstant("the replica reports that it votes", () -> meter.isVotingSince(startNanos));
         run.getSeries().recordEvent(EpochClock.getNanos(), "minority_killed");
         IntStream.rangeClosed(1, replicaCount)
                 .filter(id -> id != replicaId && id != leaderId)

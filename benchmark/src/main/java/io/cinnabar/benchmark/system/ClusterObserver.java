@@ -84,7 +84,7 @@ public final class ClusterObserver {
                 "every replica serves and votes",
                 RECOVERY_TIMEOUT,
                 () -> fetchStatuses().stream()
-                                .filter(status -> status.isServing() && status.isVoting())
+                                .filter(status -> status.isFullMember())
                                 .count()
                         == system.getReplicaCount());
     }

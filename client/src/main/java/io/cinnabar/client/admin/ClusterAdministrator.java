@@ -116,7 +116,7 @@ public final class ClusterAdministrator {
                     && System.nanoTime() - resendNanos >= 0
                     && streamAnswers(members).noneMatch(ReplicaStatus::isCheckpointing)
                     && streamAnswers(members)
-                            .filter(status -> status.isServing() && status.isVoting())
+                            .filter(status -> status.isFullMember())
                             .anyMatch(isStored.negate());
             List<MemberStatus> members = pollUntil(
                     polled -> streamAnswers(polled).allMatch(isStored) || needsResend.test(polled), deadlineNanos);

@@ -102,4 +102,9 @@ public record ReplicaStatus(
     public boolean isReady() {
         return isVoting && health.isComplete() && health.sales().isOperational();
     }
+
+    /** Returns whether the replica has passed all three stages of a rejoin: it votes, serves and is a complete copy. */
+    public boolean isFullMember() {
+        return isVoting && isServing && health.isComplete();
+    }
 }

@@ -106,10 +106,6 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         return isStateVerified;
     }
 
-    public boolean isHeadsFirst() {
-        return plan.isHeadsFirst();
-    }
-
     public boolean isDigestAgreed() {
         return leases.findAgreedDigest().isPresent();
     }

@@ -80,7 +80,7 @@ final class EntryFeed {
             return null;
         }
         LogEntry cached = raft.getEntry(index);
-        if (cached != null || index < log.getFirstIndex()) {
+        if (cached != null || index <= raft.getGapIndex() || index < log.getFirstIndex()) {
             closeReader();
             return cached;
         }

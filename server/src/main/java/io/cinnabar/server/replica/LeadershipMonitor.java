@@ -57,12 +57,16 @@ final class LeadershipMonitor {
         return leaderChangeCount;
     }
 
-    /** Starts a transfer to {@code targetId}, or if that is 0 to the most recent voter. Returns whether it started. */
+    /**
+     * Starts a transfer to {@code targetId}, or if that is 0 to the most recent voter, preferring one without a gap. Returns
+     * whether it started.
+     */
     boolean transferLeadership(int targetId) {
         return raft.getFollowerStatuses().stream()
                 .filter(follower -> follower.isActive() && follower.isVoting() && follower.isReplicating())
                 .filter(follower -> targetId == Raft.NO_REPLICA || follower.replicaId() == targetId)
-                .max(Comparator.comparingLong(FollowerStatus::matchIndex))
+                .max(Comparator.comparing((FollowerStatus follower) -> !follower.hasGap())
+                        .thenComparingLong(FollowerStatus::matchIndex))
                 .map(follower -> raft.transferLeadership(follower.replicaId()))
                 .orElse(false);
     }

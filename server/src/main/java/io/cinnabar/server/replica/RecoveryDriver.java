@@ -36,6 +36,7 @@ final class RecoveryDriver implements RecoveryHost {
     private final ProposalRouter proposals;
     private final Consumer<RuntimeException> damageListener;
     private final Recovery recovery;
+    private boolean isCatchingUp;
 
     RecoveryDriver(
             ReplicaEnvironment environment,
@@ -69,6 +70,15 @@ final class RecoveryDriver implements RecoveryHost {
         return recovery;
     }
 
+    /** Returns whether this replica's acknowledgements count for new commits. */
+    boolean isVoting() {
+        return raft.getVotingState().isVoting()
+                && raft.getLeaderId() != Raft.NO_REPLICA
+                && !raft.isBehindLeaderTail()
+                && !raft.isSkipPending()
+                && !isCatchingUp;
+    }
+
     void flush() {
         for (List<RecoveryEffect> effects = recovery.poll(); !effects.isEmpty(); effects = recovery.poll()) {
             effects.forEach(this::applyEffect);
@@ -93,10 +103,10 @@ final class RecoveryDriver implements RecoveryHost {
                 raft.getLeaderId(),
                 raft.getCommitIndex(),
                 raft.getSyncedIndex(),
-                /* gapIndex= */ 0,
+                raft.getGapIndex(),
                 raft.isBehindLeaderTail(),
-                raft.getVotingState().isVoting() && raft.getLeaderId() != Raft.NO_REPLICA && !raft.isBehindLeaderTail(),
-                /* canSkip= */ false,
+                isVoting(),
+                raft.canSkip(),
                 raft.canAppendCommitted());
     }
 
@@ -118,8 +128,11 @@ final class RecoveryDriver implements RecoveryHost {
     private void applyEffect(RecoveryEffect effect) {
         switch (effect) {
             case ObserveTerm(long term) -> raft.observeTerm(term);
-            case SetCatchingUp(boolean isCatchingUp) -> raft.setCatchingUp(isCatchingUp);
-            case Skip _ -> throw new IllegalStateException("canSkip=false");
+            case SetCatchingUp setting -> {
+                isCatchingUp = setting.isCatchingUp();
+                raft.setCatchingUp(isCatchingUp);
+            }
+            case Skip _ -> raft.trySkip();
             case AppendCommitted append -> raft.appendCommitted(append.sourceTerm(), append.entries());
             case ProposeSnapshot(byte[] payload) -> proposals.propose(EntryType.SNAPSHOT, payload);
             case LoadCheckpoint _ -> applier.loadCheckpoint();

@@ -356,7 +356,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 raft.getTerm(),
                 raft.getLeaderId(),
                 isServing(),
-                hasWholeState && raft.getLeaderId() != Raft.NO_REPLICA && !health.isDiskStalled(),
+                recoveryDriver.isVoting() && !health.isDiskStalled(),
                 raft.getLeaderCommitIndex(),
                 applied.index(),
                 applied.position(),

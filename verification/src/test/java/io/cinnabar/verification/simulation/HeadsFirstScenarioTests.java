@@ -58,7 +58,7 @@ class HeadsFirstScenarioTests {
         for (DepartureId departure : DEPARTURES) {
             buySeat(subject, departure, BOOKINGS_PER_DEPARTURE);
         }
-        scenario.waitUntil(() -> subject.getStatus().isVoting() || !subject.isServing());
+        scenario.waitUntil(() -> subject.getStatus().isFullMember() || !subject.isServing());
 
         assertThat(subject.isServing()).isTrue();
 
@@ -202,7 +202,8 @@ class HeadsFirstScenarioTests {
 
     private void checkDetailsAreIncomplete() {
         assertThat(Scenario.hasReached(subject, "segments_received")).isFalse();
-        assertThat(subject.getStatus().isVoting()).isFalse();
+        assertThat(subject.getStatus().isVoting()).isTrue();
+        assertThat(subject.getStatus().health().isComplete()).isFalse();
     }
 
     private void checkDetails(Sale sale) {

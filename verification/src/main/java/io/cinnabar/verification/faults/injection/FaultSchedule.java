@@ -211,8 +211,8 @@ public final class FaultSchedule {
         for (int pollCount = 0; pollCount < MAX_SERVING_POLL_COUNT; pollCount++) {
             Optional<ReplicaStatus> serving = monitor.fetchStatus(replicaId).filter(ReplicaStatus::isServing);
             if (serving.isPresent()) {
-                if (!serving.get().isVoting()) {
-                    findings.incrementCounter("served_before_voting");
+                if (!serving.get().health().isComplete()) {
+                    findings.incrementCounter("served_before_complete");
                 }
                 break;
             }

@@ -54,8 +54,7 @@ public final class ClusterMonitor implements AutoCloseable {
 
     public void waitUntilAllServeAndVote() {
         listReplicaIds()
-                .forEach(replicaId -> waitForStatus(
-                        replicaId, "serves and votes", status -> status.isServing() && status.isVoting()));
+                .forEach(replicaId -> waitForStatus(replicaId, "serves and votes", status -> status.isFullMember()));
     }
 
     /** Returns once every replica has reported a digest for the same new index. */

@@ -64,7 +64,7 @@ public final class ProgressChecker {
         long requestNanos = 0;
         for (SimulatedMachine machine : machines) {
             while (!machine.isServing()
-                    || !machine.getStatus().isVoting()
+                    || !machine.getStatus().isFullMember()
                     || machine.getChecker().getMatchingDigestIndex() <= startIndex) {
                 if (context.events().getNanos() >= requestNanos) {
                     requestNanos = context.events().getNanos() + RETRY_NANOS;

@@ -59,7 +59,7 @@ final class DataFaults {
     void releaseRecoveredVictims() {
         for (SimulatedMachine machine : cluster.listMachines(this::isVictim)) {
             Victim victim = getVictim(machine);
-            if (!machine.isServing() || !machine.getStatus().isVoting() || machine.mayDiverge()) {
+            if (!machine.isServing() || !machine.getStatus().isFullMember() || machine.mayDiverge()) {
                 continue;
             }
             long writeCount = machine.getCompletedCount(ExecutorKind.METADATA);
