@@ -12,6 +12,7 @@ import io.cinnabar.recovery.message.FetchResponse;
 import io.cinnabar.recovery.message.Message.FetchRefusal;
 import io.cinnabar.recovery.message.Message.FetchRequest;
 import io.cinnabar.recovery.message.MessageCodec;
+import io.cinnabar.recovery.message.Query;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -116,7 +117,7 @@ public final class FetchScheduler {
         long latencyNanos = context.getNanos() - request.sentNanos;
         Job job = request.job;
         if (job.isObsolete()) {
-            request.source.recordResponse(response.getLength(), 0, latencyNanos);
+            request.source.recordResponse(request.job.query, response.getLength(), 0, latencyNanos);
             return;
         }
         job.isAnswered = true;
@@ -130,7 +131,8 @@ public final class FetchScheduler {
         try {
             Runnable fetchCompletion = request.job.fetch.process(response.openBody());
             completion = () -> {
-                request.source.recordResponse(response.getLength(), response.getCommitIndex(), latencyNanos);
+                request.source.recordResponse(
+                        request.job.query, response.getLength(), response.getCommitIndex(), latencyNanos);
                 sources.observeTerm(response.getTerm());
                 if (!request.job.fetch.isCancelled()) {
                     fetchCompletion.run();
@@ -192,16 +194,18 @@ public final class FetchScheduler {
         long requestId = context.createId();
         int streamIndex = source.recordRequest();
         requestsById.put(requestId, new Request(job, source, nowNanos));
-        byte[] message = MessageCodec.encode(new FetchRequest(requestId, streamIndex, job.fetch.getQuery()));
+        byte[] message = MessageCodec.encode(new FetchRequest(requestId, streamIndex, job.query));
         context.host().sendBulk(source.getPeerId(), streamIndex, message);
     }
 
     private static final class Job {
         private final Fetch fetch;
+        private final Query query;
         private boolean isAnswered;
 
         Job(Fetch fetch) {
             this.fetch = fetch;
+            query = fetch.getQuery();
         }
 
         boolean isObsolete() {

@@ -5,6 +5,9 @@ import static io.cinnabar.recovery.RecoverySettings.MAX_WINDOW;
 import static io.cinnabar.recovery.RecoverySettings.STREAM_COUNT;
 
 import io.cinnabar.recovery.message.Message.StatusResponse;
+import io.cinnabar.recovery.message.Query;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,9 @@ public final class Source {
 
     private final int peerId;
 
+    /** Kinds of queries differ in their service time, which is no sign of a queue. */
+    private final Map<Class<? extends Query>, Long> minLatencyNanosByKind = new HashMap<>();
+
     private @Nullable StatusResponse status;
     private long statusNanos;
     private long commitIndex;
@@ -30,7 +36,7 @@ public final class Source {
     private int nextStreamIndex;
     private long receivedBytes;
     private long latencyNanos;
-    private long minLatencyNanos = Long.MAX_VALUE;
+
     private int failureCount;
     private long resumeNanos;
 
@@ -110,12 +116,12 @@ public final class Source {
         inFlightCount--;
     }
 
-    void recordResponse(int byteCount, long peerCommitIndex, long sampleNanos) {
+    void recordResponse(Query query, int byteCount, long peerCommitIndex, long sampleNanos) {
         receivedBytes += byteCount;
         commitIndex = Math.max(commitIndex, peerCommitIndex);
         failureCount = 0;
         latencyNanos = latencyNanos == 0 ? Math.max(1, sampleNanos) : (3 * latencyNanos + sampleNanos) / 4;
-        minLatencyNanos = Math.min(minLatencyNanos, sampleNanos);
+        long minLatencyNanos = minLatencyNanosByKind.merge(query.getClass(), sampleNanos, Math::min);
         boolean isQueueing = sampleNanos - minLatencyNanos > MAX_QUEUE_DELAY_NANOS;
         window = Math.min(MAX_WINDOW, isQueueing ? Math.max(MIN_WINDOW, window - 1) : window + 1);
     }

@@ -147,10 +147,8 @@ final class StateApplier implements AutoCloseable {
         run.feed().addEntries(entries);
     }
 
-    /** Stores the state at the last dispatched entry without pacing, unless a checkpoint is running. */
     void storeCheckpointNow() {
-        state.startCheckpoint();
-        state.expediteCheckpoint();
+        state.storeCheckpointNow();
     }
 
     /** Dispatches the available entries while the engine has room. */

@@ -33,6 +33,9 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     private int engineGeneration;
     private int runningDigestCount;
 
+    /** Peers have a digest to compare with only at a marker. */
+    private boolean isCheckpointAtMarker;
+
     /** Calls {@code damageListener} on core if the state is damaged or differs from the majority's. */
     StateHolder(
             ReplicaEnvironment environment,
@@ -90,12 +93,17 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         if (checkpointer.isRunning()) {
             checkpointer.expedite();
         } else {
+            isCheckpointAtMarker = true;
             checkpointer.start(engine.openSnapshot());
         }
     }
 
-    /** Ends the pacing of the running checkpoint, if any. */
-    void expediteCheckpoint() {
+    /** Stores the state at the last dispatched entry without pacing, or ends the pacing of the running checkpoint. */
+    void storeCheckpointNow() {
+        if (!checkpointer.isRunning()) {
+            isCheckpointAtMarker = false;
+            checkpointer.start(engine.openSnapshot());
+        }
         checkpointer.expedite();
     }
 
@@ -124,7 +132,9 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     @Override
     public void onCompleted(LogPoint point, long digest) {
         LOGGER.info("stored a checkpoint: index={} position={}", point.index(), point.position());
-        recordDigest(point, digest);
+        if (isCheckpointAtMarker) {
+            recordDigest(point, digest);
+        }
     }
 
     @Override
