@@ -56,12 +56,29 @@ The property test passed its first 40 seeds long before the matcher was right. W
 `-Dcinnabar.editionSeeds=2000` passes. The model keeps trains of one direction more than 30 minutes apart, and never
 reuses a trip id for another train; inside those bounds, a cancelled and an added train look like one that has moved.
 
+A generated network of 9,000 trips without numbers, renumbered and moved by three minutes (72,000 departures), found
+four more:
+
+| Result | Cause | After the fix |
+|---|---|---|
+| The feed was refused. | Two lines that met twice at equal times counted as one train. | A common leg is required. |
+| 80 s | Each train was aligned with all that crossed it at one station. | 26 s, with two common calls required first. |
+| 7,456 unmatched | Other lines on a shared section were nearly as close. | 136, by preferring equal stops. |
+| 136 unmatched | A train got the former times of another line. | 0, by ignoring a pair of which both have a better one. |
+
+Four times the trips took 32 s instead of 11 s to load, and 95 s instead of 25 s with every train changed, so the cost
+is linear (single runs, one replica, load average about 25).
+
 ## Real feed
 
 VIA Rail Canada, 2026-02-09 to 2026-03-08, matched independently computed values: 1,609 departures of 80 trips, 20,999
 stops, 4 to 71 per train, the counts of eight single days, and the UTC times of two trips across the start of daylight
 saving time. A seat on the 71-stop train and a journey over two trains read back unchanged after all five replicas were
 killed with SIGKILL and restarted.
+
+Loaded by 0.1.2 and imported again after the upgrade, all 1,640 departures of four weeks were unchanged. A derived
+edition without numbers, with every trip id raised by one and all times three minutes later, matched all 1,640 once its
+five pairs of coupled trains were named, and a sold seat stayed sold.
 
 ## Files as people save them
 
