@@ -80,7 +80,7 @@ final class OverlappingTrips {
         }
         Alignment alignment = new Alignment(first.getItinerary(), second.getItinerary());
         boolean hasSameLine =
-                first.getNumberKey().isEmpty() || second.getNumberKey().isEmpty()
+                (first.getNumberKey().isEmpty() || second.getNumberKey().isEmpty())
                         ? first.getRun().routeId().equals(second.getRun().routeId())
                         : first.getNumberKey().equals(second.getNumberKey());
         return alignment.isSimultaneous()

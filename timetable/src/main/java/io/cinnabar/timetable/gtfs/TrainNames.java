@@ -91,11 +91,7 @@ final class TrainNames {
     private static String formatStartTime(Train train) {
         int seconds = train.getItinerary().calls().getFirst().departureSeconds()
                 + train.getRun().shiftSeconds();
-        return String.format(
-                Locale.ROOT,
-                seconds % 60 == 0 ? "%02d%02d" : "%02d%02d%02d",
-                seconds / 3600,
-                seconds / 60 % 60,
-                seconds % 60);
+        return String.format(Locale.ROOT, "%02d%02d", seconds / 3600, seconds / 60 % 60)
+                + (seconds % 60 == 0 ? "" : String.format(Locale.ROOT, "%02d", seconds % 60));
     }
 }

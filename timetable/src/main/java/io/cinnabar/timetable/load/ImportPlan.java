@@ -37,7 +37,6 @@ final class ImportPlan {
     final Map<DepartureId, Difference> differences = new LinkedHashMap<>();
     int unchangedCount;
 
-    private final DepartureReader reader;
     private final Timetable timetable;
     private final LoadOptions options;
     private final DateRange dates;
@@ -52,7 +51,6 @@ final class ImportPlan {
     private record Replacement(Match match, LoadedDeparture loaded, ThreeWayMerge merge, boolean hasNewRecord) {}
 
     ImportPlan(DepartureReader reader, Timetable timetable, LoadOptions options, Matching matching) {
-        this.reader = reader;
         this.timetable = timetable;
         this.options = options;
         dates = timetable.settings().dates();
