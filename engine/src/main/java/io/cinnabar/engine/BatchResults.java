@@ -10,8 +10,8 @@ public interface BatchResults {
     int getEncodedLength(int firstIndex, int count);
 
     /**
-     * Appends each result of the range as {@code [i32 length][bytes]}. A read has length 0 if it was skipped because the
-     * batch had reached {@link EngineSettings#maxReadResultBytes} or had an earlier scan. A batch's only read never is.
+     * Appends each result of the range as {@code [i32 length][bytes]}. A read has length 0 if it was skipped because
+     * of {@link EngineSettings#maxReadResultBytes} or an earlier scan in its batch.
      */
     void copyTo(int firstIndex, int count, ByteWriter target);
 

@@ -10,7 +10,8 @@ package io.cinnabar.engine;
  * @param windowBytes bounds the entries in flight, and separately the reads, with their scheduling records
  * @param loadingWindowBytes replaces {@code windowBytes} while segments are pending, so that requests overtake
  * @param maxBatchCount bounds the batches since the oldest incomplete one; a power of two, at least 8
- * @param maxReadResultBytes once a batch of reads has produced this much, its remaining reads are skipped
+ * @param maxReadResultBytes once a batch of reads has produced this much, its remaining reads are skipped; so
+ *     are all reads while the undelivered batches together hold twice as much
  */
 public record EngineSettings(
         SchedulerKind scheduler,

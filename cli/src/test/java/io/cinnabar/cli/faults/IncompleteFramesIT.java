@@ -49,7 +49,7 @@ class IncompleteFramesIT extends ClusterUnderLoad {
         }
     }
 
-    private static byte[] encodeFrame(FrameType type, byte[] payload) {
+    static byte[] encodeFrame(FrameType type, byte[] payload) {
         return new ByteWriter()
                 .writeInt(payload.length)
                 .writeEnum(type)

@@ -11,6 +11,7 @@ import io.cinnabar.protocol.inventory.Rejection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a booking by any reference that it has ever had. */
 final class BookingFinder {
@@ -40,10 +41,12 @@ final class BookingFinder {
     }
 
     CompletableFuture<NamedResult<NamedBooking>> findNamedBooking(BookingReference reference) {
-        return findNamedBooking(reference, 0);
+        return findNamedBooking(reference, null, 0);
     }
 
-    private CompletableFuture<NamedResult<NamedBooking>> findNamedBooking(BookingReference reference, int attempt) {
+    /** Reads the booking again after missing definitions, so that its details are not held while those are read. */
+    private CompletableFuture<NamedResult<NamedBooking>> findNamedBooking(
+            BookingReference reference, @Nullable Definitions loaded, int attempt) {
         return findBooking(reference).thenCompose(result -> {
             if (result.rejection() != null) {
                 return completedFuture(NamedResult.reject(result.rejection()));
@@ -51,14 +54,14 @@ final class BookingFinder {
             Booking booking = result.requireValue();
             List<DepartureId> departures =
                     booking.lines().stream().map(BookedLine::departure).toList();
-            return cache.load(departures, attempt > 0).thenCompose(definitions -> {
-                if (definitions.canDescribe(booking)) {
-                    return completedFuture(NamedResult.accept(definitions.describeBooking(booking)));
-                }
-                return attempt + 1 < DefinitionCache.MAX_ATTEMPTS
-                        ? findNamedBooking(booking.reference(), attempt + 1)
-                        : completedFuture(NamedResult.reject(NamedRejection.DEFINITION_CHANGED));
-            });
+            Definitions definitions = loaded != null ? loaded : cache.getCached(departures);
+            if (definitions.canDescribe(booking)) {
+                return completedFuture(NamedResult.accept(definitions.describeBooking(booking)));
+            }
+            BookingReference current = booking.reference();
+            return attempt + 1 < DefinitionCache.MAX_ATTEMPTS
+                    ? cache.useDefinitions(departures, true, fresh -> findNamedBooking(current, fresh, attempt + 1))
+                    : completedFuture(NamedResult.reject(NamedRejection.DEFINITION_CHANGED));
         });
     }
 

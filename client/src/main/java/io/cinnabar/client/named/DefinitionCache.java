@@ -10,14 +10,16 @@ import io.cinnabar.protocol.inventory.Rejection;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 
 /**
  * A thread-safe cache of definitions, bounded in bytes. An entry may be stale: every use is validated by the definition
@@ -26,6 +28,9 @@ import java.util.concurrent.ThreadLocalRandom;
 final class DefinitionCache {
     /** Each further attempt needs another concurrent change of a definition. */
     static final int MAX_ATTEMPTS = 5;
+
+    /** A small cache must not limit the number of concurrent requests. */
+    private static final long MIN_HELD_BYTES_LIMIT = 16 * 1024 * 1024;
 
     /** One attempt at a request. {@code isCurrent} is true if all definitions were read during this request. */
     interface Attempt<T> {
@@ -41,6 +46,9 @@ final class DefinitionCache {
     /** Seat labels are most of a definition's memory, and most departures have the same ones. */
     private final Map<List<Coach>, List<Coach>> sharedCompositions = new HashMap<>();
 
+    /** The new entries of requests in progress, which stay on the heap even if they are evicted. */
+    private final AtomicLong heldBytes = new AtomicLong();
+
     /** Includes replaced and removed entries until the next eviction. */
     private long usedBytes;
 
@@ -54,33 +62,49 @@ final class DefinitionCache {
         return runAttempt(departures, request, 0);
     }
 
-    /** Returns the definitions of {@code departures}, reading those that are not cached, or all if {@code refresh}. */
-    CompletableFuture<Definitions> load(List<DepartureId> departures, boolean refresh) {
+    /** Returns those of {@code departures} that are cached. */
+    Definitions getCached(List<DepartureId> departures) {
         Map<DepartureId, NameResolver> found = new ConcurrentHashMap<>();
-        List<CompletableFuture<?>> reads = new ArrayList<>();
-        for (DepartureId departure : departures.size() == 1 ? departures : new HashSet<>(departures)) {
-            NameResolver cached = refresh ? null : resolvers.get(departure);
+        for (DepartureId departure : departures) {
+            NameResolver cached = resolvers.get(departure);
             if (cached != null) {
                 found.put(departure, cached);
-                continue;
             }
-            reads.add(submitter.submit(new Query.GetDeparture(departure), null).thenAccept(result -> {
-                if (result.isAccepted()) {
-                    found.put(departure, store(result.getValue()));
-                } else {
-                    resolvers.remove(departure);
-                }
-            }));
         }
-        return CompletableFuture.allOf(reads.toArray(new CompletableFuture<?>[0]))
-                .thenApply(unused -> new Definitions(found));
+        return new Definitions(found);
+    }
+
+    /**
+     * Runs {@code action} with the definitions of {@code departures}, reading those that are not cached, or all if
+     * {@code refresh}. Fails with {@link RejectedExecutionException} if other requests hold too many new definitions.
+     */
+    <T> CompletableFuture<T> useDefinitions(
+            List<DepartureId> departures, boolean refresh, Function<Definitions, CompletableFuture<T>> action) {
+        Definitions definitions = getCached(refresh ? List.of() : departures);
+        Map<DepartureId, NameResolver> found = definitions.resolvers();
+        AtomicLong ownBytes = new AtomicLong();
+        CompletableFuture<?>[] reads =
+                departures.stream().filter(departure -> !found.containsKey(departure)).distinct().toList().stream()
+                        .map(departure -> submitter
+                                .submit(new Query.GetDeparture(departure), null)
+                                .thenAccept(result -> {
+                                    if (result.isAccepted()) {
+                                        found.put(departure, store(result.getValue(), ownBytes));
+                                    } else {
+                                        resolvers.remove(departure);
+                                    }
+                                }))
+                        .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture<T> outcome = CompletableFuture.allOf(reads).thenCompose(unused -> action.apply(definitions));
+        return reads.length == 0
+                ? outcome
+                : outcome.whenComplete((value, failure) -> heldBytes.addAndGet(-ownBytes.get()));
     }
 
     private <T> CompletableFuture<NamedResult<T>> runAttempt(
             List<DepartureId> departures, Attempt<T> request, int attempt) {
         boolean isCurrent = attempt > 0;
-        return load(departures, isCurrent)
-                .thenCompose(definitions -> {
+        return useDefinitions(departures, isCurrent, definitions -> {
                     try {
                         return request.run(definitions, isCurrent);
                     } catch (UnresolvedNameException e) {
@@ -94,11 +118,24 @@ final class DefinitionCache {
                         : completedFuture(result));
     }
 
-    private synchronized NameResolver store(Departure departure) {
+    /** Adds the memory that {@code departure} needs to {@code ownBytes}, which is the caller's part of {@link #heldBytes}. */
+    private synchronized NameResolver store(Departure departure, AtomicLong ownBytes) {
+        NameResolver cached = resolvers.get(departure.definition().id());
+        if (cached != null && cached.getHash() == departure.definitionHash()) {
+            return cached;
+        }
+        long otherBytes = heldBytes.get() - ownBytes.get();
+        if (otherBytes > Math.max(capacityBytes, MIN_HELD_BYTES_LIMIT)) {
+            throw new RejectedExecutionException(
+                    "requests in progress hold byteCount=%d of definitions".formatted(otherBytes));
+        }
+        long previousBytes = usedBytes;
         NameResolver resolver = new NameResolver(
                 departure, shareComposition(departure.definition().coaches()));
         resolvers.put(departure.definition().id(), resolver);
         usedBytes += resolver.estimateBytes();
+        ownBytes.addAndGet(usedBytes - previousBytes);
+        heldBytes.addAndGet(usedBytes - previousBytes);
         if (usedBytes > capacityBytes) {
             evictEntries();
         }

@@ -17,6 +17,7 @@ import io.cinnabar.storage.LogEntry;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.collections.IntArrayList;
@@ -42,6 +43,7 @@ public final class Dispatcher {
     private final SegmentSource source;
     private final StateMachine classifier;
     private final EngineSettings settings;
+    private final AtomicLong remainingReadResultBytes;
     private final Runnable progressListener;
     private final BatchWindow window;
     private final SegmentActivity activity = new SegmentActivity();
@@ -69,6 +71,7 @@ public final class Dispatcher {
         this.source = source;
         this.classifier = stateMachines.get();
         this.settings = settings;
+        this.remainingReadResultBytes = new AtomicLong(2L * settings.maxReadResultBytes());
         this.progressListener = progressListener;
         this.window = new BatchWindow(settings.maxBatchCount());
         this.maxWindowBytes = chooseMaxWindowBytes();
@@ -101,7 +104,7 @@ public final class Dispatcher {
     public long dispatchCommands(LogEntry entry, @Nullable Consumer<BatchResults> callback) {
         int count = CommandBatch.getCount(entry.payload());
         ResultCollector results =
-                callback == null ? null : new ResultCollector(count, settings.workerCount(), Long.MAX_VALUE, callback);
+                callback == null ? null : new ResultCollector(count, settings.workerCount(), callback);
         Batch batch = createBatch(describe(Batch.Kind.COMMANDS, entry), count, results);
         addRequests(batch, CommandBatch.HEADER_BYTES, count);
         return submit(batch);
@@ -136,8 +139,8 @@ public final class Dispatcher {
 
     private void dispatchKeyedReads(
             byte[] array, int offset, int count, long logTime, Consumer<BatchResults> callback, Runnable repeater) {
-        ResultCollector results =
-                new ResultCollector(count, settings.workerCount(), settings.maxReadResultBytes(), callback);
+        ResultCollector results = new ResultCollector(
+                count, settings.workerCount(), settings.maxReadResultBytes(), remainingReadResultBytes, callback);
         results.setRepeater(repeater);
         Batch batch = createBatch(
                 new Batch.Source(Batch.Kind.READS, array, 0, logTime, SnapshotRegistry.NO_EPOCH), count, results);

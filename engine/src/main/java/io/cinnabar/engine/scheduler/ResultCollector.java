@@ -23,28 +23,44 @@ final class ResultCollector implements BatchResults {
     private static final int EXPECTED_RECORD_BYTES = 48;
     private static final long SKIPPED = 0;
 
-    /** Workers report their output in units of 2 to this power, so the limit is exceeded by at most one each. */
-    private static final int BUDGET_UNIT_SHIFT = 12;
+    /** Workers report their output in units of 2 to this power, so a limit is exceeded by at most one each. */
+    private static final int BUDGET_UNIT_SHIFT = 10;
 
     private final int count;
     private final Consumer<BatchResults> callback;
     private final @Nullable ByteWriter[] buffers;
-    private final AtomicLong remainingBytes;
+    private final long maxBytes;
+    private final AtomicLong countedBytes = new AtomicLong();
+
+    /** What all undelivered batches of reads may still produce together; null for other results, which have no limit. */
+    private final @Nullable AtomicLong sharedRemainingBytes;
+
     private @Nullable List<MissingDetailsException> missingDetails;
     private @Nullable Runnable repeater;
 
     /** By request index: worker << 32 | offset of the length field. */
     private volatile long @Nullable [] locations;
 
-    ResultCollector(int count, int workerCount, long maxBytes, Consumer<BatchResults> callback) {
+    ResultCollector(int count, int workerCount, Consumer<BatchResults> callback) {
+        this(count, workerCount, Long.MAX_VALUE, null, callback);
+    }
+
+    ResultCollector(
+            int count,
+            int workerCount,
+            long maxBytes,
+            @Nullable AtomicLong sharedRemainingBytes,
+            Consumer<BatchResults> callback) {
         this.count = count;
         this.callback = callback;
         this.buffers = new ByteWriter[workerCount];
-        this.remainingBytes = new AtomicLong(maxBytes);
+        this.maxBytes = maxBytes;
+        this.sharedRemainingBytes = sharedRemainingBytes;
     }
 
     boolean isFull() {
-        return remainingBytes.getOpaque() <= 0;
+        return sharedRemainingBytes != null
+                && (countedBytes.getOpaque() >= maxBytes || sharedRemainingBytes.getOpaque() <= 0);
     }
 
     /** Appends one result. Called only by {@code worker}. */
@@ -57,8 +73,9 @@ final class ResultCollector implements BatchResults {
         int unitsBefore = buffer.getLength() >>> BUDGET_UNIT_SHIFT;
         buffer.writeInt(requestIndex).writeInt(result.getLength()).writeBytes(result.getArray(), 0, result.getLength());
         long unitCount = (long) (buffer.getLength() >>> BUDGET_UNIT_SHIFT) - unitsBefore;
-        if (unitCount > 0) {
-            remainingBytes.addAndGet(-(unitCount << BUDGET_UNIT_SHIFT));
+        if (unitCount > 0 && sharedRemainingBytes != null) {
+            countedBytes.addAndGet(unitCount << BUDGET_UNIT_SHIFT);
+            sharedRemainingBytes.addAndGet(-(unitCount << BUDGET_UNIT_SHIFT));
         }
     }
 
@@ -76,6 +93,9 @@ final class ResultCollector implements BatchResults {
     }
 
     void deliver() {
+        if (sharedRemainingBytes != null && countedBytes.get() > 0) {
+            sharedRemainingBytes.addAndGet(countedBytes.get());
+        }
         if (missingDetails == null) {
             callback.accept(this);
             return;
@@ -109,6 +129,10 @@ final class ResultCollector implements BatchResults {
     @Override
     public void copyTo(int firstIndex, int rangeCount, ByteWriter target) {
         long[] located = locate(firstIndex, rangeCount);
+        if (countedBytes.get() > 0) {
+            // Growing once, instead of doubling, halves the heap that large results take.
+            target.truncate(target.reserve(getEncodedLength(firstIndex, rangeCount)));
+        }
         for (int index = firstIndex; index < firstIndex + rangeCount; index++) {
             long location = located[index];
             if (location == SKIPPED) {

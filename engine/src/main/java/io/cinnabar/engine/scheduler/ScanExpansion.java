@@ -62,7 +62,7 @@ final class ScanExpansion {
 
     /** Passes {@code callback} one result for each original request. */
     void deliverResults(BatchResults readResults, Consumer<BatchResults> callback) {
-        ResultCollector results = new ResultCollector(requestCount, 1, Long.MAX_VALUE, callback);
+        ResultCollector results = new ResultCollector(requestCount, 1, callback);
         ByteWriter result = new ByteWriter();
         int readIndex = 0;
         for (int index = 0; index < requestCount; index++) {
@@ -78,14 +78,16 @@ final class ScanExpansion {
         results.deliver();
     }
 
-    /** The page ends before the first segment whose read was skipped. */
+    /** The page ends before the first segment whose read was skipped. If that is its first, the scan is skipped. */
     private static void writePage(SegmentScan scan, BatchResults readResults, int firstIndex, ByteWriter result) {
         int resultCount = 0;
         while (resultCount < scan.getSegmentCount()
                 && readResults.getEncodedLength(firstIndex + resultCount, 1) > Integer.BYTES) {
             resultCount++;
         }
-        scan.writeResultHeader(resultCount, result);
-        readResults.copyTo(firstIndex, resultCount, result);
+        if (resultCount > 0 || scan.getSegmentCount() == 0) {
+            scan.writeResultHeader(resultCount, result);
+            readResults.copyTo(firstIndex, resultCount, result);
+        }
     }
 }

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,7 +66,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         this.server = server;
         this.decoder = decoder;
         this.exceedsConnectionLimit = exceedsConnectionLimit;
-        this.body = new RequestBody(server.budget());
+        this.body = new RequestBody(server.requestBudget());
     }
 
     @Override
@@ -187,7 +188,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         boolean isKeptAlive = !current.isRefused && HttpUtil.isKeepAlive(current.head);
         context.writeAndFlush(encodeResponse(current.head, response, isKeptAlive))
                 .addListener(written -> {
-                    server.budget().release(response.body().length);
+                    server.responseBudget().release(response.body().length);
                     current.isResponseSent = true;
                     if (isKeptAlive && written.isSuccess()) {
                         setTimeout(server.settings().idleTimeout());
@@ -211,16 +212,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
+    /** The response to a command may exceed the budget, because its loss costs the client a retry. */
     private Response reserveMemory(Exchange current, Response result) {
-        if (server.budget().tryReserve(result.body().length)) {
+        boolean isCommand = current.match != null && !current.match.route().isReadOnly();
+        MemoryBudget budget = server.responseBudget();
+        if (isCommand ? budget.tryReserveBeyondLimit(result.body().length) : budget.tryReserve(result.body().length)) {
             return result;
         }
-        Response response = current.match != null && current.match.route().isReadOnly()
-                ? describeFailure(
-                        current,
-                        new ProblemException(ProblemType.OVERLOADED, "the memory for large responses is in use"))
-                : result;
-        server.budget().reserve(response.body().length);
+        Response response = describeFailure(
+                current,
+                new ProblemException(
+                        isCommand ? ProblemType.OUTCOME_UNKNOWN : ProblemType.OVERLOADED,
+                        "the memory for large responses is in use"));
+        budget.reserve(response.body().length);
         return response;
     }
 
@@ -245,6 +249,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
         ProblemException problem = switch (cause) {
             case ProblemException expected -> expected;
+            case RejectedExecutionException full ->
+                new ProblemException(ProblemType.OVERLOADED, String.valueOf(full.getMessage()));
             case IllegalArgumentException invalid ->
                 new ProblemException(ProblemType.INVALID_REQUEST, String.valueOf(invalid.getMessage()));
             case null, default -> {

@@ -37,7 +37,8 @@ public final class HttpServer implements AutoCloseable {
     record Context(
             Router router,
             AccessPolicy accessPolicy,
-            MemoryBudget budget,
+            MemoryBudget requestBudget,
+            MemoryBudget responseBudget,
             HttpSettings settings,
             ResponseListener listener) {}
 
@@ -45,7 +46,11 @@ public final class HttpServer implements AutoCloseable {
     private final ServerSecurity security;
     private final HttpSettings settings;
     private final EventLoopGroup eventLoops;
-    private final MemoryBudget budget;
+    private final MemoryBudget requestBudget;
+
+    /** Separate, so that clients that read slowly cannot keep a sale with large details out. */
+    private final MemoryBudget responseBudget;
+
     private final AtomicInteger connectionCount = new AtomicInteger();
     private volatile @Nullable Channel serverChannel;
 
@@ -54,12 +59,18 @@ public final class HttpServer implements AutoCloseable {
         this.security = security;
         this.settings = settings;
         this.eventLoops = Transport.createEventLoops("http-io", settings.threadCount());
-        this.budget = new MemoryBudget(settings.maxBufferedBytes());
+        this.requestBudget = new MemoryBudget(settings.maxBufferedBytes());
+        this.responseBudget = new MemoryBudget(settings.maxBufferedBytes());
     }
 
     public void listen(List<Route> routes, ResponseListener listener) throws IOException {
-        Context context =
-                new Context(new Router(routes), new AccessPolicy(security, address.host()), budget, settings, listener);
+        Context context = new Context(
+                new Router(routes),
+                new AccessPolicy(security, address.host()),
+                requestBudget,
+                responseBudget,
+                settings,
+                listener);
         serverChannel = Transport.listen(address.resolveHttpAddress(), eventLoops, new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
@@ -89,7 +100,7 @@ public final class HttpServer implements AutoCloseable {
     }
 
     public long getBufferedBytes() {
-        return budget.getReservedBytes();
+        return requestBudget.getReservedBytes() + responseBudget.getReservedBytes();
     }
 
     @Override

@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * The resources that HTTP clients may use.
  *
- * @param maxBufferedBytes for the large request bodies and unsent responses of all connections
+ * @param maxBufferedBytes for the large request bodies of all connections, and separately for their unsent responses
  * @param idleTimeout how long a connection may take to send the header of its next request
  * @param transferTimeout how long a client may take to send a body, or to accept a response
  */

@@ -14,14 +14,23 @@ final class MemoryBudget {
     }
 
     boolean tryReserve(int byteCount) {
-        if (byteCount <= MAX_FREE_BYTES || reservedBytes.addAndGet(byteCount) <= maxBytes) {
+        return tryReserve(byteCount, maxBytes);
+    }
+
+    /** Reserves up to twice the limit. */
+    boolean tryReserveBeyondLimit(int byteCount) {
+        return tryReserve(byteCount, 2 * maxBytes);
+    }
+
+    private boolean tryReserve(int byteCount, long limitBytes) {
+        if (byteCount <= MAX_FREE_BYTES || reservedBytes.addAndGet(byteCount) <= limitBytes) {
             return true;
         }
         release(byteCount);
         return false;
     }
 
-    /** Reserves even beyond the limit, for a response that must not be dropped. */
+    /** Reserves regardless of the limit, for the problem that reports it. */
     void reserve(int byteCount) {
         if (byteCount > MAX_FREE_BYTES) {
             reservedBytes.addAndGet(byteCount);

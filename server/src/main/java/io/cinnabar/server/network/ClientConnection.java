@@ -80,7 +80,7 @@ final class ClientConnection extends FramedConnection {
     public void channelRead(ChannelHandlerContext handlerContext, Object message) {
         int byteCount = ((ByteBuf) message).readableBytes();
         super.channelRead(handlerContext, message);
-        supervisor.recordReceivedBytes(byteCount);
+        supervisor.recordBufferedBytes(byteCount);
     }
 
     @Override
@@ -312,8 +312,10 @@ final class ClientConnection extends FramedConnection {
         @Override
         public void onResults(RequestBatch.Results results) {
             ByteWriter payload = new ByteWriter(Long.BYTES + count * TYPICAL_RESULT_BYTES);
-            results.copyTo(payload.writeLong(context.handler().getLogTime()));
-            post(FrameType.RESULTS, payload);
+            payload.writeLong(context.handler().getLogTime());
+            supervisor
+                    .getResultQueue()
+                    .postResults(isCommand, count, results, payload, filled -> write(FrameType.RESULTS, filled));
         }
 
         @Override
@@ -340,6 +342,7 @@ final class ClientConnection extends FramedConnection {
             writeFrame(type, frameId, payload.getArray(), payload.getLength());
             addToInFlight(-1);
             updateReading();
+            supervisor.recordBufferedBytes(payload.getLength());
         }
     }
 }

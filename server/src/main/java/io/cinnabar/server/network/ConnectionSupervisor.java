@@ -28,11 +28,12 @@ final class ConnectionSupervisor {
     private final EventExecutor eventLoop;
     private final RequestValidator validator;
     private final ActiveClientMeter activeClients;
+    private final ResultQueue resultQueue;
     private final Set<ClientConnection> connections = new LinkedHashSet<>();
     private final Set<ClientConnection> awaitingPong = new LinkedHashSet<>();
     private ReplicaLoad load = ReplicaLoad.IDLE_FOLLOWER;
     private long reportedBufferedBytes;
-    private long receivedBytesSinceCheck;
+    private long addedBytesSinceCheck;
     private boolean isSweepScheduled;
     private boolean isPollScheduled;
 
@@ -40,7 +41,13 @@ final class ConnectionSupervisor {
         this.context = context;
         this.eventLoop = eventLoop;
         this.validator = validator;
+        this.resultQueue = new ResultQueue(eventLoop);
         this.activeClients = new ActiveClientMeter(context.activeClientCount(), System.nanoTime());
+    }
+
+    /** Thread-safe. */
+    ResultQueue getResultQueue() {
+        return resultQueue;
     }
 
     ActiveClientMeter getActiveClientMeter() {
@@ -87,11 +94,11 @@ final class ConnectionSupervisor {
         }
     }
 
-    /** Checks the memory limit by volume too, because a fast network can fill the heap between two sweeps. */
-    void recordReceivedBytes(int byteCount) {
-        receivedBytesSinceCheck += byteCount;
+    /** Checks the memory limit by volume too, because requests or results can fill the heap between two sweeps. */
+    void recordBufferedBytes(int byteCount) {
+        addedBytesSinceCheck += byteCount;
         ClientListenerSettings settings = context.settings();
-        if (receivedBytesSinceCheck * settings.threadCount() * CHECKS_PER_MEMORY_LIMIT > settings.maxBufferedBytes()) {
+        if (addedBytesSinceCheck * settings.threadCount() * CHECKS_PER_MEMORY_LIMIT > settings.maxBufferedBytes()) {
             enforceMemoryLimit();
         }
     }
@@ -132,7 +139,7 @@ final class ConnectionSupervisor {
     }
 
     private void enforceMemoryLimit() {
-        receivedBytesSinceCheck = 0;
+        addedBytesSinceCheck = 0;
         long bufferedBytes = 0;
         for (ClientConnection connection : connections) {
             bufferedBytes += connection.getBufferedBytes();

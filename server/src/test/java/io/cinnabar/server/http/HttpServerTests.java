@@ -117,21 +117,39 @@ class HttpServerTests {
     }
 
     @Test
-    void refusesLargeBodiesAndResponsesWhileTheBudgetIsUsed() throws IOException {
+    void refusesLargeBodiesWhileTheirBudgetIsUsed() throws IOException {
         HttpServer server = startServer(10, LONG_TIMEOUT);
         Socket slowClient = send(POST + "Content-Length: 250000\r\n\r\n");
         await().until(() -> server.getBufferedBytes() == 250_000);
 
         assertThat(readResponse(send(POST + "Content-Length: 100000\r\n\r\n"))).contains("503", "retry-after: 1");
-        assertThat(readResponse(send("GET /large HTTP/1.1\r\n\r\n"))).startsWith("HTTP/1.1 503");
-        assertThat(readResponse(send("DELETE /large HTTP/1.1\r\n\r\n")))
-                .as("a command's result")
-                .startsWith("HTTP/1.1 200");
+        assertThat(readResponse(send("GET /large HTTP/1.1\r\n\r\n"))).startsWith("HTTP/1.1 200");
         assertThat(readResponse(send(POST + "Content-Length: 2\r\n\r\n{}"))).startsWith("HTTP/1.1 200");
 
         slowClient.close();
         await().until(() -> server.getBufferedBytes() == 0);
-        assertThat(readResponse(send("GET /large HTTP/1.1\r\n\r\n"))).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void slowReadersDisplaceLargeReadsFirstAndNeverBodies() throws IOException {
+        HttpServer server = startServer(1000, LONG_TIMEOUT);
+        String largeRead = "GET /large HTTP/1.1\r\n\r\n";
+        String largeCommand = "DELETE /large HTTP/1.1\r\n\r\n";
+        stallResponse(server, largeRead, 200_000);
+        assertThat(readResponse(send(largeRead))).startsWith("HTTP/1.1 503");
+        assertThat(readResponse(send(largeCommand))).startsWith("HTTP/1.1 200");
+
+        stallResponse(server, largeCommand, 400_000);
+        stallResponse(server, largeCommand, 600_000);
+        assertThat(readResponse(send(largeCommand))).startsWith("HTTP/1.1 503").contains("outcome-unknown");
+        assertThat(readResponse(send(POST + "Content-Length: 9000\r\nExpect: 100-continue\r\n\r\n")))
+                .startsWith("HTTP/1.1 100");
+    }
+
+    /** Repeats {@code request} on one connection, without reading, until the socket accepts no further response. */
+    private void stallResponse(HttpServer server, String request, long expectedBytes) throws IOException {
+        send(request.repeat(600));
+        await().during(Duration.ofMillis(500)).until(() -> server.getBufferedBytes() == expectedBytes);
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.server.http.ProblemException;
 import io.cinnabar.server.http.ProblemType;
 import io.cinnabar.server.network.RequestValidator;
+import io.cinnabar.server.network.ResultQueue;
 import io.cinnabar.server.replica.RequestBatch;
 import io.cinnabar.server.replica.RequestHandler;
 import java.time.Duration;
@@ -61,6 +62,7 @@ final class BatchingSubmitter {
     private final RequestHandler handler;
     private final RequestValidator validator;
     private final Executor eventLoop;
+    private final ResultQueue resultQueue;
     private final ByteWriter encoder = new ByteWriter();
     private Batch commands = new Batch(true);
     private Batch reads = new Batch(false);
@@ -70,6 +72,7 @@ final class BatchingSubmitter {
         this.handler = handler;
         this.validator = validator;
         this.eventLoop = eventLoop;
+        this.resultQueue = new ResultQueue(eventLoop);
     }
 
     /** The future fails with {@link ProblemException}. The caller has checked the role against the route. */
@@ -164,9 +167,12 @@ final class BatchingSubmitter {
 
         @Override
         public void onResults(RequestBatch.Results results) {
-            ByteWriter copy = new ByteWriter();
-            results.copyTo(copy);
-            Transport.tryExecute(eventLoop, () -> completeCalls(new ByteReader(copy.getArray(), 0, copy.getLength())));
+            resultQueue.postResults(
+                    isCommand,
+                    calls.size(),
+                    results,
+                    new ByteWriter(),
+                    copy -> completeCalls(new ByteReader(copy.getArray(), 0, copy.getLength())));
         }
 
         @Override
@@ -181,7 +187,7 @@ final class BatchingSubmitter {
             for (Call<?> call : calls) {
                 int length = results.readInt();
                 if (length == 0) {
-                    // The engine skipped this read, because the batch's results had reached their size limit.
+                    // This read was skipped to bound the memory of results.
                     enqueue(call, NO_REQUEST_ID, 0);
                 } else {
                     call.complete(new ByteReader(results.getArray(), results.skip(length), length));

@@ -46,7 +46,8 @@ public final class HttpApi implements AutoCloseable {
         server = new HttpServer(listenAddress, security, settings);
         try {
             OperationSubmitter submitter = createSubmitter(monitor.getHandler(), server);
-            NamedInventory inventory = new NamedInventory(submitter, NamedInventory.DEFAULT_CACHE_CAPACITY);
+            NamedInventory inventory =
+                    new NamedInventory(submitter, Runtime.getRuntime().maxMemory() / 16);
             IdempotencyKeys keys = new IdempotencyKeys();
             ReplicaMetrics metrics = new ReplicaMetrics(monitor, cluster.getReplicaCount());
             metrics.registerGauge("http_connections", "Open HTTP connections.", server::getConnectionCount);
