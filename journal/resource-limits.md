@@ -46,3 +46,19 @@ A loaded state has less spare capacity than a grown one, so the restart needed l
 
 The tests also showed that a replica skips a checkpoint marker while its previous checkpoint runs, which made
 `cinnabar checkpoint` and `backup` wait for up to a minute. They now ask again.
+
+## Reads that exhaust the heap
+
+Admission counts the bytes of requests, but a read of 40 bytes can return a megabyte. With a heap of 256 MiB, 2,500
+connections that each asked for a manifest page killed a replica, and so did 1,000 definitions with distinct labels
+(`LargeReadsIT`). Each stage that can outrun the next now has a bound in bytes: the engine's undelivered results, the
+queue of each network thread, unsent responses, cached definitions, and the definitions that requests in progress hold.
+
+| Option for results | Verdict |
+|---|---|
+| Reserve each read's largest result before dispatch | Not built. Any booking can have 128 KiB of details, so a budget that fits the heap would allow only a few frames of ordinary reads in flight. |
+| Refuse with `OVERLOADED` | Not built. The client would suspend the replica and shrink its window, for its sales too. |
+| Report the reads as skipped | Chosen. Every released client already sends a skipped read again, and one that reads nothing never does. |
+
+The first draft counted only results over 512 bytes, which lost the limit on a batch of many small ones. Unsent responses
+were checked every 100 ms, and are now also checked by volume, as received bytes already were.

@@ -158,6 +158,10 @@ class EndToEndTests {
         assertThat(run("manifest 20@ --details").out())
                 .contains(exchanged.getText("/reference"))
                 .doesNotContain("Ada");
+        for (String emptyLines : List.of("--lines=", "--lines=,", "--lines=-1")) {
+            assertThat(run("cancel %s %s".formatted(reference, emptyLines)).exitCode())
+                    .isIn(1, 2);
+        }
         succeed("cancel " + reference);
         assertThat(succeed("erase-details " + reference).getText("/status")).isEqualTo("CANCELLED");
     }

@@ -21,10 +21,18 @@ final class LineOptions {
     static final String DEPARTURES_DESCRIPTION =
             "Starts a line; the --from, --to, --seats, --class and --count after it apply to it.";
 
-    @Option(names = "--from", paramLabel = "STOP", description = "A stop's code or name. Default: the first stop.")
+    @Option(
+            names = "--from",
+            paramLabel = "STOP",
+            description =
+                    "A stop's code or name. Default: the first stop; in an exchange of part of a route, the same stop.")
     List<String> fromStops;
 
-    @Option(names = "--to", paramLabel = "STOP", description = "A stop's code or name. Default: the last stop.")
+    @Option(
+            names = "--to",
+            paramLabel = "STOP",
+            description =
+                    "A stop's code or name. Default: the last stop; in an exchange of part of a route, the same stop.")
     List<String> toStops;
 
     @Option(

@@ -8,9 +8,9 @@ import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -77,7 +77,8 @@ public abstract class UpdateCommand extends InventoryCommand.Write {
                 paramLabel = "N",
                 split = ",",
                 description = "The line numbers to cancel. Default: all.")
-        Set<Integer> lineNumbers = new HashSet<>();
+        @Nullable
+        Set<Integer> lineNumbers;
 
         @Override
         int run(NamedInventory inventory) {
@@ -112,7 +113,8 @@ public abstract class UpdateCommand extends InventoryCommand.Write {
                 paramLabel = "N",
                 split = ",",
                 description = "The line numbers to replace. Default: all.")
-        Set<Integer> lineNumbers = new HashSet<>();
+        @Nullable
+        Set<Integer> lineNumbers;
 
         @Mixin
         LineOptions lineOptions;
@@ -155,7 +157,10 @@ public abstract class UpdateCommand extends InventoryCommand.Write {
         }
     }
 
-    private static Set<Integer> selectLines(Set<Integer> lineNumbers) {
-        return lineNumbers.isEmpty() ? Command.ALL_LINES : lineNumbers;
+    private static Set<Integer> selectLines(@Nullable Set<Integer> lineNumbers) {
+        if (lineNumbers != null && lineNumbers.isEmpty()) {
+            throw new IllegalArgumentException("--lines is empty; omit the option to select all lines");
+        }
+        return lineNumbers == null ? Command.ALL_LINES : lineNumbers;
     }
 }

@@ -68,7 +68,7 @@ final class CommandExecutor {
         PendingRequest<DescribedReceipt> request =
                 beginBookingRequest(Fingerprints.computeForExchange(exchange), requestId);
         CompletableFuture<NamedResult<DescribedReceipt>> outcome = exchange.hasIncompleteLine()
-                ? checkBooking(exchange, booking -> executeExchange(request, exchange, exchange.completeLines(booking)))
+                ? checkBooking(exchange, booking -> completeAndExecute(request, exchange, booking))
                 : executeExchange(request, exchange, exchange.lines())
                         .thenCompose(result -> request.isResultStored()
                                 ? completedFuture(result)
@@ -132,6 +132,17 @@ final class CommandExecutor {
                     ? completedFuture(NamedResult.reject(rejection))
                     : next.apply(found.requireValue());
         });
+    }
+
+    private CompletableFuture<NamedResult<DescribedReceipt>> completeAndExecute(
+            PendingRequest<DescribedReceipt> request, NamedExchange exchange, NamedBooking booking) {
+        return cache.runWithDefinitions(
+                        booking.lines().stream().map(NamedLine::toDepartureId).toList(),
+                        (definitions, isCurrent) ->
+                                completedFuture(NamedResult.accept(exchange.completeLines(booking, definitions))))
+                .thenCompose(lines -> lines.rejection() != null
+                        ? completedFuture(NamedResult.reject(lines.rejection()))
+                        : executeExchange(request, exchange, lines.requireValue()));
     }
 
     private CompletableFuture<NamedResult<DescribedReceipt>> executeExchange(

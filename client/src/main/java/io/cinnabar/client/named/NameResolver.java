@@ -173,6 +173,11 @@ final class NameResolver {
         return resolved;
     }
 
+    boolean isWholeRoute(NamedLine line) {
+        return line.from().code().equals(stops.get(0).code())
+                && line.to().code().equals(stops.get(stops.size() - 1).code());
+    }
+
     NamedLine describeLine(BookedLine line) {
         List<NamedLine.BookedSeat> seats = new ArrayList<>(line.seats().size());
         for (Seat seat : line.seats()) {

@@ -2,9 +2,9 @@ package io.cinnabar.client.named;
 
 import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.Command;
-import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Rejection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
 record NamedExchange(Command.Cancel removal, List<NamedLineRequest> lines, byte @Nullable [] details) {
     boolean hasIncompleteLine() {
         return lines.stream()
-                .anyMatch(line -> line.seats() == null && (line.travelClass() == null || line.seatCount() == null));
+                .anyMatch(line -> line.from() == null
+                        || line.to() == null
+                        || (line.seats() == null && (line.travelClass() == null || line.seatCount() == null)));
     }
 
     /** Returns why the inventory rejects this exchange of {@code booking} before it checks the new lines, or null. */
@@ -37,21 +39,33 @@ record NamedExchange(Command.Cancel removal, List<NamedLineRequest> lines, byte 
                 : null;
     }
 
-    /** Returns the lines with each omitted class and seat count taken from the replaced lines of {@code booking}. */
-    List<NamedLineRequest> completeLines(NamedBooking booking) {
+    /** Returns the lines with what they omit taken from the replaced lines of {@code booking}. */
+    List<NamedLineRequest> completeLines(NamedBooking booking, Definitions definitions) {
         List<NamedLine> replaced = listReplacedLines(booking);
-        return lines.stream()
-                .map(line -> line.seats() != null
-                        ? line
-                        : new NamedLineRequest(
-                                line.train(),
-                                line.date(),
-                                line.from(),
-                                line.to(),
-                                null,
-                                line.travelClass() != null ? line.travelClass() : getCommonClass(replaced),
-                                line.seatCount() != null ? line.seatCount() : getCommonSeatCount(replaced)))
-                .toList();
+        List<NamedLineRequest> completed = new ArrayList<>(lines.size());
+        for (NamedLineRequest line : lines) {
+            NamedLine counterpart = replaced.size() == lines.size() ? replaced.get(completed.size()) : null;
+            if (counterpart != null
+                    && definitions.getResolver(counterpart.toDepartureId()).isWholeRoute(counterpart)) {
+                counterpart = null;
+            }
+            boolean hasSeats = line.seats() != null;
+            completed.add(new NamedLineRequest(
+                    line.train(),
+                    line.date(),
+                    line.from() != null || counterpart == null
+                            ? line.from()
+                            : counterpart.from().code(),
+                    line.to() != null || counterpart == null
+                            ? line.to()
+                            : counterpart.to().code(),
+                    line.seats(),
+                    hasSeats || line.travelClass() != null ? line.travelClass() : getCommonClass(replaced),
+                    hasSeats || line.seatCount() != null
+                            ? line.seatCount()
+                            : Integer.valueOf(getCommonSeatCount(replaced))));
+        }
+        return completed;
     }
 
     @SuppressWarnings("NullAway") // javac drops the annotation of an array parameter from a compact constructor.
@@ -87,10 +101,8 @@ record NamedExchange(Command.Cancel removal, List<NamedLineRequest> lines, byte 
     private static int getCommonSeatCount(List<NamedLine> replaced) {
         List<Integer> seatCounts =
                 replaced.stream().map(line -> line.seats().size()).toList();
-        long departureCount = replaced.stream()
-                .map(line -> new DepartureId(line.train(), line.date()))
-                .distinct()
-                .count();
+        long departureCount =
+                replaced.stream().map(NamedLine::toDepartureId).distinct().count();
         if (Set.copyOf(seatCounts).size() != 1 || departureCount < replaced.size()) {
             throw new IllegalArgumentException(
                     "the replaced lines have seatCounts=%s on departureCount=%d; give each new line a seat count"

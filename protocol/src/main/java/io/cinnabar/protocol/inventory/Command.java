@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +21,8 @@ public sealed interface Command<T> extends Operation<Result<T>> {
     int ANY_VERSION = 0;
 
     /** In place of a set of line numbers: every line of the booking. An empty set is an error. */
-    Set<Integer> ALL_LINES = Set.of(-1);
+    Set<Integer> ALL_LINES =
+            IntStream.range(0, Limits.MAX_LINES_PER_BOOKING).boxed().collect(Collectors.toUnmodifiableSet());
 
     @Override
     default boolean isCommand() {

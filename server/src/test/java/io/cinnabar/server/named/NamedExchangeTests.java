@@ -3,7 +3,9 @@ package io.cinnabar.server.named;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinnabar.client.named.NamedLineRequest;
 import io.cinnabar.client.named.NamedReceipt;
+import io.cinnabar.client.named.NamedSeat;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import java.util.List;
 import java.util.Set;
@@ -52,6 +54,24 @@ class NamedExchangeTests extends NamedInventoryTestBase {
         NamedReceipt twoPairs = buy(createLine("4", "first", 2), createLine("4", "first", 2));
         assertThatThrownBy(() -> exchange(first, null, twoPairs, createLine("3")))
                 .hasMessageContaining("seatCounts=[2, 2]");
+    }
+
+    @Test
+    void omittedStopsAreKept() {
+        NamedReceipt booking = buy(
+                new NamedLineRequest("1", DATE, "ZH", "OL", null, null, null),
+                new NamedLineRequest("2", DATE, "OL", "BN", null, null, null));
+        assertThat(exchange(
+                                first,
+                                null,
+                                booking,
+                                new NamedLineRequest("3", DATE, null, null, null, null, null),
+                                new NamedLineRequest(
+                                        "4", DATE, null, null, List.of(new NamedSeat("A", "1")), null, null))
+                        .requireValue()
+                        .addedLines())
+                .map(line -> line.from().code() + "-" + line.to().code())
+                .containsExactly("ZH-OL", "OL-BN");
     }
 
     @Test

@@ -178,7 +178,8 @@ final class ClientListenerTests {
 
     @Test
     void refusesReadsWhoseResultsASlowClientLetsAccumulate() throws IOException {
-        FakeHandler handler = cluster.startListeners().getFirst();
+        FakeHandler handler = cluster.startListener(
+                1, new ClientListenerSettings(1, 10, MAX_BUFFERED_BYTES, LONG_TIMEOUT, LONG_TIMEOUT));
         handler.behavior = batch -> {};
         RawConnection slow = cluster.openRawConnection().completeHandshake();
         int frameCount = 100;
@@ -186,13 +187,40 @@ final class ClientListenerTests {
             slow.sendFrame(FrameType.READS, frameId, Echo.createRead(1).encodeCopies(1));
         }
         await().until(() -> handler.getRequestCount() == frameCount);
-        handler.batches.forEach(batch -> FakeHandler.answerBatch(batch, 1024 * 1024));
+        RawConnection other = cluster.openRawConnection().completeHandshake();
+        for (RequestBatch batch : handler.batches) {
+            FakeHandler.answerBatch(batch, 1024 * 1024);
+            // The pong shows that the only event loop has taken the result, so none is skipped.
+            other.sendFrame(FrameType.PING, 0, new byte[0]);
+            assertThat(other.readFrame().type()).isEqualTo(FrameType.PONG);
+        }
 
         Set<FrameType> responseTypes = EnumSet.noneOf(FrameType.class);
         for (int index = 0; index < frameCount; index++) {
             responseTypes.add(slow.readFrame().type());
         }
         assertThat(responseTypes).containsExactlyInAnyOrder(FrameType.RESULTS, FrameType.REFUSED);
+    }
+
+    @Test
+    void skipsReadsWhoseResultsOutrunTheEventLoop() throws IOException {
+        FakeHandler handler = cluster.startListeners().getFirst();
+        int frameCount = 100;
+        // This runs on the event loop, which therefore sends nothing until all are answered.
+        handler.behavior = last -> {
+            if (handler.batches.size() == frameCount) {
+                handler.batches.forEach(batch -> FakeHandler.answerBatch(batch, 1024 * 1024));
+            }
+        };
+        RawConnection connection = cluster.openRawConnection().completeHandshake();
+        for (int frameId = 0; frameId < frameCount; frameId++) {
+            connection.sendFrame(FrameType.READS, frameId, Echo.createRead(1).encodeCopies(1));
+        }
+        int skippedCount = 0;
+        for (int index = 0; index < frameCount; index++) {
+            skippedCount += connection.readFrame().payload().length == Long.BYTES + Integer.BYTES ? 1 : 0;
+        }
+        assertThat(skippedCount).isBetween(frameCount - 4, frameCount - 1);
     }
 
     @Test

@@ -583,7 +583,7 @@ components:
         expected_version: {$ref: '#/components/schemas/Version'}
         line_numbers: {$ref: '#/components/schemas/LineNumbers'}
     ExchangeRequest:
-      description: Without `details`, the booking keeps its own. A line without `travel_class` or `seat_count` takes that of the replaced lines; if those differ, the answer is 400.
+      description: Without `details`, the booking keeps its own. A line without `travel_class` or `seat_count` takes that of the replaced lines; if those differ, the answer is 400. With as many lines as it replaces, each that covers part of a route also keeps an omitted `from` or `to`.
       type: object
       additionalProperties: false
       required: [expected_version, lines]

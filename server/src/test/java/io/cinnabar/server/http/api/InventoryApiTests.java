@@ -291,6 +291,10 @@ class InventoryApiTests {
                 .doesNotContain("QWRh");
         client.post(paths.get(1) + "/cancel", "{'expected_version': 11, 'line_numbers': []}")
                 .expectProblem(400, "invalid-request");
+        client.post(paths.get(1) + "/cancel", "{'expected_version': 11, 'line_numbers': [-1]}")
+                .expectProblem(400, "invalid-request");
+        client.post(paths.get(1) + "/cancel", "{'expected_version': 11, 'line_numbers': [null]}")
+                .expectProblem(400, "invalid-request");
         client.post(paths.get(1) + "/cancel", "{'expected_version': 11}").expectStatus(200);
         assertThat(client.post(paths.getFirst() + "/erase-details", "{}")
                         .expectStatus(200)
