@@ -158,6 +158,10 @@ class EndToEndTests {
         assertThat(run("manifest 20@ --details").out())
                 .contains(exchanged.getText("/reference"))
                 .doesNotContain("Ada");
+        for (String emptyLines : List.of("--lines=", "--lines=,", "--lines=-1")) {
+            assertThat(run("cancel %s %s".formatted(reference, emptyLines)).exitCode())
+                    .isIn(1, 2);
+        }
         succeed("cancel " + reference);
         assertThat(succeed("erase-details " + reference).getText("/status")).isEqualTo("CANCELLED");
     }
@@ -223,6 +227,20 @@ class EndToEndTests {
         succeed("cancel " + conflicting);
         assertThat(importFeed(changed, "--close-withdrawn").assertExitCode(0).getText("/changed_count"))
                 .isEqualTo("1");
+    }
+
+    @Test
+    void ambiguousTrainLoadsNothingUntilItIsNamed() throws IOException {
+        String reference = succeed("buy 20@").getText("/reference");
+        String moved = TRAIN_10 + TRAIN_20.replace("20,1", "20,2");
+        Invocation refused = importFeed(moved, "--close-withdrawn").assertExitCode(ExitCodes.REJECTED);
+        assertThat(refused.getText("/differences/0/kind")).isEqualTo("AMBIGUOUS");
+        assertThat(refused.err()).contains("--train-names");
+
+        Path names = Files.writeString(directory.resolve("names.csv"), "trip_id,train\n20,20");
+        importFeed(moved, "--train-names " + names).assertExitCode(0);
+        assertThat(succeed("booking " + reference).getText("/lines/0/from/time"))
+                .endsWith("T21:00:00Z");
     }
 
     @Test

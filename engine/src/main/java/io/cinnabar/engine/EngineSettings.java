@@ -11,7 +11,8 @@ package io.cinnabar.engine;
  * @param loadingWindowBytes replaces {@code windowBytes} while partitions are pending, so that requests overtake.
  *     It also bounds the entries in flight together with those whose details are not yet in their store
  * @param maxBatchCount bounds the batches since the oldest incomplete one; a power of two, at least 8
- * @param maxReadResultBytes once a batch of reads has produced this much, its remaining reads are skipped
+ * @param maxReadResultBytes once a batch of reads has produced this much, its remaining reads are skipped; so
+ *     are all reads while the undelivered batches together hold twice as much
  */
 public record EngineSettings(
         SchedulerKind scheduler,

@@ -37,7 +37,6 @@ final class ImportPlan {
     final Map<DepartureId, Difference> differences = new LinkedHashMap<>();
     int unchangedCount;
 
-    private final DepartureReader reader;
     private final Timetable timetable;
     private final LoadOptions options;
     private final DateRange dates;
@@ -52,7 +51,6 @@ final class ImportPlan {
     private record Replacement(Match match, LoadedDeparture loaded, ThreeWayMerge merge, boolean hasNewRecord) {}
 
     ImportPlan(DepartureReader reader, Timetable timetable, LoadOptions options, Matching matching) {
-        this.reader = reader;
         this.timetable = timetable;
         this.options = options;
         dates = timetable.settings().dates();
@@ -198,10 +196,8 @@ final class ImportPlan {
             reasonToKeep = "created by an operator";
         } else if (departure.isReopened() && options.manualChanges() != Policy.APPLY_FEED) {
             reasonToKeep = "reopened by an operator";
-        } else if (!timetable.validity().contains(departure.getId().getServiceDate())) {
-            reasonToKeep = "the feed is valid only from %s to %s"
-                    .formatted(
-                            timetable.validity().first(), timetable.validity().last());
+        } else if (!timetable.coveredDates().contains(departure.getId().getServiceDate())) {
+            reasonToKeep = "the feed does not cover this date";
         }
         if (reasonToKeep == null) {
             withdrawals.add(departure);

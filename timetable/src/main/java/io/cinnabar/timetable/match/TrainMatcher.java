@@ -3,9 +3,11 @@ package io.cinnabar.timetable.match;
 import static java.util.Objects.requireNonNull;
 
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.timetable.csv.TrainNumbers;
 import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.gtfs.Timetable;
 import io.cinnabar.timetable.gtfs.Train;
+import io.cinnabar.timetable.itinerary.Itinerary;
 import io.cinnabar.timetable.itinerary.ItineraryIndex;
 import io.cinnabar.timetable.match.Matching.Ambiguity;
 import io.cinnabar.timetable.match.Matching.Match;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -82,11 +85,17 @@ public final class TrainMatcher {
     }
 
     private void matchAssignedNames() {
+        // Release 0.1 did not normalize the numbers in its names.
+        Map<String, LoadedDeparture> departuresByKey = new HashMap<>();
+        if (timetable.trains().stream().anyMatch(train -> train.getAssignedName() != null)) {
+            departures.forEach(departure -> departuresByKey.put(toKey(departure.getId()), departure));
+        }
         for (Train train : timetable.trains()) {
             if (train.getAssignedName() != null) {
                 Stream.of(0, -1, 1)
-                        .map(dayCount -> departuresById.get(
-                                new DepartureId(train.getName(), train.getDate().plusDays(dayCount))))
+                        .map(dayCount ->
+                                new DepartureId(train.getName(), train.getDate().plusDays(dayCount)))
+                        .map(id -> departuresById.getOrDefault(id, departuresByKey.get(toKey(id))))
                         .filter(remainingDepartures::contains)
                         .map(departure -> Candidate.compare(train, departure))
                         .filter(candidate ->
@@ -97,32 +106,43 @@ public final class TrainMatcher {
         }
     }
 
+    private static String toKey(DepartureId id) {
+        return TrainNumbers.toKey(id.getTrain()) + "@" + id.getServiceDate();
+    }
+
     private void matchByEvidence(List<LoadedDeparture> pool) {
         if (pool.isEmpty()) {
             return;
         }
         ItineraryIndex<LoadedDeparture> index = new ItineraryIndex<>(pool, LoadedDeparture::getItinerary);
         // Most trains are unchanged, and need no comparison with the trains before and after them.
-        CandidateGraph simultaneous = CandidateGraph.create(findCandidates(index, SIMULTANEOUS_WINDOW_SECONDS)
-                .filter(candidate -> candidate.isSimultaneous() && candidate.hasCompatibleNumber()));
+        CandidateGraph simultaneous = CandidateGraph.create(
+                findCandidates(itinerary -> index.findNear(itinerary, SIMULTANEOUS_WINDOW_SECONDS))
+                        .filter(candidate -> candidate.isSimultaneous() && candidate.hasCompatibleNumber()));
         Identifiers identifiers = new Identifiers(timetable.trains(), pool, simultaneous.streamCandidates());
         matchSimultaneous(simultaneous, identifiers, true);
 
-        List<Candidate> nearby =
-                findCandidates(index, 2 * Candidate.NEAR_SECONDS).toList();
-        matchSections(simultaneous.streamCandidates());
+        List<Candidate> nearby = findCandidates(itinerary -> index.findAlong(itinerary, 2 * Candidate.NEAR_SECONDS))
+                .toList();
+        // A retimed train can get the former times of another line on a section that they share.
+        CandidateGraph nearbyGraph = CandidateGraph.create(nearby.stream());
+        List<Candidate> overlapping = simultaneous
+                .streamCandidates()
+                .filter(candidate -> !nearbyGraph.isCoincidence(candidate))
+                .toList();
+        matchSections(overlapping.stream());
         matchSections(nearby.stream()
-                .filter(candidate ->
-                        candidate.hasCompatibleNumber() && candidate.shiftSeconds() <= Candidate.NEAR_SECONDS));
-        matchSimultaneous(
-                CandidateGraph.create(simultaneous.streamCandidates().filter(this::isOpen)), identifiers, false);
+                .filter(candidate -> candidate.hasCompatibleNumber()
+                        && candidate.shiftSeconds() <= Candidate.NEAR_SECONDS
+                        && !nearbyGraph.isCoincidence(candidate)));
+        matchSimultaneous(CandidateGraph.create(overlapping.stream().filter(this::isOpen)), identifiers, false);
         matchShifted(nearby, identifiers);
     }
 
     /** Returns the remaining departures that have a section of a remaining train, and no other number or its times. */
-    private Stream<Candidate> findCandidates(ItineraryIndex<LoadedDeparture> index, long windowSeconds) {
+    private Stream<Candidate> findCandidates(Function<Itinerary, List<LoadedDeparture>> search) {
         return streamUndecidedTrains()
-                .flatMap(train -> index.findNear(train.getItinerary(), windowSeconds).stream()
+                .flatMap(train -> search.apply(train.getItinerary()).stream()
                         .filter(departure -> remainingDepartures.contains(departure)
                                 && (Candidate.haveCompatibleNumbers(train, departure)
                                         || departure.getItinerary().getStartSeconds()
@@ -197,12 +217,14 @@ public final class TrainMatcher {
                 .filter(candidate -> graph.streamAlternatives(candidate).noneMatch(identified::contains))
                 .filter(candidate -> {
                     long shift = candidate.shiftSeconds();
+                    Stream<Candidate> rivals =
+                            graph.streamAlternatives(candidate).filter(other -> !candidate.outranks(other));
                     if (identified.contains(candidate)) {
-                        return graph.streamAlternatives(candidate).noneMatch(other -> 2 * other.shiftSeconds() < shift);
+                        return rivals.noneMatch(other -> 2 * other.shiftSeconds() < shift);
                     }
                     return shift <= Candidate.NEAR_SECONDS
                             && (!isPartialFeed || candidate.hasSameNumber())
-                            && graph.streamAlternatives(candidate).allMatch(other -> other.shiftSeconds() > 2 * shift);
+                            && rivals.allMatch(other -> other.shiftSeconds() > 2 * shift && !other.outranks(candidate));
                 })
                 .forEach(this::accept);
     }
@@ -263,7 +285,7 @@ public final class TrainMatcher {
         CandidateGraph graph = CandidateGraph.create(remainingDepartures.stream()
                 .filter(departure -> !isReplaceable(departure) && !isObsolete(departure))
                 .flatMap(departure -> Stream.concat(
-                                index.findNear(departure.getItinerary(), 24 * 3600).stream(),
+                                index.findAlong(departure.getItinerary(), 24 * 3600).stream(),
                                 Stream.ofNullable(trainsByName.get(departure.getId())))
                         .distinct()
                         .filter(train -> isAffected(train, departure))
@@ -312,7 +334,8 @@ public final class TrainMatcher {
         ItineraryIndex<LoadedDeparture> index = new ItineraryIndex<>(occupied, LoadedDeparture::getItinerary);
         Set<Match> duplicatingMatches = new HashSet<>();
         for (Match match : occupied.isEmpty() ? List.<Match>of() : matches) {
-            for (LoadedDeparture departure : index.findNear(match.train().getItinerary(), Matching.MAX_SHIFT_SECONDS)) {
+            for (LoadedDeparture departure :
+                    index.findAlong(match.train().getItinerary(), Matching.MAX_SHIFT_SECONDS)) {
                 if (isAffected(match.train(), departure) && isDuplicate(match, departure)) {
                     duplicatingMatches.add(match);
                     remainingDepartures.remove(departure);
@@ -340,7 +363,7 @@ public final class TrainMatcher {
     private boolean isInScope(Candidate candidate) {
         LoadedDeparture departure = candidate.departure();
         return (candidate.hasSameDate()
-                        || timetable.validity().contains(departure.getId().getServiceDate()))
+                        || timetable.coveredDates().contains(departure.getId().getServiceDate()))
                 && (!departure.belongsToOtherFeed(feedName)
                         || (candidate.hasSameNumber() && candidate.hasCommonSection()));
     }

@@ -26,6 +26,18 @@ class TrainIdentityTests extends ImportTestBase {
     }
 
     @Test
+    void tellsShiftedTrainsOnASharedSectionApartByTheirStops() {
+        load("t1 - A=8:00 B=9:00 C=10:00", "t2 - F=8:00 B=9:05 C=10:05");
+        sell("t1", "A", "C");
+        sell("t2", "F", "C");
+        load("u1 - A=8:03 B=9:03 C=10:03", "u2 - F=8:03 B=9:08 C=10:08");
+        assertOnSale("t1 ABC 08:03", "t2 FBC 08:03");
+        // The first train gets the second one's former times from B to C.
+        load("v1 - A=8:08 B=9:08 C=10:08", "v2 - F=8:08 B=9:13 C=10:13");
+        assertOnSale("t1 ABC 08:08", "t2 FBC 08:08");
+    }
+
+    @Test
     void keepsATimeSuffixAndItsCoachesWhenTheTrainMoves() {
         harness.compositions += "\n26-2120,NIGHT,open";
         load("t1 26 A=8:00 B=9:00", "t2 26 A=21:20 B=22:20");
@@ -107,6 +119,12 @@ class TrainIdentityTests extends ImportTestBase {
     }
 
     @Test
+    void keepsTrainsOfDifferentLinesApartThatOnlyMeetTwice() {
+        load("t1 - A=8:00 B=9:00 D=10:00 E=11:00", "t2 - A=8:00 C=9:00 D=10:00 F=11:00");
+        assertOnSale("t1 ABDE 08:00", "t2 ACDF 08:00");
+    }
+
+    @Test
     void asksWhetherTripsThatDivideOrDifferByAMinuteAreOneTrain() {
         String[] dividing = {"t1 412 A=8:00 B=9:00 C=10:00", "t2 412 A=8:00 B=9:00 D=10:00"};
         String[] rounded = {"t1 412 A=8:00 B=9:00 C=10:00", "t2 412 B=9:01 C=10:01"};
@@ -127,6 +145,24 @@ class TrainIdentityTests extends ImportTestBase {
         load("u1 412 A=8:05 B=9:00", "u2 412 B=9:10 C=10:10");
         assertOnSale("412 ABC 08:05");
         assertSold("412", "B", "C");
+    }
+
+    @Test
+    void keepsASplitTrainThatOnlyItsFirstTripIdIdentifies() {
+        load("t1 - A=8:00 B=9:00 C=10:00");
+        sell("t1", "A", "C");
+        load("t1 - A=9:30 B=10:30", "t2 - B=10:30 C=11:30");
+        assertOnSale("t1 ABC 09:30");
+    }
+
+    @Test
+    void keepsBothSectionsOfARenumberedTrainButNotThoseOfAnother() {
+        load("t1 402 A=8:00 B=9:00", "t2 402 B=9:00 C=10:00", "t3 - B=10:30 C=11:30");
+        sell("402-A", "A", "B");
+        sell("402-B", "B", "C");
+        harness.trainNames = "trip_id,train\nu1,402-A";
+        load(CLOSE_WITHDRAWN, "u1 1402 A=8:00 B=9:00 C=10:00");
+        assertOnSale("402-A AB 08:00", "402-B BC 09:00");
     }
 
     @Test
