@@ -1,5 +1,6 @@
 package io.cinnabar.recovery.transfer;
 
+import io.cinnabar.engine.checkpoint.CheckpointLoader;
 import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.engine.image.ImageVersion;
@@ -79,11 +80,8 @@ final class ImageSink {
         ByteWriter idleBuffer = idleBuffers.poll();
         ByteWriter buffer = idleBuffer == null ? new ByteWriter() : idleBuffer;
         try {
-            for (StoredImage.Chunk chunk : stored.chunks()) {
-                chunk.extent().read(buffer);
-                installer.writeLines(image.partitionNumber(), chunk.index(), buffer.getArray(), 0, buffer.getLength());
-            }
-            return true;
+            CheckpointLoader.writeChain(stored, installer, image.partitionNumber(), buffer);
+return true;
         } catch (DamagedFileException e) {
             LOGGER.warn("partitionNumber={} is fetched whole: {}", image.partitionNumber(), e.getMessage());
             return false;

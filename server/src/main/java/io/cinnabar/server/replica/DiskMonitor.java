@@ -1,5 +1,6 @@
 package io.cinnabar.server.replica;
 
+import java.util.function.Consumer;
 import io.cinnabar.engine.checkpoint.Scrubber;
 import io.cinnabar.storage.file.DamagedFileException;
 import java.util.concurrent.Executor;
@@ -7,8 +8,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Scrubs the log and the checkpoint, and watches the free space. Damage found here loses nothing, because the state is
- * in memory: the next checkpoint replaces the damaged files. Confined to the core thread.
+ * Scrubs the log and the checkpoint, and watches the free space. The next checkpoint replaces damaged log and image files
+ * from memory, but damaged details must come from the peers. Confined to the core thread.
  */
 final class DiskMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(DiskMonitor.class);
@@ -30,17 +31,17 @@ final class DiskMonitor {
             ReplicaSettings settings,
             ReplicaStorage storage,
             Executor core,
-            Runnable checkpointRequest) {
+            Runnable checkpointRequest, Consumer<String> lossListener) {
         this.environment = environment;
         this.storage = storage;
         this.core = core;
         this.checkpointRequest = checkpointRequest;
         checkpointScrubber = new Scrubber(
                 storage.checkpoints(),
-                settings.checkpoint(),
+                settings.checkpoint(), environment.stateMachines(),
                 core,
                 environment.executors().background(),
-                this::onDamage);
+                (damage, areDetailsLost) -> { if (areDetailsLost) { lossListener.accept(damage.toString()); } else { onDamage(damage); } });
     }
 
     void tick(long nowNanos) {

@@ -1,5 +1,6 @@
 package io.cinnabar.server.replica;
 
+import java.util.function.Consumer;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.recovery.Readiness;
 import io.cinnabar.recovery.Recovery;
@@ -27,7 +28,7 @@ final class Maintenance {
             StateHolder state,
             ProposalRouter proposals,
             Executor core,
-            ReplicaObserver observer) {
+            ReplicaObserver observer, Consumer<String> damageListener) {
         this.settings = replicaSettings.maintenance();
         this.storage = storage;
         this.state = state;
@@ -37,7 +38,7 @@ final class Maintenance {
                 replicaSettings,
                 storage,
                 core,
-                () -> proposals.propose(EntryType.CHECKPOINT, new byte[0]));
+                () -> proposals.propose(EntryType.CHECKPOINT, new byte[0]), damageListener);
         purges = new PurgeScheduler(environment, settings.purgeMillis(), storage, core, observer);
         memory = new MemoryMonitor(environment.getReplicaId(), environment.getReplicaCount(), environment.transport());
     }

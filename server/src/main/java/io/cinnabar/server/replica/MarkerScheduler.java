@@ -1,5 +1,6 @@
 package io.cinnabar.server.replica;
 
+import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.SweepEntry;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
@@ -24,7 +25,7 @@ final class MarkerScheduler {
     private long bytesSinceCheckpoint;
     private long proposalExpiryTime;
     private long sweepTime;
-    private int nextBucket;
+    private int nextPartition;
 
     MarkerScheduler(MaintenanceSettings settings, long retentionBytes, ProposalRouter router, LongSupplier headBytes) {
         this.settings = settings;
@@ -42,7 +43,7 @@ final class MarkerScheduler {
             proposalExpiryTime = 0;
         }
         if (entry.type() == EntryType.SWEEP && logTime >= sweepTime + settings.sweepMillis()) {
-            nextBucket = SweepEntry.getBucket(entry.payload());
+            nextPartition = SweepEntry.getPartitionNumber(entry.payload());
         }
     }
 
@@ -56,10 +57,10 @@ final class MarkerScheduler {
             proposalExpiryTime = logTime + PROPOSAL_TIMEOUT_MILLIS;
             router.propose(EntryType.CHECKPOINT, NO_PAYLOAD);
         }
-        if (logTime - sweepTime >= Math.max(1, settings.sweepMillis() / SweepEntry.BUCKET_COUNT)) {
+        if (logTime - sweepTime >= Math.max(1, settings.sweepMillis() / Partition.COUNT)) {
             sweepTime = logTime;
-            nextBucket = (nextBucket + 1) % SweepEntry.BUCKET_COUNT;
-            router.propose(EntryType.SWEEP, SweepEntry.encode(nextBucket));
+            nextPartition = (nextPartition + 1) % Partition.COUNT;
+            router.propose(EntryType.SWEEP, SweepEntry.encode(nextPartition));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.cinnabar.server.replica;
 
+import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.ByteWriter;
@@ -34,7 +35,7 @@ final class RecoveryDriver implements RecoveryHost {
     private final Raft raft;
     private final StateApplier applier;
     private final ProposalRouter proposals;
-    private final Consumer<RuntimeException> damageListener;
+    
     private final Recovery recovery;
     private boolean isCatchingUp;
 
@@ -45,20 +46,19 @@ final class RecoveryDriver implements RecoveryHost {
             Raft raft,
             StateApplier applier,
             ProposalRouter proposals,
-            Executor core,
-            Consumer<RuntimeException> damageListener) {
+            Executor core) {
         this.transport = environment.transport();
         this.raft = raft;
         this.applier = applier;
         this.proposals = proposals;
-        this.damageListener = damageListener;
+        
         recovery = new Recovery(new RecoveryContext(
                 environment.getReplicaId(),
                 environment.getReplicaCount(),
                 settings,
                 this,
                 storage.log(),
-                storage.checkpoints(),
+                storage.checkpoints(), environment.stateMachines(),
                 core,
                 environment.executors().background(),
                 environment.nanoClock(),
@@ -121,9 +121,9 @@ final class RecoveryDriver implements RecoveryHost {
     }
 
     @Override
-    public void reportDamage(RuntimeException damage) {
-        damageListener.accept(damage);
-    }
+ public FileDetailsStore getDetails() {
+ return applier.getDetails();
+ }
 
     private void applyEffect(RecoveryEffect effect) {
         switch (effect) {

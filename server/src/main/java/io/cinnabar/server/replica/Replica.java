@@ -78,7 +78,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         commands = new CommandPipeline(environment.incarnation(), settings.requests(), proposals, latencyMonitor);
         requests = new RequestPath(commands, reads, core, environment.nanoClock());
         state = new StateHolder(environment, settings, storage.checkpoints(), core, observer, this::repairState);
-        maintenance = new Maintenance(environment, settings, storage, state, proposals, core, observer);
+        maintenance = new Maintenance(environment, settings, storage, state, proposals, core, observer, this::repairState);
         health = new HealthMonitor(settings.raft(), raftEffects, requests, maintenance.getMemoryMonitor());
         applier = new StateApplier(environment, settings, storage, raft, state, core, new ApplierListener());
         recoveryDriver = new RecoveryDriver(
@@ -88,8 +88,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 raft,
                 applier,
                 proposals,
-                core,
-                damage -> repairState(damage.toString()));
+                core);
         recovery = recoveryDriver.getRecovery();
     }
 

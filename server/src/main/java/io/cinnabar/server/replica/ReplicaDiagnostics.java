@@ -33,7 +33,7 @@ public record ReplicaDiagnostics(
     static byte[] mapPartitions(Engine engine) {
         byte[] percentages = new byte[engine.isStarted() ? Partition.COUNT : 0];
         for (int number = 0; number < percentages.length; number++) {
-            percentages[number] = (byte) (engine.isPending(number) ? 0 : 100);
+            percentages[number] = (byte) (engine.getInstaller().isPending(number) ? 0 : 100);
         }
         return percentages;
     }

@@ -1,9 +1,11 @@
 package io.cinnabar.server.replica;
 
+import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.partition.PartitionInstaller;
+import io.cinnabar.engine.PartitionSource;
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.checkpoint.CheckpointLoader;
-import io.cinnabar.engine.segment.SegmentInstaller;
 import io.cinnabar.recovery.RecoveryEffect.LoadSnapshot;
 import io.cinnabar.recovery.StateView;
 import io.cinnabar.recovery.StateView.Origin;
@@ -24,11 +26,6 @@ final class StateApplier implements AutoCloseable {
     /** Lets the core thread handle messages between runs of a long backlog. */
     private static final int MAX_DISPATCH_BYTES = 512 << 10;
 
-    /** The rate at which a serving replica loads a large checkpoint's details. */
-    private static final long DETAILS_BYTES_PER_SECOND = 512L << 20;
-
-    private static final long MAX_UNPACED_DETAILS_BYTES = 2L << 30;
-
     private final ReplicaEnvironment environment;
     private final ReplicaSettings settings;
     private final ReplicaStorage storage;
@@ -37,7 +34,8 @@ final class StateApplier implements AutoCloseable {
     private final Executor core;
     private final Listener listener;
     private Origin origin = Origin.NONE;
-    private @Nullable Run run;
+    private @Nullable EntryFeed feed;
+ private @Nullable CheckpointLoader loader;
     private boolean isFlushScheduled;
 
     interface Listener {
@@ -48,8 +46,7 @@ final class StateApplier implements AutoCloseable {
         void onDamage(RuntimeException damage);
     }
 
-    /** What fills one engine. A transfer or a repair replaces it together with the engine. */
-    private record Run(CheckpointLoader loader, EntryFeed feed, boolean isFromPeers) {}
+
 
     StateApplier(
             ReplicaEnvironment environment,
@@ -68,18 +65,22 @@ final class StateApplier implements AutoCloseable {
         this.listener = listener;
     }
 
-    Engine getEngine() {
+    FileDetailsStore getDetails() {
+ return state.getDetails();
+ }
+
+ Engine getEngine() {
         return state.getEngine();
     }
 
     /** Returns the last entry passed to the engine, or 0 before the first engine has started. */
     long getDispatchedIndex() {
-        return run == null ? 0 : run.feed().getLastPolledIndex();
+        return feed == null ? 0 : feed.getLastPolledIndex();
     }
 
     /** Returns the time of the last dispatched entry, or of the checkpoint or snapshot that the state started from. */
     long getLogTime() {
-        return run == null ? 0 : state.getEngine().getDispatchedPoint().logTime();
+        return feed == null ? 0 : state.getEngine().getDispatchedPoint().logTime();
     }
 
     boolean hasLargeBacklog() {
@@ -101,28 +102,28 @@ final class StateApplier implements AutoCloseable {
         Engine engine = state.getEngine();
         return new StateView(
                 origin,
-                run == null ? 1 : run.feed().getNextIndex(),
-                run == null ? 0 : run.feed().getQueuedBytes(),
-                run == null ? 0 : engine.getAppliedPoint().index(),
+                feed == null ? 1 : feed.getNextIndex(),
+                feed == null ? 0 : feed.getQueuedBytes(),
+                feed == null ? 0 : engine.getAppliedPoint().index(),
                 raft.getCommitIndex() - getDispatchedIndex()
                         > settings.recovery().maxBacklogEntries(),
-                engine.getPendingSegmentCount(),
-                run != null && run.loader().isComplete(),
+                engine.getPendingPartitionCount(),
                 engine.getMemoryUsage());
     }
 
     void loadCheckpoint() {
         try (Checkpoint checkpoint = storage.checkpoints().acquire()) {
-            CheckpointLoader loader = createLoader(checkpoint);
-            loader.start(startEngine(Origin.CHECKPOINT, checkpoint.getPoint(), loader.getKeys(), loader, _ -> {}));
+            CheckpointLoader newLoader = new CheckpointLoader(
+                    checkpoint, settings.checkpoint(), core, environment.executors().background(), listener::onDamage);
+            newLoader.start(startEngine(Origin.CHECKPOINT, checkpoint.getPoint(), checkpoint, newLoader::demand));
+            loader = newLoader;
         }
     }
 
     void loadSnapshot(LoadSnapshot snapshot) {
-        CheckpointLoader loader = createLoader(snapshot.base());
-        SegmentInstaller installer =
-                startEngine(Origin.TRANSFER, snapshot.point(), snapshot.keys(), loader, snapshot.demandListener());
-        snapshot.startListener().accept(installer, loader);
+        PartitionInstaller installer = startEngine(
+                Origin.TRANSFER, snapshot.point(), snapshot.base(), (number, _) -> snapshot.demandListener().accept(number));
+        snapshot.startListener().accept(installer, state.getDetails());
     }
 
     /** Reports that the snapshot from which the state started is now the stored checkpoint. */
@@ -134,17 +135,17 @@ final class StateApplier implements AutoCloseable {
     void discardState() {
         origin = Origin.NONE;
         state.abandonWork();
-        if (run != null) {
-            run.feed().closeReader();
+        if (feed != null) {
+            feed.closeReader();
         }
     }
 
     void addEntries(List<LogEntry> entries) {
-        if (run == null) {
+        if (feed == null) {
             throw new IllegalStateException(
                     "no engine has started before index=" + entries.getFirst().index());
         }
-        run.feed().addEntries(entries);
+        feed.addEntries(entries);
     }
 
     void storeCheckpointNow() {
@@ -153,12 +154,12 @@ final class StateApplier implements AutoCloseable {
 
     /** Dispatches the available entries while the engine has room. */
     void dispatchEntries() {
-        if (run == null || origin == Origin.NONE) {
+        if (feed == null || origin == Origin.NONE) {
             return;
         }
         Engine engine = state.getEngine();
         for (int byteCount = 0; byteCount < MAX_DISPATCH_BYTES; ) {
-            LogEntry entry = engine.hasCapacity() ? run.feed().pollEntry() : null;
+            LogEntry entry = engine.hasCapacity() ? feed.pollEntry() : null;
             if (entry == null) {
                 return;
             }
@@ -173,20 +174,13 @@ final class StateApplier implements AutoCloseable {
         }
     }
 
-    void tick(long nowNanos, boolean isRejoining) {
-        if (run != null) {
-            run.loader().setDetailsBytesPerSecond(getDetailsBytesPerSecond(run, isRejoining));
-            run.loader().tick(nowNanos);
-        }
-    }
+
 
     /** Call it after the executors have stopped, and before the checkpoint store is closed. */
     @Override
     public void close() {
-        if (run != null) {
-            run.loader().close();
-        }
-        state.close();
+        closeLoader();
+ state.close();
     }
 
     private void handleMarker(LogEntry entry) {
@@ -210,36 +204,23 @@ final class StateApplier implements AutoCloseable {
                         > settings.log().retentionBytes();
     }
 
-    private CheckpointLoader createLoader(Checkpoint checkpoint) {
-        return new CheckpointLoader(
-                storage.checkpoints(),
-                checkpoint,
-                settings.checkpoint(),
-                core,
-                environment.executors().background(),
-                listener::onDamage);
+
+
+    private PartitionInstaller startEngine(Origin newOrigin, LogPoint point, Checkpoint base, PartitionSource source) {
+        if (feed != null) {
+            feed.closeReader();
+        }
+        closeLoader();
+        origin = newOrigin;
+        feed = new EntryFeed(raft, storage.log(), this::createLogReader, point.index());
+        return state.restartEngine(point, base, source);
     }
 
-    private SegmentInstaller startEngine(
-            Origin newOrigin, LogPoint point, long[] keys, CheckpointLoader loader, LongConsumer demandListener) {
-        Engine engine = state.replaceEngine();
-        if (run != null) {
-            run.feed().closeReader();
-            run.loader().close();
+    private void closeLoader() {
+        if (loader != null) {
+            loader.close();
+            loader = null;
         }
-        origin = newOrigin;
-        run = new Run(
-                loader,
-                new EntryFeed(raft, storage.log(), this::createLogReader, point.index()),
-                newOrigin == Origin.TRANSFER);
-        return engine.start(
-                point,
-                keys,
-                (key, isRead) -> {
-                    loader.demand(key, isRead);
-                    demandListener.accept(key);
-                },
-                loader);
     }
 
     private LocalLogReader createLogReader() {
@@ -251,18 +232,5 @@ final class StateApplier implements AutoCloseable {
                 listener::onDamage);
     }
 
-    /**
-     * Until details are resident, compactions and reads wait for the disk, so a small state and a replay load them at
-     * once. A large state's would take the disk and the processors from a transfer, so they load after it, paced.
-     */
-    private long getDetailsBytesPerSecond(Run current, boolean isRejoining) {
-        if (origin == Origin.NONE) {
-            return 0;
-        }
-        if (current.loader().getProgress().totalDetailsBytes() <= MAX_UNPACED_DETAILS_BYTES
-                || (isRejoining && !current.isFromPeers())) {
-            return CheckpointLoader.UNLIMITED;
-        }
-        return origin == Origin.TRANSFER ? 0 : DETAILS_BYTES_PER_SECOND;
-    }
+
 }

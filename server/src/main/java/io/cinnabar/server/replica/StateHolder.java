@@ -1,10 +1,17 @@
 package io.cinnabar.server.replica;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.cinnabar.storage.checkpoint.Checkpoint;
+import io.cinnabar.engine.partition.PartitionInstaller;
+import io.cinnabar.engine.image.VersionClosedException;
+import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.PartitionSource;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.EngineExecutors;
 import io.cinnabar.engine.checkpoint.Checkpointer;
-import io.cinnabar.engine.segment.DamagedSegmentException;
-import io.cinnabar.engine.snapshot.HashMode;
+import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.admin.StateDigest;
 import io.cinnabar.storage.LogPoint;
@@ -19,18 +26,20 @@ import org.slf4j.LoggerFactory;
 final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(StateHolder.class);
 
-    /** Each digest in progress may hold a copy of every head. */
+    /** Each digest in progress occupies a background thread, and makes the images keep undo logs. */
     private static final int MAX_RUNNING_DIGESTS = 2;
 
     private final ReplicaEnvironment environment;
     private final ReplicaSettings settings;
-    private final Executor core;
+    private final CheckpointStore store;
+ private final Executor core;
     private final ReplicaObserver observer;
     private final Consumer<String> damageListener;
     private final Checkpointer checkpointer;
     private final DigestMonitor digestMonitor;
     private volatile Engine engine;
-    private int engineGeneration;
+    private @Nullable FileDetailsStore details;
+ private int engineGeneration;
     private int runningDigestCount;
 
     /** Peers have a digest to compare with only at a marker. */
@@ -46,14 +55,15 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
             Consumer<String> damageListener) {
         this.environment = environment;
         this.settings = settings;
-        this.core = core;
+        this.store = store;
+ this.core = core;
         this.observer = observer;
         this.damageListener = damageListener;
         digestMonitor = new DigestMonitor(
                 environment.getReplicaId(), environment.getReplicaCount(), environment.transport(), damageListener);
         checkpointer = new Checkpointer(
                 store,
-                settings.checkpoint().staggerForReplica(environment.getReplicaId()),
+                settings.checkpoint().staggerForReplica(environment.getReplicaId()), environment.stateMachines(),
                 core,
                 environment.executors().background(),
                 this);
@@ -62,6 +72,11 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
 
     Engine getEngine() {
         return engine;
+    }
+
+    /** Returns the details of the started engine. */
+    FileDetailsStore getDetails() {
+        return Objects.requireNonNull(details);
     }
 
     DigestMonitor getDigestMonitor() {
@@ -80,12 +95,16 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         engineGeneration++;
     }
 
-    /** Discards the state, and returns an engine that has not been started. */
-    Engine replaceEngine() {
+    /** Replaces the state by one at {@code point} that has the details of {@code base}, and no partitions yet. */
+    PartitionInstaller restartEngine(LogPoint point, Checkpoint base, PartitionSource source) {
         abandonWork();
-        engine.close();
+        close();
         engine = createEngine();
-        return engine;
+        int generation = engineGeneration;
+        FileDetailsStore newDetails = new FileDetailsStore(
+                store, base, environment.executors().background(), damage -> reportDamage(generation, damage));
+        details = newDetails;
+        return engine.start(point, FormatVersion.CURRENT, newDetails, source);
     }
 
     /** Stores the state at the entry that was just dispatched, unless the previous checkpoint is still running. */
@@ -94,7 +113,7 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
             checkpointer.expedite();
         } else {
             isCheckpointAtMarker = true;
-            checkpointer.start(engine.openSnapshot());
+            checkpointer.start(engine.openSnapshot(), getDetails());
         }
     }
 
@@ -102,23 +121,18 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     void storeCheckpointNow() {
         if (!checkpointer.isRunning()) {
             isCheckpointAtMarker = false;
-            checkpointer.start(engine.openSnapshot());
+            checkpointer.start(engine.openSnapshot(), getDetails());
         }
         checkpointer.expedite();
     }
 
-    /** Computes the digest at the entry that was just dispatched, from every byte in memory. */
+    /** Computes the digest at the entry that was just dispatched, from every byte of the images. */
     void startDigest() {
         if (runningDigestCount < MAX_RUNNING_DIGESTS) {
             runningDigestCount++;
             int generation = engineGeneration;
             Snapshot snapshot = engine.openSnapshot();
-            snapshot.computeDigestAndClose(HashMode.FULL, digest -> {
-                if (generation == engineGeneration) {
-                    runningDigestCount--;
-                    recordDigest(snapshot.getPoint(), digest);
-                }
-            });
+            snapshot.whenReady(() -> environment.executors().background().execute(() -> computeDigest(snapshot, generation)));
         }
     }
 
@@ -140,14 +154,30 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     @Override
     public void onFailed(LogPoint point, RuntimeException cause) {
         LOGGER.error("the checkpoint at index={} failed: {}", point.index(), cause.getMessage());
-        if (cause instanceof DamagedSegmentException) {
+        if (cause instanceof DamagedStateException) {
             damageListener.accept(cause.toString());
         }
     }
 
     @Override
     public void close() {
-        engine.close();
+ engine.close();
+ if (details != null) { details.close(); }
+    }
+
+    /** Runs on a background thread. */
+    private void computeDigest(Snapshot snapshot, int generation) {
+        try (snapshot) {
+            long digest = snapshot.computeDigest();
+            core.execute(() -> {
+                if (generation == engineGeneration) {
+                    runningDigestCount--;
+                    recordDigest(snapshot.getPoint(), digest);
+                }
+            });
+        } catch (VersionClosedException e) {
+            LOGGER.debug("the engine was replaced during a digest", e);
+        }
     }
 
     private void recordDigest(LogPoint point, long digest) {
@@ -161,24 +191,14 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         return new Engine(
                 environment.stateMachines(),
                 settings.engine(),
-                new EngineExecutors(
-                        core,
-                        executors.workers().stream().map(this::reportDamage).toList(),
-                        reportDamage(executors.background())));
+                new EngineExecutors(core, executors.workers(), executors.background()));
     }
 
-    /** Turns damage that a task finds while it loads details into a repair, instead of the end of the process. */
-    private Executor reportDamage(Executor executor) {
-        int generation = engineGeneration;
-        return task -> executor.execute(() -> {
-            try {
-                task.run();
-            } catch (DamagedFileException | DamagedSegmentException e) {
-                core.execute(() -> {
-                    if (generation == engineGeneration) {
-                        damageListener.accept(e.toString());
-                    }
-                });
+    /** Thread-safe. */
+    private void reportDamage(int generation, DamagedFileException damage) {
+        core.execute(() -> {
+            if (generation == engineGeneration) {
+                damageListener.accept(damage.toString());
             }
         });
     }
