@@ -1,6 +1,5 @@
 package io.cinnabar.recovery;
 
-import java.util.function.Supplier;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.recovery.message.Message;
 import io.cinnabar.recovery.message.MessageCodec;
@@ -8,6 +7,7 @@ import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.log.Log;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * The environment of one replica's recovery.
@@ -23,7 +23,7 @@ public record RecoveryContext(
         RecoveryHost host,
         Log log,
         CheckpointStore store,
- Supplier<StateMachine> stateMachines,
+        Supplier<StateMachine> stateMachines,
         Executor core,
         Executor background,
         LongSupplier clock,

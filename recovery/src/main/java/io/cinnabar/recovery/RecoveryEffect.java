@@ -2,12 +2,12 @@ package io.cinnabar.recovery;
 
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.partition.PartitionInstaller;
-import java.util.function.IntConsumer;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 
 /** A change that {@link Recovery#poll} asks of its replica, which applies all of them in order before any other task. */
 public sealed interface RecoveryEffect {

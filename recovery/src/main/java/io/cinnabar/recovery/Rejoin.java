@@ -1,5 +1,6 @@
 package io.cinnabar.recovery;
 
+import io.cinnabar.storage.checkpoint.DetailsRun;
 import static io.cinnabar.recovery.RecoverySettings.MARKER_TIMEOUT_NANOS;
 
 import io.cinnabar.engine.image.DamagedStateException;
@@ -405,7 +406,7 @@ final class Rejoin {
 
     private long getStoredBytes() {
         try (Checkpoint checkpoint = context.store().acquire()) {
-            return checkpoint.getStateBytes();
+            return checkpoint.getImageBytes() + checkpoint.getDetailsRuns().stream().mapToLong(DetailsRun::getDetailsBytes).sum();
         }
     }
 }

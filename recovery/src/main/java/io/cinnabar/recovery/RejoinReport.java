@@ -60,7 +60,6 @@ public final class RejoinReport {
             if (state.pendingPartitionCount() == 0) {
                 recordEvent("images_loaded");
             }
-            
         }
         if (!needsPeers && route != Route.NONE) {
             recordEvent("log_pulled");

@@ -29,7 +29,7 @@ class RecoveryTests {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"REPLAY", "TRANSFER", "HEADS_FIRST"})
+    @EnumSource(names = {"REPLAY", "TRANSFER"})
     void routeReachesTheDigestAndSpreadsTheBytes(RouteChoice route) {
         missEntries(1, route, 2000);
         restartUnderLoad();
@@ -43,7 +43,7 @@ class RecoveryTests {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"REPLAY", "TRANSFER", "HEADS_FIRST"})
+    @EnumSource(names = {"REPLAY", "TRANSFER"})
     void recoveredDiskRestartsWithoutPeers(RouteChoice route) {
         missEntries(2, route, 600);
         restartUnderLoad();
@@ -107,8 +107,8 @@ class RecoveryTests {
 
     @ParameterizedTest
     @MethodSource("listMutationSeeds")
-    void wrongHeadsOrDetailsUnderAValidChecksumOnlyDelayAHeadsFirstTransfer(int seed) {
-        missEntries(seed, RouteChoice.HEADS_FIRST, 600);
+    void wrongLinesOrDetailsUnderAValidChecksumOnlyDelayATransferUnderLoad(int seed) {
+        missEntries(seed, RouteChoice.TRANSFER, 600);
         SnapshotResponseMutator mutator = new SnapshotResponseMutator(
                 seed, 6, seed % 2 == 0 ? Query.SnapshotQuery.class : Query.DetailsQuery.class);
         cluster.messageFilter = mutator;
@@ -119,7 +119,7 @@ class RecoveryTests {
     }
 
     @Test
-    void newCommandsExecuteWhileSegmentsAreStillArriving() {
+    void newCommandsExecuteWhilePartitionsAreStillArriving() {
         missEntries(5, RouteChoice.TRANSFER, 300);
         subject.disk.erase();
         limitLinks(30);
@@ -140,7 +140,7 @@ class RecoveryTests {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"REPLAY", "TRANSFER", "HEADS_FIRST"})
+    @EnumSource(names = {"REPLAY", "TRANSFER"})
     void workOfDeadAndSilentSourcesMovesToTheOthers(RouteChoice route) {
         missEntries(7, route, 1000);
         limitLinks(100);
@@ -174,7 +174,7 @@ class RecoveryTests {
 
     @Test
     void logThatFillsTheLinksDoesNotStarveTheDetails() {
-        missEntries(18, RouteChoice.HEADS_FIRST, 2000);
+        missEntries(18, RouteChoice.TRANSFER, 2000);
         limitLinks(5);
         restartUnderLoad();
         cluster.runUntil(() -> subject.engine != null);
@@ -188,12 +188,30 @@ class RecoveryTests {
     }
 
     @Test
-    void secondCrashKeepsTheSavedSegments() {
+    void readOfMissingDetailsOvertakesTheOthers() {
+        missEntries(22, RouteChoice.TRANSFER, 2000);
+        limitLinks(5);
+        subject.start();
+        cluster.runUntil(() -> subject.engine != null && getPendingCount() == 0);
+
+        long key = TestCluster.getKey(0);
+        List<byte[]> results = subject.dispatchRead(key);
+        cluster.runUntil(() -> !results.isEmpty());
+
+        assertThat(results.getFirst()).isEqualTo(cluster.readExpected(key));
+        assertThat(subject.recovery.getStatus().timeline())
+                .extracting(RecoveryStatus.Event::name)
+                .contains("read_demanded_details")
+                .doesNotContain("details_received");
+    }
+
+    @Test
+    void secondCrashKeepsTheSavedPartitions() {
         missEntries(9, RouteChoice.TRANSFER, 300);
         subject.disk.erase();
         limitLinks(3);
         subject.start();
-        cluster.runUntil(() -> subject.disk.exists("checkpoint.progress") && getPendingCount() < 100);
+        cluster.runUntil(() -> subject.disk.exists("checkpoint.progress") && getPendingCount() < 10);
         subject.crash();
         subject.start();
         cluster.verifyConvergence();
@@ -202,7 +220,7 @@ class RecoveryTests {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"REPLAY", "TRANSFER", "HEADS_FIRST"})
+    @EnumSource(names = {"REPLAY", "TRANSFER"})
     void powerLossAfterEachFileOperationIsSurvived(RouteChoice route) {
         missEntries(10, route, 200);
         var image = subject.disk.copy();
@@ -237,7 +255,7 @@ class RecoveryTests {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"REPLAY", "TRANSFER", "HEADS_FIRST"})
+    @EnumSource(names = {"REPLAY", "TRANSFER"})
     void recoveryNeedsNoLeader(RouteChoice route) {
         missEntries(12, route, 300);
         cluster.runFor(50);
@@ -392,7 +410,7 @@ class RecoveryTests {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16})
     void twoReplicasRecoverOverAFaultyNetwork(long seed) {
-        missEntries(seed, seed > 12 ? RouteChoice.HEADS_FIRST : RouteChoice.values()[(int) (seed % 3)], 200);
+        missEntries(seed, seed > 12 ? RouteChoice.TRANSFER : RouteChoice.values()[(int) (seed % 3)], 200);
         cluster.get(4).crash();
         cluster.commitCommands(300);
         if (seed % 2 == 0) {

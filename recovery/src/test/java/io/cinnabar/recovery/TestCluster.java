@@ -82,13 +82,13 @@ final class TestCluster implements AutoCloseable {
     }
 
     void commitCommand(long... keys) {
-        int partLength = random.nextInt(300) == 0 ? 3 * CHUNK_BYTES : Long.BYTES + random.nextInt(40);
+        int rootBytes = random.nextInt(300) == 0 ? 3 * CHUNK_BYTES : Long.BYTES + random.nextInt(40);
         int detailsLength = random.nextInt(300) == 0 ? 3 * CHUNK_BYTES : 1 + random.nextInt(30);
-        byte[] command = AppendingStateMachine.encodeCommand(keys, random.nextInt(1 << 30), partLength, detailsLength);
+        byte[] command = AppendingStateMachine.encodeCommand(keys, random.nextInt(1 << 30), rootBytes, detailsLength);
         CommandBatch.Builder batch = new CommandBatch.Builder();
         batch.add(command, 0, command.length, 1);
         commitEntry(EntryType.COMMANDS, batch.build(0, entries.size()));
-        oracle.executeCommand(command, 0, nowMillis, entries.size(), 0, new ByteWriter());
+        oracle.executeCommand(command, 0, nowMillis, new ByteWriter());
     }
 
     void takeCheckpoint() {
@@ -126,13 +126,18 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
-    /** Waits until every running replica follows the log, then compares its digest with a sequential execution's. */
+    /** Waits until every running replica follows the log, then compares its digest and details with a sequential execution's. */
     void verifyConvergence() {
         runUntil(() -> listRunning().stream().noneMatch(TestReplica::isRecovering));
         commandIntervalMillis = 0;
         runUntil(() -> listRunning().stream().allMatch(replica -> replica.hasApplied(entries.size())));
         for (TestReplica replica : listRunning()) {
             assertThat(replica.computeDigest()).isEqualTo(oracle.computeDigest());
+            for (int rank = 0; rank < KEY_COUNT; rank++) {
+                List<byte[]> results = replica.dispatchRead(getKey(rank));
+                runUntil(() -> !results.isEmpty());
+                assertThat(results.getFirst()).isEqualTo(readExpected(getKey(rank)));
+            }
         }
     }
 
@@ -142,8 +147,13 @@ final class TestCluster implements AutoCloseable {
         oracle.close();
     }
 
-    static long getKey(int rank) {
-        return (rank + 1) * 0x9E3779B97F4A7C15L;
+    /** The keys share 32 partitions, which keeps the state small. */
+    static long getKey(int rank) { return ((rank + 1) * 0x9E3779B97F4A7C15L) & ~0xE0L; }
+
+    byte[] readExpected(long key) {
+        ByteWriter result = new ByteWriter();
+        oracle.executeRead(AppendingStateMachine.encodeRead(key), 0, nowMillis, result);
+        return result.toByteArray();
     }
 
     private long[] chooseKeys() {

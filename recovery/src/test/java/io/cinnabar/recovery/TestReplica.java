@@ -1,14 +1,15 @@
 package io.cinnabar.recovery;
 
+import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.PartitionSource;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.EngineExecutors;
 import io.cinnabar.engine.EngineSettings;
-import io.cinnabar.engine.SegmentSource;
 import io.cinnabar.engine.checkpoint.CheckpointLoader;
 import io.cinnabar.engine.checkpoint.CheckpointSettings;
 import io.cinnabar.engine.checkpoint.Checkpointer;
-import io.cinnabar.engine.segment.MemoryUsage;
-import io.cinnabar.engine.snapshot.HashMode;
+import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.recovery.RecoveryEffect.AppendCommitted;
 import io.cinnabar.recovery.RecoveryEffect.DiscardState;
@@ -73,6 +74,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     private final ArrayDeque<LogEntry> queuedEntries = new ArrayDeque<>();
     private Origin origin;
     private CheckpointLoader loader;
+ private FileDetailsStore details;
     private Executor core;
     private Log log;
     private CheckpointStore store;
@@ -111,7 +113,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
         syncedIndex = commitIndex;
         log.advanceCommitIndex(commitIndex);
         log.start(createSerialExecutor(), background, synced -> core.execute(() -> recordSync(synced)));
-        checkpointer = new Checkpointer(store, CheckpointSettings.TINY, core, background, this);
+        checkpointer = new Checkpointer(store, CheckpointSettings.TINY, AppendingStateMachine::new, core, background, this);
         isCatchingUp = false;
         origin = Origin.NONE;
         recovery = new Recovery(new RecoveryContext(
@@ -119,9 +121,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
                 replicaCount,
                 cluster.settings,
                 this,
-                log,
-                store,
-                core,
+                log, store, AppendingStateMachine::new, core,
                 background,
                 this::getNanos,
                 getNanos(),
@@ -130,10 +130,8 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
 
     void crash() {
         disk.losePower();
-        if (engine != null) {
-            engine.close();
-        }
-        engine = null;
+        closeEngine();
+ engine = null;
         recovery = null;
         queues.clear();
         backgroundQueue.clear();
@@ -158,11 +156,18 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     }
 
     long computeDigest() {
-        cluster.runUntil(() -> engine.getMemoryUsage().nonResidentBytes() == 0 && engine.getPendingSegmentCount() == 0);
-        List<Long> digests = new ArrayList<>();
-        engine.openSnapshot().computeDigestAndClose(HashMode.FULL, digests::add);
-        cluster.runUntil(() -> !digests.isEmpty());
-        return digests.getFirst();
+        try (Snapshot snapshot = engine.openSnapshot()) {
+            cluster.runUntil(snapshot::isReady);
+            return snapshot.computeDigest();
+        }
+    }
+
+    /** Returns the result, once it is delivered. */
+    List<byte[]> dispatchRead(long key) {
+        List<byte[]> results = new ArrayList<>();
+        core.execute(() -> engine.dispatchReads(
+                AppendingStateMachine.encodeRead(key), 0, 1, batch -> results.add(batch.getResult(0))));
+        return results;
     }
 
     /** Returns when a message of this size has left the replica. Small messages have a connection of their own. */
@@ -223,7 +228,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     @Override
     public StateView getStateView() {
         if (engine == null) {
-            return new StateView(origin, 1, 0, 0, false, 0, false, new MemoryUsage(0, 0, 0, 0, 0));
+            return new StateView(origin, 1, 0, 0, false, 0, new MemoryUsage(0, 0, 0, 0, 0));
         }
         return new StateView(
                 origin,
@@ -231,8 +236,8 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
                 queuedEntries.stream().mapToLong(LogEntry::getEncodedLength).sum(),
                 engine.getAppliedPoint().index(),
                 false,
-                engine.getPendingSegmentCount(),
-                loader.isComplete(),
+                engine.getPendingPartitionCount(),
+                
                 engine.getMemoryUsage());
     }
 
@@ -242,7 +247,9 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     }
 
     @Override
-    public void reportDamage(RuntimeException damage) {
+ public FileDetailsStore getDetails() { return details; }
+
+ void reportDamage(RuntimeException damage) {
         damageCount++;
         isMarkedForRepair = true;
         origin = Origin.NONE;
@@ -285,15 +292,14 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
             case LoadCheckpoint _ -> {
                 try (Checkpoint checkpoint = store.acquire()) {
                     replaceEngine(Origin.CHECKPOINT, checkpoint);
-                    loader.start(engine.start(checkpoint.getPoint(), loader.getKeys(), loader::demand, loader));
+                    loader.start(engine.start(checkpoint.getPoint(), FormatVersion.CURRENT, details, loader::demand));
                 }
             }
             case LoadSnapshot snapshot -> {
                 replaceEngine(Origin.TRANSFER, snapshot.base());
-                SegmentSource source = (key, _) -> snapshot.demandListener().accept(key);
-                snapshot.startListener()
-                        .accept(engine.start(snapshot.point(), snapshot.keys(), source, loader), loader);
-            }
+                PartitionSource source = (number, _) -> snapshot.demandListener().accept(number);
+                snapshot.startListener().accept(engine.start(snapshot.point(), FormatVersion.CURRENT, details, source), details);
+}
             case InstallSnapshot install -> installSnapshot(install.point());
             case DiscardState _ -> origin = Origin.NONE;
             case Execute execute -> queuedEntries.addAll(execute.entries());
@@ -322,21 +328,21 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
 
     private void replaceEngine(Origin newOrigin, Checkpoint checkpoint) {
         checkpointer.cancel();
-        if (engine != null) {
-            engine.close();
-            loader.close();
-        }
+        closeEngine();
         List<Executor> workers = IntStream.range(0, EngineSettings.TINY.workerCount())
                 .mapToObj(_ -> createSerialExecutor())
                 .toList();
         engine = new Engine(
                 AppendingStateMachine::new, EngineSettings.TINY, new EngineExecutors(core, workers, background));
-        loader = new CheckpointLoader(store, checkpoint, CheckpointSettings.TINY, core, background, this::reportDamage);
+        loader = new CheckpointLoader(checkpoint, CheckpointSettings.TINY, core, background, this::reportDamage);
+ details = new FileDetailsStore(store, checkpoint, background, damage -> core.execute(() -> reportDamage(damage)));
         origin = newOrigin;
         queuedEntries.clear();
     }
 
-    private void dispatchEntries() {
+    private void closeEngine() { if (engine != null) { engine.close(); loader.close(); details.close(); } }
+
+ private void dispatchEntries() {
         while (origin != Origin.NONE && engine.hasCapacity()) {
             long index = engine.getDispatchedPoint().index() + 1;
             if (queuedEntries.isEmpty() && (index > commitIndex || isMarkedForRepair)) {
@@ -344,11 +350,11 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
             }
             LogEntry entry = queuedEntries.isEmpty() ? cluster.entries.get((int) index - 1) : queuedEntries.remove();
             Engine target = engine;
-            target.dispatch(entry, _ -> overtakingCommandCount += target.getPendingSegmentCount() > 0 ? 1 : 0);
+            target.dispatch(entry, _ -> overtakingCommandCount += target.getPendingPartitionCount() > 0 ? 1 : 0);
             if (entry.type() == EntryType.SNAPSHOT) {
                 recovery.onSnapshotMarker(entry);
             } else if (entry.type() == EntryType.CHECKPOINT && !isRecovering() && !checkpointer.isRunning()) {
-                checkpointer.start(target.openSnapshot());
+                checkpointer.start(target.openSnapshot(), details);
             }
         }
     }
@@ -362,9 +368,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
             appendEntries(cluster.entries.subList((int) commitIndex, cluster.entries.size()));
         }
         recovery.tick(latencyRatio);
-        if (origin != Origin.NONE) {
-            loader.tick(getNanos());
-        }
+        
         checkpointer.tick(getNanos());
         log.discardBefore(getCheckpointIndex(), recovery.getRetainIndex());
     }

@@ -74,8 +74,7 @@ public final class Server implements AutoCloseable {
                     () -> ReplicaStorage.open(
                             fileSystem, configuration.getIdentity(), configuration.settings(), background),
                     background);
-            
-            
+
             CompletableFuture<Long> incarnation =
                     CompletableFuture.supplyAsync(() -> new SecureRandom().nextLong(), background);
             CompletableFuture<MemoryLimit> memoryLimit =

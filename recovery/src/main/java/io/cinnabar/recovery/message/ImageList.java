@@ -13,7 +13,9 @@ import java.util.List;
 
 /** The length and the hash of each non-empty image of a snapshot, by ascending partition. */
 public record ImageList(List<Entry> entries) {
-    public record Entry(int partitionNumber, int length, long hash) {}
+    public static final ImageList EMPTY = new ImageList(List.of());
+
+ public record Entry(int partitionNumber, int length, long hash) {}
 
     public static ImageList describeSnapshot(Snapshot snapshot) {
         List<Entry> entries = new ArrayList<>();

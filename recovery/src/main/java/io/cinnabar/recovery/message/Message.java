@@ -44,12 +44,12 @@ public sealed interface Message {
      * @param firstNeededPartition the images below this partition may be released
      * @param isOpenRequested whether a peer without a snapshot for the session should open one at its current point
      */
-    record LeaseRenewal(long sessionId, int firstNeededPartition, boolean isOpenRequested) implements Message {}
+    record LeaseRenewal(long sessionId, int firstNeededPartition, boolean isOpenRequested, boolean needsImageList) implements Message {}
 
     record LeaseRelease(long sessionId) implements Message {}
 
-    /** The peer holds its state at {@code point}.  */
-    record LeaseOffer(long sessionId, long term, LogPoint point, ImageList images) implements Message {}
+    /** The peer holds its state at {@code point}. {@code images} is empty if the renewal did not need it. */
+    record LeaseOffer(long sessionId, long term, LogPoint point, long digest, ImageList images) implements Message {}
 
     record LeaseDenial(long sessionId) implements Message {}
 }

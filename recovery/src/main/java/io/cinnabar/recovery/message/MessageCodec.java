@@ -1,14 +1,12 @@
 package io.cinnabar.recovery.message;
 
-import io.cinnabar.recovery.message.Query.LinesQuery;
-import java.nio.LongBuffer;
-import io.cinnabar.protocol.Varints;
-import io.cinnabar.engine.partition.Partition;
-import io.cinnabar.engine.image.ImageVersion;
 import io.cinnabar.engine.image.Image;
+import io.cinnabar.engine.image.ImageVersion;
+import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.protocol.Varints;
 import io.cinnabar.recovery.message.Message.FetchRefusal;
 import io.cinnabar.recovery.message.Message.FetchRequest;
 import io.cinnabar.recovery.message.Message.LeaseDenial;
@@ -18,9 +16,10 @@ import io.cinnabar.recovery.message.Message.LeaseRenewal;
 import io.cinnabar.recovery.message.Message.StatusRequest;
 import io.cinnabar.recovery.message.Message.StatusResponse;
 import io.cinnabar.recovery.message.Query.DetailsQuery;
+import io.cinnabar.recovery.message.Query.LinesQuery;
 import io.cinnabar.recovery.message.Query.LogQuery;
 import io.cinnabar.storage.LogPoint;
-import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 
 /** Encodes and decodes {@link Message}s. Bad input throws {@link MalformedMessageException}. */
 public final class MessageCodec {
@@ -30,7 +29,7 @@ public final class MessageCodec {
     private enum QueryType {
         LOG,
         LINES,
-DETAILS
+        DETAILS
     }
 
     private MessageCodec() {}
@@ -66,7 +65,7 @@ DETAILS
                 Frame.begin(writer, Frame.Type.LEASE_RENEWAL)
                         .writeLong(renewal.sessionId())
                         .writeInt(renewal.firstNeededPartition())
-                        .writeBoolean(renewal.isOpenRequested());
+                        .writeBoolean(renewal.isOpenRequested()).writeBoolean(renewal.needsImageList());
             case LeaseRelease release ->
                 Frame.begin(writer, Frame.Type.LEASE_RELEASE).writeLong(release.sessionId());
             case LeaseOffer offer -> {
@@ -74,7 +73,7 @@ DETAILS
                         .writeLong(offer.sessionId())
                         .writeLong(offer.term());
                 offer.point().encode(writer);
-                offer.images().encode(writer);
+                offer.images().encode(writer.writeLong(offer.digest()));
             }
             case LeaseDenial denial ->
                 Frame.begin(writer, Frame.Type.LEASE_DENIAL).writeLong(denial.sessionId());
@@ -101,13 +100,11 @@ DETAILS
             case FETCH_REQUEST -> new FetchRequest(reader.readLong(), reader.readUnsignedByte(), decodeQuery(reader));
             case FETCH_RESPONSE -> throw new MalformedMessageException("a response is not a small message");
             case FETCH_REFUSAL -> new FetchRefusal(reader.readLong());
-            case LEASE_RENEWAL -> new LeaseRenewal(reader.readLong(), readInt(reader, 0, Partition.COUNT), reader.readBoolean());
+            case LEASE_RENEWAL ->
+                new LeaseRenewal(reader.readLong(), readInt(reader, 0, Partition.COUNT), reader.readBoolean(), reader.readBoolean());
             case LEASE_RELEASE -> new LeaseRelease(reader.readLong());
             case LEASE_OFFER ->
-                new LeaseOffer(
-                        reader.readLong(),
-                        readIndex(reader),
-                        LogPoint.decode(reader), ImageList.decode(reader));
+                new LeaseOffer(reader.readLong(), readIndex(reader), LogPoint.decode(reader), reader.readLong(), ImageList.decode(reader));
             case LEASE_DENIAL -> new LeaseDenial(reader.readLong());
         };
         reader.requireEnd();
@@ -128,7 +125,10 @@ DETAILS
                         .writeLong(lines.baseIndex() - ImageVersion.NO_BASE)
                         .writeInt(lines.fromLine())
                         .writeInt(lines.lineCount());
-            case DetailsQuery details -> encodeIds(details.ids().array(), writer.writeEnum(QueryType.DETAILS).writeLong(details.snapshotIndex()));
+            case DetailsQuery details ->
+                encodeIds(
+                        details.ids().array(),
+                        writer.writeEnum(QueryType.DETAILS).writeLong(details.snapshotIndex()));
         }
     }
 

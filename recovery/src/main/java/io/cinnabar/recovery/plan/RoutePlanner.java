@@ -1,7 +1,6 @@
 package io.cinnabar.recovery.plan;
 
 import io.cinnabar.recovery.RecoverySettings;
-import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.recovery.fetch.Source;
 import io.cinnabar.recovery.fetch.SourceSet;
 import io.cinnabar.recovery.message.Message.StatusResponse;
@@ -50,6 +49,4 @@ public record RoutePlanner(long missedLogBytes, long stateBytes, long imageBytes
     public long getMissingStateBytes() {
         return Math.min(stateBytes, imageBytes + Math.max(0, stateBytes - reusableBytes));
     }
-
-
 }

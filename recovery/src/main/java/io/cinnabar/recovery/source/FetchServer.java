@@ -1,26 +1,25 @@
 package io.cinnabar.recovery.source;
 
-import io.cinnabar.recovery.message.Query.DetailsQuery;
-import io.cinnabar.recovery.message.Query.LinesQuery;
-import io.cinnabar.recovery.message.Query;
-import io.cinnabar.engine.image.VersionClosedException;
-import io.cinnabar.engine.image.ImageVersion;
-import io.cinnabar.engine.image.Image;
-import io.cinnabar.engine.details.FileDetailsStore;
 import static io.cinnabar.recovery.RecoverySettings.LEASE_NANOS;
 import static io.cinnabar.recovery.RecoverySettings.MAX_WINDOW;
 import static io.cinnabar.recovery.RecoverySettings.PROBE_INTERVAL_NANOS;
 
+import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.image.Image;
+import io.cinnabar.engine.image.ImageVersion;
+import io.cinnabar.engine.image.VersionClosedException;
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.ByteWriter;
-import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.recovery.RecoveryContext;
 import io.cinnabar.recovery.message.FetchResponse;
 import io.cinnabar.recovery.message.Message.FetchRefusal;
 import io.cinnabar.recovery.message.Message.FetchRequest;
 import io.cinnabar.recovery.message.Message.StatusRequest;
 import io.cinnabar.recovery.message.Message.StatusResponse;
+import io.cinnabar.recovery.message.Query;
+import io.cinnabar.recovery.message.Query.DetailsQuery;
+import io.cinnabar.recovery.message.Query.LinesQuery;
 import io.cinnabar.recovery.message.Query.LogQuery;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.log.EncodedEntries;

@@ -1,12 +1,11 @@
 package io.cinnabar.recovery.source;
 
-import io.cinnabar.recovery.message.ImageList;
-import java.util.stream.IntStream;
 import static io.cinnabar.recovery.RecoverySettings.LEASE_NANOS;
 
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.recovery.RecoveryContext;
+import io.cinnabar.recovery.message.ImageList;
 import io.cinnabar.recovery.message.Message.LeaseDenial;
 import io.cinnabar.recovery.message.Message.LeaseOffer;
 import io.cinnabar.recovery.message.Message.LeaseRenewal;
@@ -17,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,8 +63,7 @@ public final class SnapshotLeases {
         Lease lease = new Lease(peerId, sessionId, snapshot);
         closeLeases(other -> other.peerId == peerId && !other.isRenewed);
         leases.add(lease);
-        snapshot.whenReady(lease::sendOffer);
-        
+        snapshot.whenReady(() -> lease.sendOffer(/* includesImageList= */ true));
     }
 
     public void renew(int peerId, LeaseRenewal renewal) {
@@ -81,7 +80,7 @@ public final class SnapshotLeases {
             lease.isRenewed = true;
         }
         lease.renewalNanos = context.getNanos();
-        lease.sendOffer();
+        lease.sendOffer(renewal.needsImageList());
         lease.releaseImagesBelow(renewal.firstNeededPartition());
     }
 
@@ -150,28 +149,31 @@ public final class SnapshotLeases {
         private boolean isRenewed;
         private int firstHeldPartition;
 
-Lease(int peerId, long sessionId, Snapshot snapshot) {
+        Lease(int peerId, long sessionId, Snapshot snapshot) {
             this.peerId = peerId;
             this.sessionId = sessionId;
             this.snapshot = snapshot;
         }
 
-
-
-        void sendOffer() {
+        void sendOffer(boolean includesImageList) {
             if (snapshot.isReady()) {
                 LeaseOffer offer = new LeaseOffer(
-                        sessionId, context.host().getLogView().term(), snapshot.getPoint(), ImageList.describeSnapshot(snapshot));
+                        sessionId,
+                        context.host().getLogView().term(),
+                        snapshot.getPoint(),
+                        snapshot.getDigest(), includesImageList ? ImageList.describeSnapshot(snapshot) : ImageList.EMPTY);
                 context.sendMessage(peerId, offer);
             }
         }
 
-/** Lets the images that the peer has received stop saving the lines that they overwrite. */
+        /** Lets the images that the peer has received stop saving the lines that they overwrite. */
         void releaseImagesBelow(int firstNeededPartition) {
             if (snapshot.isReady() && firstNeededPartition > firstHeldPartition) {
                 IntStream released = IntStream.range(firstHeldPartition, firstNeededPartition);
                 firstHeldPartition = firstNeededPartition;
-                context.background().execute(() -> released.forEach(number -> snapshot.getVersion(number).close()));
+                context.background()
+                        .execute(() -> released.forEach(
+                                number -> snapshot.getVersion(number).close()));
             }
         }
 

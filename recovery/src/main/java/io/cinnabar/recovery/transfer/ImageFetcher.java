@@ -1,6 +1,5 @@
 package io.cinnabar.recovery.transfer;
 
-import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.protocol.ByteReader;
@@ -10,10 +9,10 @@ import io.cinnabar.recovery.fetch.Source;
 import io.cinnabar.recovery.message.ImageList;
 import io.cinnabar.recovery.message.Query;
 import io.cinnabar.recovery.message.Query.LinesQuery;
+import io.cinnabar.storage.checkpoint.Checkpoint;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +78,7 @@ final class ImageFetcher implements Fetch.Supplier {
         }
     }
 
-    private void startLoad(Supplier<Runnable> task) {
+    private void startLoad(SnapshotFetch.Task task) {
         loadCount++;
         Checkpoint base = sink.retainBase();
         context.background().execute(() -> {
@@ -89,8 +88,10 @@ final class ImageFetcher implements Fetch.Supplier {
                 loadCount--;
                 if (!session.isEnded()) {
                     completion.run();
- }
- if (!session.isEnded()) { startLoads(); }
+                }
+                if (!session.isEnded()) {
+                    startLoads();
+                }
             });
         });
     }

@@ -81,7 +81,7 @@ final class ImageSink {
         ByteWriter buffer = idleBuffer == null ? new ByteWriter() : idleBuffer;
         try {
             CheckpointLoader.writeChain(stored, installer, image.partitionNumber(), buffer);
-return true;
+            return true;
         } catch (DamagedFileException e) {
             LOGGER.warn("partitionNumber={} is fetched whole: {}", image.partitionNumber(), e.getMessage());
             return false;

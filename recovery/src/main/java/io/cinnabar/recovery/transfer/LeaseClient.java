@@ -1,7 +1,5 @@
 package io.cinnabar.recovery.transfer;
 
-import io.cinnabar.recovery.message.ImageList;
-import java.util.HashMap;
 import static io.cinnabar.recovery.RecoverySettings.LEASE_NANOS;
 import static io.cinnabar.recovery.RecoverySettings.MARKER_TIMEOUT_NANOS;
 import static io.cinnabar.recovery.RecoverySettings.PROBE_INTERVAL_NANOS;
@@ -11,12 +9,14 @@ import io.cinnabar.recovery.RecoveryContext;
 import io.cinnabar.recovery.RecoveryEffect;
 import io.cinnabar.recovery.fetch.Source;
 import io.cinnabar.recovery.fetch.SourceSet;
+import io.cinnabar.recovery.message.ImageList;
 import io.cinnabar.recovery.message.Message.LeaseOffer;
 import io.cinnabar.recovery.message.Message.LeaseRelease;
 import io.cinnabar.recovery.message.Message.LeaseRenewal;
 import io.cinnabar.recovery.message.Message.StatusResponse;
 import io.cinnabar.recovery.message.SnapshotMarker;
 import io.cinnabar.storage.LogPoint;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -103,10 +103,9 @@ final class LeaseClient {
         lastHeldNanos = context.getNanos();
         offerNanosByPeerId.put(peerId, lastHeldNanos);
         firstDigestNanos = digests.getReportCount() == 0 ? lastHeldNanos : firstDigestNanos;
-        long digest = offer.images().computeDigest();
-        imagesByDigest.putIfAbsent(digest, offer.images());
-        digests.add(peerId, digest);
-        return true;
+        imagesByDigest.putIfAbsent(offer.images().computeDigest(), offer.images());
+ digests.add(peerId, offer.digest());
+return true;
     }
 
     void handleDenial(int peerId, long deniedSessionId) {
@@ -140,7 +139,8 @@ final class LeaseClient {
         boolean isMarkerOverdue = point == null && nowNanos - startNanos > MARKER_TIMEOUT_NANOS;
         Source fallback = isMarkerOverdue ? findMostAdvancedSource() : null;
         for (Source source : sources.getAll()) {
-            context.sendMessage(source.getPeerId(), new LeaseRenewal(sessionId, firstNeededPartition, source == fallback));
+            context.sendMessage(
+                    source.getPeerId(), new LeaseRenewal(sessionId, firstNeededPartition, source == fallback, findAgreedImages() == null));
         }
     }
 

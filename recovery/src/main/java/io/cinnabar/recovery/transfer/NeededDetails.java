@@ -61,7 +61,8 @@ final class NeededDetails {
         LongArrayList ids = new LongArrayList();
         long lastEntry = 0;
         // Several partitions may refer to the same details, which must not start the next batch too.
-        for (long batchBytes = 0; !cursors.isEmpty() && (batchBytes < byteCount || cursors.element().entry == lastEntry); ) {
+        for (long batchBytes = 0;
+                !cursors.isEmpty() && (batchBytes < byteCount || cursors.element().entry == lastEntry); ) {
             Cursor cursor = cursors.remove();
             if (cursor.entry != lastEntry) {
                 lastEntry = cursor.entry;

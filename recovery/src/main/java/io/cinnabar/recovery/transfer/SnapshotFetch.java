@@ -1,6 +1,5 @@
 package io.cinnabar.recovery.transfer;
 
-import java.util.function.Supplier;
 import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.recovery.fetch.Fetch;
@@ -25,6 +24,12 @@ abstract class SnapshotFetch implements Fetch {
         void recordChangedBytes(long byteCount);
 
         void fail(RuntimeException cause);
+    }
+
+    /** Background work, which returns what follows it on the core thread. */
+    @FunctionalInterface
+    interface Task {
+        Runnable run();
     }
 
     SnapshotFetch(Session session) {
@@ -54,9 +59,9 @@ abstract class SnapshotFetch implements Fetch {
     }
 
     /** Runs {@code task}, and returns what follows it on the core thread: its completion, or the session's failure. */
-    static Runnable runGuarded(Session session, Supplier<Runnable> task) {
+    static Runnable runGuarded(Session session, Task task) {
         try {
-            return task.get();
+            return task.run();
         } catch (DamagedStateException | StorageException e) {
             return () -> session.fail(e);
         }

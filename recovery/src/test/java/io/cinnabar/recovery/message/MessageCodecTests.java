@@ -1,12 +1,12 @@
 package io.cinnabar.recovery.message;
 
+import java.nio.LongBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.storage.LogPoint;
-import io.cinnabar.storage.checkpoint.DetailsVersion;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -17,21 +17,17 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class MessageCodecTests {
     static List<Message> listMessages() {
-        var stored = new Query.StoredSegment(
-                -5, 6, List.of(new DetailsVersion(7, 8, 9, 10)), ByteBuffer.wrap(new byte[] {11, 12}));
-        return List.of(
+        var images = new ImageList(List.of(new ImageList.Entry(8, 64, 9), new ImageList.Entry(255, 128, -1)));
+return List.of(
                 new Message.StatusRequest(-1, 2, true),
                 new Message.StatusResponse(1, 2, 3, 4, 5, 6, 7, 8, true),
                 new Message.FetchRequest(1, 2, new Query.LogQuery(3, 4, 5)),
-                new Message.FetchRequest(1, 2, new Query.KeysQuery(3, Long.MIN_VALUE, 5)),
-                new Message.FetchRequest(1, 2, new Query.SegmentsQuery(3, 4, List.of(stored), true)),
-                new Message.FetchRequest(1, 2, new Query.RangeQuery(3, 4, Query.RangeQuery.HEAD, 6, 7)),
-                new Message.FetchRequest(1, 2, new Query.SegmentsQuery(3, 4, List.of(stored), false)),
-                new Message.FetchRequest(1, 2, new Query.DetailsQuery(3, List.of(new Query.DetailsChunk(4, 5, 6, 7)))),
-                new Message.FetchRefusal(1),
-                new Message.LeaseRenewal(1, 2, true),
+                new Message.FetchRequest(1, 2, new Query.LinesQuery(3, 4, -1, 6, 7)),
+ new Message.FetchRequest(1, 2, new Query.DetailsQuery(3, LongBuffer.wrap(new long[] {4, 5, 1L << 40}))),
+new Message.FetchRefusal(1),
+                new Message.LeaseRenewal(1, 2, true, false),
                 new Message.LeaseRelease(1),
-                new Message.LeaseOffer(1, 2, new LogPoint(3, 4, 5, 6), true, 7),
+                new Message.LeaseOffer(1, 2, new LogPoint(3, 4, 5, 6), 7, images),
                 new Message.LeaseDenial(1));
     }
 
@@ -74,11 +70,9 @@ class MessageCodecTests {
     }
 
     @Test
-    void chunksThatExceedAResponseAreRejected() {
-        var chunk = new Query.DetailsChunk(1, 2, 0, Query.MAX_RESPONSE_BYTES);
-        byte[] frame =
-                MessageCodec.encode(new Message.FetchRequest(1, 2, new Query.DetailsQuery(3, List.of(chunk, chunk))));
-
+    void rangeThatExceedsAResponseIsRejected() {
+        var query = new Query.LinesQuery(3, 4, 0, 0, Query.LinesQuery.MAX_LINE_COUNT + 1);
+        byte[] frame = MessageCodec.encode(new Message.FetchRequest(1, 2, query));
         assertThatThrownBy(() -> MessageCodec.decode(frame)).isInstanceOf(MalformedMessageException.class);
     }
 }

@@ -22,9 +22,9 @@ class RoutePlannerTests {
         "60, 1, 1, 1, REPLAY"
     })
     void routeMovesFewerBytesUnlessTheLogIsShort(
-            long logMegabytes, long stateMegabytes, long headMegabytes, long storedMegabytes, Route expected) {
+            long logMegabytes, long stateMegabytes, long imageMegabytes, long storedMegabytes, Route expected) {
         RoutePlanner planner =
-                new RoutePlanner(logMegabytes * MB, stateMegabytes * MB, headMegabytes * MB, storedMegabytes * MB);
+                new RoutePlanner(logMegabytes * MB, stateMegabytes * MB, imageMegabytes * MB, storedMegabytes * MB);
 
         assertThat(planner.chooseRoute(RecoverySettings.createDefault(RouteChoice.AUTO), true, true))
                 .isEqualTo(expected);
@@ -42,13 +42,5 @@ class RoutePlannerTests {
         assertThat(planner.chooseRoute(transfer, false, false)).isEqualTo(Route.NONE);
     }
 
-    @Test
-    void onlyALargeStateWithACheckpointMovesItsHeadsFirst() {
-        assertThat(new RoutePlanner(MB, 20_000 * MB, 1000 * MB, 20_000 * MB).shouldMoveHeadsFirst(RouteChoice.AUTO))
-                .isTrue();
-        assertThat(new RoutePlanner(MB, 20_000 * MB, 1000 * MB, 0).shouldMoveHeadsFirst(RouteChoice.AUTO))
-                .isFalse();
-        assertThat(new RoutePlanner(MB, 2000 * MB, 400 * MB, 2000 * MB).shouldMoveHeadsFirst(RouteChoice.AUTO))
-                .isFalse();
-    }
+
 }

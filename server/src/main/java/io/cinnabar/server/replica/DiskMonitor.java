@@ -1,9 +1,9 @@
 package io.cinnabar.server.replica;
 
-import java.util.function.Consumer;
 import io.cinnabar.engine.checkpoint.Scrubber;
 import io.cinnabar.storage.file.DamagedFileException;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,17 +31,25 @@ final class DiskMonitor {
             ReplicaSettings settings,
             ReplicaStorage storage,
             Executor core,
-            Runnable checkpointRequest, Consumer<String> lossListener) {
+            Runnable checkpointRequest,
+            Consumer<String> lossListener) {
         this.environment = environment;
         this.storage = storage;
         this.core = core;
         this.checkpointRequest = checkpointRequest;
         checkpointScrubber = new Scrubber(
                 storage.checkpoints(),
-                settings.checkpoint(), environment.stateMachines(),
+                settings.checkpoint(),
+                environment.stateMachines(),
                 core,
                 environment.executors().background(),
-                (damage, areDetailsLost) -> { if (areDetailsLost) { lossListener.accept(damage.toString()); } else { onDamage(damage); } });
+                (damage, areDetailsLost) -> {
+                    if (areDetailsLost) {
+                        lossListener.accept(damage.toString());
+                    } else {
+                        onDamage(damage);
+                    }
+                });
     }
 
     void tick(long nowNanos) {

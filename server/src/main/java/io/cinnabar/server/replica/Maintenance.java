@@ -1,12 +1,10 @@
 package io.cinnabar.server.replica;
 
-import java.util.function.Consumer;
-import io.cinnabar.engine.Engine;
-import io.cinnabar.recovery.Readiness;
 import io.cinnabar.recovery.Recovery;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /** Keeps a replica's disk and memory use within their bounds. Confined to the core thread unless stated. */
 final class Maintenance {
@@ -17,9 +15,8 @@ final class Maintenance {
     private final DiskMonitor disk;
     private final PurgeScheduler purges;
     private final MemoryMonitor memory;
-    
+
     private volatile MemoryLimit memoryLimit = MemoryLimit.NONE;
-    
 
     Maintenance(
             ReplicaEnvironment environment,
@@ -28,7 +25,8 @@ final class Maintenance {
             StateHolder state,
             ProposalRouter proposals,
             Executor core,
-            ReplicaObserver observer, Consumer<String> damageListener) {
+            ReplicaObserver observer,
+            Consumer<String> damageListener) {
         this.settings = replicaSettings.maintenance();
         this.storage = storage;
         this.state = state;
@@ -38,7 +36,8 @@ final class Maintenance {
                 replicaSettings,
                 storage,
                 core,
-                () -> proposals.propose(EntryType.CHECKPOINT, new byte[0]), damageListener);
+                () -> proposals.propose(EntryType.CHECKPOINT, new byte[0]),
+                damageListener);
         purges = new PurgeScheduler(environment, settings.purgeMillis(), storage, core, observer);
         memory = new MemoryMonitor(environment.getReplicaId(), environment.getReplicaCount(), environment.transport());
     }
@@ -82,10 +81,6 @@ final class Maintenance {
     void setMemoryLimit(MemoryLimit limit) {
         memoryLimit = limit;
     }
-
-
-
-
 
     private long getHeadBytes() {
         return state.getEngine().getMemoryUsage().mutableBytes();

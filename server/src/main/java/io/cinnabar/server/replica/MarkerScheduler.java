@@ -1,7 +1,7 @@
 package io.cinnabar.server.replica;
 
-import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.SweepEntry;
+import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import java.util.function.LongSupplier;

@@ -1,7 +1,7 @@
 package io.cinnabar.server.replica;
 
-import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.consensus.Raft;
+import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.recovery.LogView;
@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 
 /** Creates a replica's {@link Recovery}, and applies its effects to Raft and the state. Confined to the core thread. */
 final class RecoveryDriver implements RecoveryHost {
@@ -35,7 +34,7 @@ final class RecoveryDriver implements RecoveryHost {
     private final Raft raft;
     private final StateApplier applier;
     private final ProposalRouter proposals;
-    
+
     private final Recovery recovery;
     private boolean isCatchingUp;
 
@@ -51,14 +50,15 @@ final class RecoveryDriver implements RecoveryHost {
         this.raft = raft;
         this.applier = applier;
         this.proposals = proposals;
-        
+
         recovery = new Recovery(new RecoveryContext(
                 environment.getReplicaId(),
                 environment.getReplicaCount(),
                 settings,
                 this,
                 storage.log(),
-                storage.checkpoints(), environment.stateMachines(),
+                storage.checkpoints(),
+                environment.stateMachines(),
                 core,
                 environment.executors().background(),
                 environment.nanoClock(),
@@ -121,9 +121,9 @@ final class RecoveryDriver implements RecoveryHost {
     }
 
     @Override
- public FileDetailsStore getDetails() {
- return applier.getDetails();
- }
+    public FileDetailsStore getDetails() {
+        return applier.getDetails();
+    }
 
     private void applyEffect(RecoveryEffect effect) {
         switch (effect) {

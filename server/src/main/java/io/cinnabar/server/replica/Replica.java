@@ -78,17 +78,11 @@ public final class Replica implements RequestHandler, AutoCloseable {
         commands = new CommandPipeline(environment.incarnation(), settings.requests(), proposals, latencyMonitor);
         requests = new RequestPath(commands, reads, core, environment.nanoClock());
         state = new StateHolder(environment, settings, storage.checkpoints(), core, observer, this::repairState);
-        maintenance = new Maintenance(environment, settings, storage, state, proposals, core, observer, this::repairState);
+        maintenance =
+                new Maintenance(environment, settings, storage, state, proposals, core, observer, this::repairState);
         health = new HealthMonitor(settings.raft(), raftEffects, requests, maintenance.getMemoryMonitor());
         applier = new StateApplier(environment, settings, storage, raft, state, core, new ApplierListener());
-        recoveryDriver = new RecoveryDriver(
-                environment,
-                settings.recovery(),
-                storage,
-                raft,
-                applier,
-                proposals,
-                core);
+        recoveryDriver = new RecoveryDriver(environment, settings.recovery(), storage, raft, applier, proposals, core);
         recovery = recoveryDriver.getRecovery();
     }
 
@@ -248,7 +242,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         isLeader = raft.getRole() == Role.LEADER;
         raftEffects.getPayloadResolver().tick(nowNanos, latencyMonitor.getRecentNanos());
         recovery.tick(latencyMonitor.getRatio());
-        
+
         raftEffects
                 .getPayloadResolver()
                 .getRecipients()
@@ -268,8 +262,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 && raft.getLeaderId() != Raft.NO_REPLICA
                 && requests.getOutstandingBytes() == 0
                 && !state.isCheckpointing()
-                && !recovery.isPeerRecovering()
-                ;
+                && !recovery.isPeerRecovering();
         if (drainListener != null
                 && !leadership.transferLeadership(Raft.NO_REPLICA)
                 && requests.getOutstandingBytes() == 0) {

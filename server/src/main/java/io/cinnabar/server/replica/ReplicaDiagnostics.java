@@ -1,9 +1,9 @@
 package io.cinnabar.server.replica;
 
-import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.HotSegment;
 import io.cinnabar.engine.partition.MemoryUsage;
+import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import java.util.List;
 
@@ -27,7 +27,7 @@ public record ReplicaDiagnostics(
         LatencyHistogram logSyncDurations,
         List<HotSegment> hotSegments,
         byte[] segmentMap) {
-    
+
     static final int MAX_HOT_SEGMENT_COUNT = 8;
 
     static byte[] mapPartitions(Engine engine) {

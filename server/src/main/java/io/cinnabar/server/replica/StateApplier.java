@@ -1,11 +1,11 @@
 package io.cinnabar.server.replica;
 
-import io.cinnabar.engine.details.FileDetailsStore;
-import io.cinnabar.engine.partition.PartitionInstaller;
-import io.cinnabar.engine.PartitionSource;
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.engine.Engine;
+import io.cinnabar.engine.PartitionSource;
 import io.cinnabar.engine.checkpoint.CheckpointLoader;
+import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.partition.PartitionInstaller;
 import io.cinnabar.recovery.RecoveryEffect.LoadSnapshot;
 import io.cinnabar.recovery.StateView;
 import io.cinnabar.recovery.StateView.Origin;
@@ -15,7 +15,6 @@ import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +34,7 @@ final class StateApplier implements AutoCloseable {
     private final Listener listener;
     private Origin origin = Origin.NONE;
     private @Nullable EntryFeed feed;
- private @Nullable CheckpointLoader loader;
+    private @Nullable CheckpointLoader loader;
     private boolean isFlushScheduled;
 
     interface Listener {
@@ -45,8 +44,6 @@ final class StateApplier implements AutoCloseable {
         /** Reports that the local log or checkpoint is damaged. */
         void onDamage(RuntimeException damage);
     }
-
-
 
     StateApplier(
             ReplicaEnvironment environment,
@@ -66,10 +63,10 @@ final class StateApplier implements AutoCloseable {
     }
 
     FileDetailsStore getDetails() {
- return state.getDetails();
- }
+        return state.getDetails();
+    }
 
- Engine getEngine() {
+    Engine getEngine() {
         return state.getEngine();
     }
 
@@ -114,7 +111,11 @@ final class StateApplier implements AutoCloseable {
     void loadCheckpoint() {
         try (Checkpoint checkpoint = storage.checkpoints().acquire()) {
             CheckpointLoader newLoader = new CheckpointLoader(
-                    checkpoint, settings.checkpoint(), core, environment.executors().background(), listener::onDamage);
+                    checkpoint,
+                    settings.checkpoint(),
+                    core,
+                    environment.executors().background(),
+                    listener::onDamage);
             newLoader.start(startEngine(Origin.CHECKPOINT, checkpoint.getPoint(), checkpoint, newLoader::demand));
             loader = newLoader;
         }
@@ -122,7 +123,10 @@ final class StateApplier implements AutoCloseable {
 
     void loadSnapshot(LoadSnapshot snapshot) {
         PartitionInstaller installer = startEngine(
-                Origin.TRANSFER, snapshot.point(), snapshot.base(), (number, _) -> snapshot.demandListener().accept(number));
+                Origin.TRANSFER,
+                snapshot.point(),
+                snapshot.base(),
+                (number, _) -> snapshot.demandListener().accept(number));
         snapshot.startListener().accept(installer, state.getDetails());
     }
 
@@ -174,13 +178,11 @@ final class StateApplier implements AutoCloseable {
         }
     }
 
-
-
     /** Call it after the executors have stopped, and before the checkpoint store is closed. */
     @Override
     public void close() {
         closeLoader();
- state.close();
+        state.close();
     }
 
     private void handleMarker(LogEntry entry) {
@@ -203,8 +205,6 @@ final class StateApplier implements AutoCloseable {
                 && storage.log().estimateBytes(checkpointIndex + 1, getDispatchedIndex())
                         > settings.log().retentionBytes();
     }
-
-
 
     private PartitionInstaller startEngine(Origin newOrigin, LogPoint point, Checkpoint base, PartitionSource source) {
         if (feed != null) {
@@ -231,6 +231,4 @@ final class StateApplier implements AutoCloseable {
                 environment.executors().background(),
                 listener::onDamage);
     }
-
-
 }

@@ -1,24 +1,24 @@
 package io.cinnabar.server.replica;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.cinnabar.storage.checkpoint.Checkpoint;
-import io.cinnabar.engine.partition.PartitionInstaller;
-import io.cinnabar.engine.image.VersionClosedException;
-import io.cinnabar.engine.details.FileDetailsStore;
-import io.cinnabar.engine.PartitionSource;
-import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.EngineExecutors;
+import io.cinnabar.engine.FormatVersion;
+import io.cinnabar.engine.PartitionSource;
 import io.cinnabar.engine.checkpoint.Checkpointer;
+import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.image.DamagedStateException;
+import io.cinnabar.engine.image.VersionClosedException;
+import io.cinnabar.engine.partition.PartitionInstaller;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.admin.StateDigest;
 import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.file.DamagedFileException;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,14 +32,14 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     private final ReplicaEnvironment environment;
     private final ReplicaSettings settings;
     private final CheckpointStore store;
- private final Executor core;
+    private final Executor core;
     private final ReplicaObserver observer;
     private final Consumer<String> damageListener;
     private final Checkpointer checkpointer;
     private final DigestMonitor digestMonitor;
     private volatile Engine engine;
     private @Nullable FileDetailsStore details;
- private int engineGeneration;
+    private int engineGeneration;
     private int runningDigestCount;
 
     /** Peers have a digest to compare with only at a marker. */
@@ -56,14 +56,15 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         this.environment = environment;
         this.settings = settings;
         this.store = store;
- this.core = core;
+        this.core = core;
         this.observer = observer;
         this.damageListener = damageListener;
         digestMonitor = new DigestMonitor(
                 environment.getReplicaId(), environment.getReplicaCount(), environment.transport(), damageListener);
         checkpointer = new Checkpointer(
                 store,
-                settings.checkpoint().staggerForReplica(environment.getReplicaId()), environment.stateMachines(),
+                settings.checkpoint().staggerForReplica(environment.getReplicaId()),
+                environment.stateMachines(),
                 core,
                 environment.executors().background(),
                 this);
@@ -132,7 +133,8 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
             runningDigestCount++;
             int generation = engineGeneration;
             Snapshot snapshot = engine.openSnapshot();
-            snapshot.whenReady(() -> environment.executors().background().execute(() -> computeDigest(snapshot, generation)));
+            snapshot.whenReady(
+                    () -> environment.executors().background().execute(() -> computeDigest(snapshot, generation)));
         }
     }
 
@@ -161,8 +163,10 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
 
     @Override
     public void close() {
- engine.close();
- if (details != null) { details.close(); }
+        engine.close();
+        if (details != null) {
+            details.close();
+        }
     }
 
     /** Runs on a background thread. */

@@ -44,8 +44,10 @@ class MemoryMonitorTests implements PeerTransport {
     @Test
     void utilizationCountsImagesAndUnbuiltIndexesButNoDetails() {
         MemoryLimit limit = new MemoryLimit(1000);
-        assertThat(limit.computeUtilization(new MemoryUsage(400, 5000, 0, 0, 400))).isEqualTo(0.6);
-        assertThat(limit.computeUtilization(new MemoryUsage(400, 0, 400, 0, 800))).isEqualTo(0.9);
+        assertThat(limit.computeUtilization(new MemoryUsage(400, 5000, 0, 0, 400)))
+                .isEqualTo(0.6);
+        assertThat(limit.computeUtilization(new MemoryUsage(400, 0, 400, 0, 800)))
+                .isEqualTo(0.9);
     }
 
     @Override
