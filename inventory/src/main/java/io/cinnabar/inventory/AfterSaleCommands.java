@@ -2,7 +2,6 @@ package io.cinnabar.inventory;
 
 import io.cinnabar.inventory.state.BookingDraft;
 import io.cinnabar.inventory.state.BookingHistory;
-import io.cinnabar.inventory.state.CoachOccupancy;
 import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import org.jspecify.annotations.Nullable;
@@ -46,10 +45,10 @@ final class AfterSaleCommands {
         cause = allocator.addLines(replacesDetails ? request.tailLength : booking.getDetailsLength());
         if (cause != null) {
             for (int remaining = replacedLineMask; remaining != 0; remaining &= remaining - 1) {
-                workspace.departures.occupySeats(booking.getFirstLine(remaining), CoachOccupancy.SOLD);
+                workspace.departures.setOccupied(booking.getFirstLine(remaining), true);
             }
         } else if (replacesDetails) {
-            workspace.writer.writeWithDetails(request.array, request.tailOffset, request.tailLength);
+            workspace.writer.writeWithDetails(request.tailOffset, request.tailLength);
         } else {
             workspace.writer.write();
         }
@@ -60,17 +59,12 @@ final class AfterSaleCommands {
     Cause eraseDetails() {
         Cause cause = workspace.readBookingForUpdate(BookingStatus.PURCHASED);
         if (cause == null) {
-            workspace.writer.writeWithDetails(request.array, 0, 0);
+            workspace.writer.writeWithDetails(0, 0);
         }
         if (cause == Cause.BOOKING_NOT_FOUND && workspace.findOutcome() == BookingHistory.Outcome.ENDED) {
             // The receipt of a draft without lines says CANCELLED.
             booking.reset(request.idHigh, request.idLow);
             cause = null;
-        }
-        // Also after a rejection: the details of a cancelled or exchanged booking may remain as garbage.
-        for (int keyIndex = 0; keyIndex < request.keyCount; keyIndex++) {
-            workspace.departures.select(keyIndex);
-            workspace.departures.purgeDetails(booking.getPart());
         }
         return cause;
     }

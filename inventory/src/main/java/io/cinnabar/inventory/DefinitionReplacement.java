@@ -1,10 +1,10 @@
 package io.cinnabar.inventory;
 
 import io.cinnabar.inventory.state.BookingDraft;
-import io.cinnabar.inventory.state.CoachOccupancy;
-import io.cinnabar.inventory.state.DepartureCursor;
-import io.cinnabar.inventory.state.DepartureHeader;
+import io.cinnabar.inventory.state.BookingTable;
 import io.cinnabar.inventory.state.Line;
+import io.cinnabar.inventory.state.StoredDeparture;
+import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureState;
@@ -13,26 +13,25 @@ import io.cinnabar.protocol.inventory.Seat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * Replaces the definition of the selected departure. Stops are matched by code and seats by label, so indexes may
+ * Replaces the definition of a command's departure. Stops are matched by code and seats by label, so indexes may
  * change; live bookings and blocked seats follow. This is rare, and takes time proportional to the bookings.
  */
 final class DefinitionReplacement {
     private static final int DROPPED = -1;
 
-    private record Share(int part, int record) {}
-
-    private final Workspace workspace;
-    private final DepartureCursor departures;
+    private final StoredDeparture departure;
     private final BookingDraft booking;
     private final DepartureDefinition oldDefinition;
     private final DepartureDefinition newDefinition;
-    private final List<Share> liveShares = new ArrayList<>();
+    private final List<Integer> liveShares = new ArrayList<>();
 
     /** The new index of each old stop, or {@link #DROPPED}. */
     private final int[] newStops;
@@ -41,44 +40,50 @@ final class DefinitionReplacement {
     private final int[] newSeats = new int[Limits.MAX_SEATS_PER_DEPARTURE];
 
     DefinitionReplacement(Workspace workspace, DepartureDefinition oldDefinition, DepartureDefinition newDefinition) {
-        this.workspace = workspace;
         this.oldDefinition = oldDefinition;
         this.newDefinition = newDefinition;
-        departures = workspace.departures;
+        departure = workspace.departures.get(0);
         booking = workspace.booking;
         newStops = new int[oldDefinition.stops().size()];
-        workspace.forEachLiveShare((records, part, record) -> liveShares.add(new Share(part, record)));
+        BookingTable table = departure.getBookings();
+        table.forEachShare(share -> {
+            if (table.isLive(share)) {
+                liveShares.add(share);
+            }
+        });
         matchStops();
         matchSeats();
     }
 
-    /** If the replacement would drop or move a seat of some booking, reads that booking into the draft. */
+    /** If the replacement would drop or move a seat of some bookings, reads the one with the lowest id into the draft. */
     boolean readAffectedBooking() {
         dropReorderedStops();
-        for (Share share : liveShares) {
-            if (readLines(share).stream().anyMatch(this::isAffected)) {
-                return true;
-            }
-        }
-        return false;
+        BookingTable table = departure.getBookings();
+        Optional<Integer> affectedShare = liveShares.stream()
+                .filter(share -> readLines(share).stream().anyMatch(this::isAffected))
+                .min(Comparator.comparing(share -> new BookingId(table.getIdHigh(share), table.getIdLow(share))));
+        affectedShare.ifPresent(share -> table.read(share, booking));
+        return affectedShare.isPresent();
     }
 
     void apply(DepartureState state) {
-        List<Character> blockedSeats = findBlockedSeats();
-        departures.writeDefinition(newDefinition, state);
-        for (char seat : blockedSeats) {
-            departures.getCoachForWrite(Line.getCoachIndex(seat)).setBlocked(Line.getSeatIndex(seat), true);
+        int[] blockedSeats = departure.getSeats().listBlockedSeats();
+        departure.writeDefinition(newDefinition, state);
+        for (int seat : blockedSeats) {
+            if (newSeats[seat] != DROPPED) {
+                departure.getSeats().setBlocked((char) newSeats[seat], true);
+            }
         }
-        for (Share share : liveShares) {
+        for (int share : liveShares) {
             for (Line line : readLines(share)) {
                 line.fromStop = newStops[line.fromStop];
                 line.toStop = newStops[line.toStop];
                 for (int index = 0; index < line.seatCount; index++) {
                     line.seats[index] = (char) newSeats[line.seats[index]];
                 }
-                departures.occupySeats(line, booking.getExpiryTime());
             }
-            workspace.writer.overwriteLines(0, share.record());
+            departure.getSeats().setOccupied(booking, true);
+            departure.getBookings().update(share, booking);
         }
     }
 
@@ -111,7 +116,7 @@ final class DefinitionReplacement {
     /** The stops at which lines start or end must keep their order, or two lines could overlap on one seat. */
     private void dropReorderedStops() {
         BitSet usedStops = new BitSet();
-        for (Share share : liveShares) {
+        for (int share : liveShares) {
             for (Line line : readLines(share)) {
                 usedStops.set(line.fromStop);
                 usedStops.set(line.toStop);
@@ -146,24 +151,8 @@ final class DefinitionReplacement {
         return !oldCoach.travelClass().equals(newCoach.travelClass()) || oldCoach.kind() != newCoach.kind();
     }
 
-    /** Returns the new packed seats of the blocked seats that remain. */
-    private List<Character> findBlockedSeats() {
-        List<Character> blockedSeats = new ArrayList<>();
-        DepartureHeader header = departures.select(0);
-        for (int coachIndex = 0; coachIndex < header.getCoachCount(); coachIndex++) {
-            CoachOccupancy coach = departures.getCoachForRead(coachIndex);
-            for (int seatIndex = 0; seatIndex < header.getSeatCount(coachIndex); seatIndex++) {
-                int newSeat = newSeats[Line.packSeat(coachIndex, seatIndex)];
-                if (coach.isBlocked(seatIndex) && newSeat != DROPPED) {
-                    blockedSeats.add((char) newSeat);
-                }
-            }
-        }
-        return blockedSeats;
-    }
-
-    private List<Line> readLines(Share share) {
-        workspace.reader.readShare(0, share.part(), share.record());
+    private List<Line> readLines(int share) {
+        departure.getBookings().read(share, booking);
         List<Line> lines = new ArrayList<>();
         for (int remaining = booking.getLineMask(); remaining != 0; remaining &= remaining - 1) {
             lines.add(booking.getFirstLine(remaining));

@@ -1,9 +1,9 @@
 package io.cinnabar.inventory;
 
-import io.cinnabar.inventory.state.CoachOccupancy;
-import io.cinnabar.inventory.state.DepartureCursor;
+import io.cinnabar.inventory.state.BookingTable;
+import io.cinnabar.inventory.state.DeclaredDepartures;
 import io.cinnabar.inventory.state.DepartureHeader;
-import io.cinnabar.inventory.state.Line;
+import io.cinnabar.inventory.state.StoredDeparture;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.inventory.Change;
 import io.cinnabar.protocol.inventory.DefinitionCodec;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class DepartureCommands {
     private final Workspace workspace;
     private final Request request;
-    private final DepartureCursor departures;
+    private final DeclaredDepartures departures;
 
     DepartureCommands(Workspace workspace) {
         this.workspace = workspace;
@@ -29,7 +29,7 @@ final class DepartureCommands {
 
     @Nullable
     Cause loadDeparture(ByteWriter result) {
-        DepartureHeader header = departures.select(0);
+        DepartureHeader header = departures.getHeader(0);
         if (header.exists() && hasRequestedDefinition(header)) {
             return accept(result, Change.UNCHANGED);
         }
@@ -49,7 +49,7 @@ final class DepartureCommands {
 
     @Nullable
     Cause importDeparture(ByteWriter result) {
-        DepartureHeader header = departures.select(0);
+        DepartureHeader header = departures.getHeader(0);
         DepartureState old = header.isListed() ? header.decodeState() : null;
         if (!Objects.equals(old, request.expectedState)) {
             return Cause.DEPARTURE_CHANGED;
@@ -70,7 +70,7 @@ final class DepartureCommands {
 
     @Nullable
     Cause withdrawDeparture(ByteWriter result) {
-        DepartureHeader header = departures.select(0);
+        DepartureHeader header = departures.getHeader(0);
         DepartureState old = header.isListed() ? header.decodeState() : null;
         if (old == null || !old.equals(request.expectedState)) {
             return Cause.DEPARTURE_CHANGED;
@@ -92,7 +92,7 @@ final class DepartureCommands {
 
     @Nullable
     Cause setSalesOpen(ByteWriter result) {
-        DepartureHeader header = departures.select(0);
+        DepartureHeader header = departures.getHeader(0);
         if (!header.exists()) {
             return Cause.DEPARTURE_NOT_FOUND;
         }
@@ -105,7 +105,7 @@ final class DepartureCommands {
 
     @Nullable
     Cause setDelay(ByteWriter result) {
-        DepartureHeader header = departures.select(0);
+        DepartureHeader header = departures.getHeader(0);
         if (!header.exists()) {
             return Cause.DEPARTURE_NOT_FOUND;
         }
@@ -113,13 +113,13 @@ final class DepartureCommands {
         if (old.delayMinutes() == request.delayMinutes) {
             return accept(result, Change.UNCHANGED);
         }
-        departures.setState(old.withDelay(request.delayMinutes));
+        departures.get(0).setState(old.withDelay(request.delayMinutes));
         return accept(result, Change.UPDATED);
     }
 
     @Nullable
     Cause setSeatsBlocked(ByteWriter result) {
-        DepartureHeader header = departures.select(0);
+        DepartureHeader header = departures.getHeader(0);
         if (!header.exists()) {
             return Cause.DEPARTURE_NOT_FOUND;
         }
@@ -134,10 +134,7 @@ final class DepartureCommands {
         boolean blocked = request.flag;
         Change change = Change.UNCHANGED;
         for (int index = 0; index < request.elementCount; index++) {
-            char seat = request.getTailSeat(index);
-            CoachOccupancy coach = departures.getCoachForWrite(Line.getCoachIndex(seat));
-            if (coach.isBlocked(Line.getSeatIndex(seat)) != blocked) {
-                coach.setBlocked(Line.getSeatIndex(seat), blocked);
+            if (departures.get(0).getSeats().setBlocked(request.getTailSeat(index), blocked)) {
                 change = Change.UPDATED;
             }
         }
@@ -146,7 +143,7 @@ final class DepartureCommands {
 
     @Nullable
     Cause retireDeparture(ByteWriter result) {
-        DepartureHeader header = departures.select(0);
+        DepartureHeader header = departures.getHeader(0);
         if (!header.exists()) {
             return Cause.DEPARTURE_NOT_FOUND;
         }
@@ -160,20 +157,24 @@ final class DepartureCommands {
                 return Cause.BOOKINGS_NOT_CONFIRMED;
             }
         }
-        departures.retire();
+        departures.get(0).retire(departures.getContext());
         return accept(result, Change.REMOVED);
     }
 
     /** Creates the departure with the request's definition, or replaces a different one. */
     private @Nullable Cause storeDefinition(DepartureState state, ByteWriter result) {
-        DepartureHeader header = departures.select(0);
+        DepartureHeader header = departures.getHeader(0);
         DepartureDefinition definition = request.decodeDefinition();
         if (header.hasInvalidRetireTime(definition, state.delayMinutes())) {
             return Cause.RETIRE_TIME_PASSED;
         }
+        StoredDeparture departure = departures.get(0);
+        if (departure.isImageFull()) {
+            return Cause.STORAGE_FULL;
+        }
         if (!header.exists()) {
-            departures.clear();
-            departures.writeDefinition(definition, state);
+            departure.clear(departures.getContext());
+            departure.writeDefinition(definition, state);
             return accept(result, Change.CREATED);
         }
         DepartureDefinition oldDefinition = header.decodeDefinition();
@@ -190,20 +191,17 @@ final class DepartureCommands {
 
     /** Stores the state, and reports whether that changed the status. */
     private @Nullable Cause storeStatus(DepartureState state, ByteWriter result) {
-        DepartureState old = departures.select(0).decodeState();
+        DepartureState old = departures.getHeader(0).decodeState();
         if (!state.equals(old)) {
-            departures.setState(state);
+            departures.get(0).setState(state);
         }
         return accept(result, state.status() == old.status() ? Change.UNCHANGED : Change.UPDATED);
     }
 
     private int countPurchasedBookings() {
         int[] count = {0};
-        workspace.forEachLiveShare((records, part, record) -> {
-            if (departures.getBookings(part).isPurchased(record)) {
-                count[0]++;
-            }
-        });
+        BookingTable table = departures.get(0).getBookings();
+        table.forEachShare(share -> count[0] += table.isPurchased(share) ? 1 : 0);
         return count[0];
     }
 

@@ -1,21 +1,23 @@
 package io.cinnabar.inventory;
 
-import io.cinnabar.engine.AccessHints;
 import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.deduplication.DeduplicatingStateMachine;
+import io.cinnabar.engine.details.DetailsConsumer;
+import io.cinnabar.engine.partition.Segment;
+import io.cinnabar.inventory.state.StoredDeparture;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.Opcode;
-import io.cinnabar.protocol.inventory.Parts;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The seat inventory: one segment per departure, with the {@link Parts}. An instance has only scratch space, and is
+ * The seat inventory: one segment per departure. An instance has only scratch space, and is
  * confined to one thread. Selling, cancelling and counting free seats allocate nothing.
  */
 public final class InventoryStateMachine implements StateMachine {
@@ -27,6 +29,7 @@ public final class InventoryStateMachine implements StateMachine {
     private final AfterSaleCommands afterSale = new AfterSaleCommands(workspace, allocator);
     private final DepartureCommands operate = new DepartureCommands(workspace);
     private final Queries queries = new Queries(workspace, encoder);
+    private final StoredDeparture listedDeparture = new StoredDeparture();
 
     private InventoryStateMachine() {}
 
@@ -34,21 +37,6 @@ public final class InventoryStateMachine implements StateMachine {
     public static StateMachine create() {
         KeyedStateMachine keyed = new KeyedStateMachine(new InventoryStateMachine());
         return new DeduplicatingStateMachine(keyed, keyed);
-    }
-
-    @Override
-    public int getPartCount() {
-        return Parts.PART_COUNT;
-    }
-
-    @Override
-    public long getDetailsPartMask() {
-        return Parts.BOOKING_PARTS_MASK;
-    }
-
-    @Override
-    public long addImpliedParts(long partMask) {
-        return Parts.addHistoryParts(partMask);
     }
 
     @Override
@@ -81,13 +69,9 @@ public final class InventoryStateMachine implements StateMachine {
     }
 
     @Override
-    public void listAccesses(byte[] array, int offset, int keyIndex, boolean isCommand, AccessHints hints) {
-        RequestAccesses.listAccesses(array, offset, isCommand, hints);
-    }
-
-    @Override
     public void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
         workspace.begin(array, offset, true, context);
+        workspace.departures.advanceTime();
         execute(result);
     }
 
@@ -114,18 +98,13 @@ public final class InventoryStateMachine implements StateMachine {
 
     @Override
     public void sweep(ExecutionContext context) {
-        workspace.departures.reset(context);
-        workspace.departures.select(0);
-        workspace.departures.sweep();
+        workspace.departures.bind(context, 1);
+        workspace.departures.get(0).sweep(context);
     }
 
     @Override
-    public void purgeDetails(ExecutionContext context) {
-        workspace.departures.reset(context);
-        workspace.departures.select(0);
-        for (int part = Parts.FIRST_BOOKING_PART; part < Parts.FIRST_COACH_PART; part++) {
-            workspace.departures.purgeDetails(part);
-        }
+    public void listDetails(Segment segment, DetailsConsumer consumer) {
+        listedDeparture.bind(segment, 0, FormatVersion.CURRENT).getBookings().listDetails(consumer);
     }
 
     private static Opcode readCommandOpcode(byte[] array, int offset) {

@@ -1,12 +1,12 @@
 package io.cinnabar.inventory;
 
-import io.cinnabar.engine.AccessHints;
 import io.cinnabar.engine.ExecutionContext;
 import io.cinnabar.engine.ForwardingStateMachine;
-import io.cinnabar.engine.SegmentAccess;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.deduplication.DeduplicatingStateMachine;
 import io.cinnabar.engine.deduplication.ResultPolicy;
+import io.cinnabar.engine.partition.RequestGroup;
+import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
@@ -21,8 +21,8 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     // These constants decide the stored bytes, so a change needs a new format version.
     private static final long MAX_RETENTION_MILLIS = Duration.ofDays(30).toMillis();
 
-    /** Retention halves for each such length of a part, so the memory grows only with the logarithm of the rate. */
-    private static final int RETENTION_HALVING_BYTES = 64 * 1024;
+    /** Retention halves for each such size of a partition's results, so the memory grows only with the logarithm of the rate. */
+    private static final int RETENTION_HALVING_BYTES = 256 * 1024;
 
     private static final Rejection.Cause[] CAUSES = Rejection.Cause.values();
 
@@ -34,8 +34,33 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         }
 
         @Override
-        public SegmentAccess getSegment(int keyIndex) {
+        public int getFormatVersion() {
+            return outer.getFormatVersion();
+        }
+
+        @Override
+        public Segment getSegment(int keyIndex) {
             return outer.getSegment(keyIndex + 1);
+        }
+
+        @Override
+        public Segment getSharedSegment() {
+            return outer.getSharedSegment();
+        }
+
+        @Override
+        public long storeDetails(int offset, int length) {
+            return outer.storeDetails(offset, length);
+        }
+
+        @Override
+        public void releaseDetails(long id, int garbageBytes, boolean isLastReference) {
+            outer.releaseDetails(id, garbageBytes, isLastReference);
+        }
+
+        @Override
+        public void readDetails(long id, int length, ByteWriter result) {
+            outer.readDetails(id, length, result);
         }
     }
 
@@ -89,12 +114,15 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     }
 
     @Override
-    public void listAccesses(byte[] array, int offset, int keyIndex, boolean isCommand, AccessHints hints) {
-        if (!isCommand || !isKeyed(array, offset)) {
-            delegate.listAccesses(array, offset, keyIndex, isCommand, hints);
-        } else if (keyIndex > 0) {
-            delegate.listAccesses(array, getContentOffset(array, offset), keyIndex - 1, true, hints);
+    public void prefetch(RequestGroup group) {
+        for (int index = 0; index < group.getCount(); index++) {
+            byte[] array = group.getArray(index);
+            int offset = group.getOffset(index);
+            if (group.isCommand(index) && isKeyed(array, offset) && hasCommand(array, offset)) {
+                group.setOffset(index, getContentOffset(array, offset));
+            }
         }
+        delegate.prefetch(group);
     }
 
     @Override
@@ -130,7 +158,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     }
 
     @Override
-    public long getRetentionEnd(byte[] array, int offset, long logTime, int partLength) {
+    public long getRetentionEnd(byte[] array, int offset, long logTime, int longLivedBytes) {
         long deadline = Envelope.getDeadline(array, offset);
         if (!isKeyed(array, offset)) {
             return deadline;
@@ -138,7 +166,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         if (!shouldStoreResult) {
             return NOT_STORED;
         }
-        int halvingCount = Math.min(partLength / RETENTION_HALVING_BYTES, Long.SIZE - 1);
+        int halvingCount = Math.min(longLivedBytes / RETENTION_HALVING_BYTES, Long.SIZE - 1);
         return getFlag(array, offset, KeyedCommand.LONG_LIVED_OFFSET)
                 ? Math.max(deadline, logTime + (MAX_RETENTION_MILLIS >> halvingCount))
                 : deadline;

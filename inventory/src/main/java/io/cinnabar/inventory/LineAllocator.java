@@ -1,10 +1,10 @@
 package io.cinnabar.inventory;
 
-import io.cinnabar.engine.table.RecordTable;
 import io.cinnabar.inventory.state.BookingDraft;
-import io.cinnabar.inventory.state.DepartureCursor;
+import io.cinnabar.inventory.state.DeclaredDepartures;
 import io.cinnabar.inventory.state.DepartureHeader;
 import io.cinnabar.inventory.state.Line;
+import io.cinnabar.inventory.state.SeatMatrix;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class LineAllocator {
     private final Workspace workspace;
     private final Request request;
-    private final DepartureCursor departures;
+    private final DeclaredDepartures departures;
     private final BookingDraft booking;
     private final SeatSearch seatSearch;
 
@@ -29,11 +29,7 @@ final class LineAllocator {
     boolean readDuplicate() {
         for (int index = 0; index < request.lineCount; index++) {
             int keyIndex = request.lines[index].line.keyIndex;
-            int record = (booking.getShareMask() & (1 << keyIndex)) != 0
-                    ? RecordTable.NOT_FOUND
-                    : workspace.reader.findShare(keyIndex);
-            if (record != RecordTable.NOT_FOUND) {
-                workspace.reader.readShare(keyIndex, booking.getPart(), record);
+            if (!booking.hasShare(keyIndex) && workspace.reader.readShare(keyIndex)) {
                 return true;
             }
         }
@@ -47,7 +43,7 @@ final class LineAllocator {
         if (exceedsLimits(keyMask)) {
             return Cause.BOOKING_TOO_LARGE;
         }
-        if (!workspace.writer.makeRoomForShares(keyMask)
+        if (!workspace.writer.hasRoomForShares(keyMask)
                 || !workspace.writer.hasRoomForDetails(keyMask, detailsLength)) {
             return Cause.STORAGE_FULL;
         }
@@ -55,12 +51,12 @@ final class LineAllocator {
             Cause cause = checkLine(request.lines[index]);
             if (cause != null) {
                 for (int earlierIndex = 0; earlierIndex < index; earlierIndex++) {
-                    departures.freeSeats(request.lines[earlierIndex].line, booking.getExpiryTime());
+                    departures.setOccupied(request.lines[earlierIndex].line, false);
                 }
                 workspace.rejectedLineIndex = index;
                 return cause;
             }
-            departures.occupySeats(request.lines[index].line, booking.getExpiryTime());
+            departures.setOccupied(request.lines[index].line, true);
         }
         for (int index = 0; index < request.lineCount; index++) {
             request.lines[index].lineNumber = booking.addLine(request.lines[index].line);
@@ -82,7 +78,7 @@ final class LineAllocator {
     /** Returns why the line cannot be sold, or null once its seats are known and free. */
     private @Nullable Cause checkLine(Request.RequestedLine requested) {
         Line line = requested.line;
-        DepartureHeader header = departures.select(line.keyIndex);
+        DepartureHeader header = departures.getHeader(line.keyIndex);
         if (!header.exists()) {
             return Cause.DEPARTURE_NOT_FOUND;
         }
@@ -111,15 +107,16 @@ final class LineAllocator {
                 return Cause.SEAT_NOT_FOUND;
             }
         }
+        SeatMatrix seats = departures.get(line.keyIndex).getSeats();
+        int column = -1;
         long freeSeats = 0;
         for (int index = 0; index < line.seatCount; index++) {
-            char seat = line.seats[index];
-            if (index == 0 || seat / Long.SIZE != line.seats[index - 1] / Long.SIZE) {
-                freeSeats = departures
-                        .getCoachForWrite(Line.getCoachIndex(seat))
-                        .getFreeSeats(Line.getSeatIndex(seat) / Long.SIZE, line.fromStop, line.toStop);
+            int seatNumber = header.getSeatNumber(line.seats[index]);
+            if (seatNumber / Long.SIZE != column) {
+                column = seatNumber / Long.SIZE;
+                freeSeats = seats.getFreeSeats(column, line.fromStop, line.toStop);
             }
-            if ((freeSeats & 1L << seat) == 0) {
+            if ((freeSeats & 1L << seatNumber) == 0) {
                 return Cause.SEAT_UNAVAILABLE;
             }
         }

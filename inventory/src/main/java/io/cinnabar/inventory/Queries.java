@@ -1,14 +1,13 @@
 package io.cinnabar.inventory;
 
-import io.cinnabar.engine.table.RecordTable;
 import io.cinnabar.inventory.state.BookingTable;
-import io.cinnabar.inventory.state.CoachOccupancy;
-import io.cinnabar.inventory.state.DepartureCursor;
+import io.cinnabar.inventory.state.DeclaredDepartures;
 import io.cinnabar.inventory.state.DepartureHeader;
+import io.cinnabar.inventory.state.SeatMatrix;
+import io.cinnabar.inventory.state.StoredDeparture;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.inventory.Limits;
-import io.cinnabar.protocol.inventory.Parts;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.SeatMap;
 import java.util.Arrays;
@@ -16,12 +15,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The reads. Each writes its own result, or returns why it is rejected. None changes the state. */
 final class Queries {
+    private static final int MAX_COLUMN_COUNT = Limits.MAX_SEATS_PER_DEPARTURE / Long.SIZE;
+
     private final Workspace workspace;
     private final Request request;
-    private final DepartureCursor departures;
+    private final DeclaredDepartures departures;
     private final ResultEncoder encoder;
     private final LowestBookings lowestBookings = new LowestBookings();
     private final int[] freeSeatCounts = new int[Limits.MAX_COACHES];
+
+    /** Per column of a matrix: its free seats, and how many the earlier columns have. */
+    private final long[] freeSeats = new long[MAX_COLUMN_COUNT + 1];
+
+    private final int[] earlierFreeCounts = new int[MAX_COLUMN_COUNT + 1];
+    private final byte[] seatStates = new byte[Limits.MAX_SEATS_PER_DEPARTURE];
 
     Queries(Workspace workspace, ResultEncoder encoder) {
         this.workspace = workspace;
@@ -42,12 +49,12 @@ final class Queries {
     @Nullable
     Cause readAvailability(ByteWriter result) {
         for (int index = 0; index < request.tailLength; index += 3) {
-            DepartureHeader header = departures.select(request.getTailByte(index));
+            DepartureHeader header = departures.getHeader(request.getTailByte(index));
             int fromStop = request.getTailByte(index + 1);
             int toStop = request.getTailByte(index + 2);
             Cause cause = header.exists() ? header.checkStops(fromStop, toStop) : Cause.DEPARTURE_NOT_FOUND;
             if (cause == null) {
-                writeFreeSeatCounts(result, header, fromStop, toStop);
+                writeFreeSeatCounts(result, departures.get(request.getTailByte(index)), fromStop, toStop);
             } else {
                 encoder.writeRejection(result, cause);
             }
@@ -57,7 +64,7 @@ final class Queries {
 
     @Nullable
     Cause readSeatMap(ByteWriter result) {
-        DepartureHeader header = departures.select(0);
+        DepartureHeader header = departures.getHeader(0);
         int fromStop = request.getTailByte(0);
         int toStop = request.getTailByte(1);
         if (!header.exists()) {
@@ -67,17 +74,17 @@ final class Queries {
             return Cause.STOP_NOT_FOUND;
         }
         result.writeBoolean(true).writeInt(header.getDefinitionHash()).writeByte(header.getCoachCount());
+        readSeatStates(departures.get(0), fromStop, toStop);
         for (int coachIndex = 0; coachIndex < header.getCoachCount(); coachIndex++) {
             int seatCount = header.getSeatCount(coachIndex);
-            writeSeatStates(
-                    result.writeShort(seatCount), departures.getCoachForRead(coachIndex), seatCount, fromStop, toStop);
+            result.writeShort(seatCount).writeBytes(seatStates, header.getFirstSeatNumber(coachIndex), seatCount);
         }
         return null;
     }
 
     @Nullable
     Cause readManifest(ByteWriter result) {
-        if (!departures.select(0).exists()) {
+        if (!departures.getHeader(0).exists()) {
             return Cause.DEPARTURE_NOT_FOUND;
         }
         // The extra entry shows whether another page follows.
@@ -87,7 +94,7 @@ final class Queries {
         int count = 0;
         while (count < Math.min(selectedCount, request.maxBookingCount)
                 && result.getLength() - countOffset < maxPageBytes) {
-            workspace.reader.readShare(0, lowestBookings.getPart(count), lowestBookings.getRecord(count));
+            departures.get(0).getBookings().read(lowestBookings.getShare(count), workspace.booking);
             count++;
             encoder.writeBooking(result, request.flag);
         }
@@ -98,7 +105,7 @@ final class Queries {
 
     @Nullable
     Cause readDeparture(ByteWriter result) {
-        DepartureHeader header = departures.select(0);
+        DepartureHeader header = departures.getHeader(0);
         if (!header.exists()) {
             return Cause.DEPARTURE_NOT_FOUND;
         }
@@ -109,7 +116,7 @@ final class Queries {
     /** Writes one segment's part of the list of departures: whether it has a row, and the row. */
     @Nullable
     Cause readSummary(ByteWriter result) {
-        DepartureHeader header = departures.select(0);
+        DepartureHeader header = departures.getHeader(0);
         boolean hasRow = header.isListed() && request.filter.matches(header.decodeId());
         result.writeBoolean(hasRow);
         if (!hasRow) {
@@ -118,32 +125,31 @@ final class Queries {
         header.decodeState().write(result);
         if (header.exists()) {
             header.writeId(result);
-            result.writeBoolean(header.isSalesOpen()).writeBoolean(hasLiveBooking());
+            result.writeBoolean(header.isSalesOpen())
+                    .writeBoolean(departures.get(0).getBookings().hasLiveShare());
         } else {
             header.writeDefinition(result);
         }
         return null;
     }
 
-    private boolean hasLiveBooking() {
-        for (int part = Parts.FIRST_BOOKING_PART; part < Parts.FIRST_COACH_PART; part++) {
-            BookingTable table = departures.getBookings(part);
-            RecordTable records = table.getRecords();
-            for (int record = records.findFirst(); record != RecordTable.NOT_FOUND; record = records.findNext(record)) {
-                if (table.isLive(record, departures.getLogTime())) {
-                    return true;
-                }
-            }
+    private void writeFreeSeatCounts(ByteWriter result, StoredDeparture departure, int fromStop, int toStop) {
+        DepartureHeader header = departure.getHeader();
+        departure.getBookings().ignoreHolds(departures.getLogTime());
+        for (int column = 0; column < header.getColumnCount(); column++) {
+            freeSeats[column] = departure.getSeats().getFreeSeats(column, fromStop, toStop);
+            earlierFreeCounts[column + 1] = earlierFreeCounts[column] + Long.bitCount(freeSeats[column]);
         }
-        return false;
-    }
-
-    private void writeFreeSeatCounts(ByteWriter result, DepartureHeader header, int fromStop, int toStop) {
+        departure.getSeats().restoreIgnoredSeats();
         int classCount = header.getClassCount();
         Arrays.fill(freeSeatCounts, 0, classCount, 0);
+        int earlierCount = 0;
         for (int coachIndex = 0; coachIndex < header.getCoachCount(); coachIndex++) {
-            freeSeatCounts[header.getClassIndex(coachIndex)] +=
-                    departures.getCoachForRead(coachIndex).countFreeSeats(fromStop, toStop);
+            int endNumber = header.getFirstSeatNumber(coachIndex) + header.getSeatCount(coachIndex);
+            int column = endNumber / Long.SIZE;
+            int count = earlierFreeCounts[column] + Long.bitCount(freeSeats[column] & ~(-1L << endNumber));
+            freeSeatCounts[header.getClassIndex(coachIndex)] += count - earlierCount;
+            earlierCount = count;
         }
         writeDepartureStatus(result, header, header.isOnSaleFrom(fromStop)).writeByte(classCount);
         for (int classIndex = 0; classIndex < classCount; classIndex++) {
@@ -155,45 +161,40 @@ final class Queries {
         return result.writeBoolean(true).writeInt(header.getDefinitionHash()).writeBoolean(isOnSale);
     }
 
-    private static void writeSeatStates(
-            ByteWriter result, CoachOccupancy coach, int seatCount, int fromStop, int toStop) {
-        int statesOffset = result.reserve(seatCount);
-        byte[] states = result.getArray();
-        for (int seatIndex = 0; seatIndex < seatCount; seatIndex++) {
-            SeatMap.State state = coach.isBlocked(seatIndex) ? SeatMap.State.BLOCKED : SeatMap.State.FREE;
-            states[statesOffset + seatIndex] = (byte) state.ordinal();
+    /** Fills {@link #seatStates} by seat number. */
+    private void readSeatStates(StoredDeparture departure, int fromStop, int toStop) {
+        SeatMatrix seats = departure.getSeats();
+        int columnCount = departure.getHeader().getColumnCount();
+        departure.getBookings().ignoreHolds(departures.getLogTime());
+        for (int column = 0; column < columnCount; column++) {
+            markSeats(column, -1, SeatMap.State.FREE);
+            markSeats(column, seats.getBlockedSeats(column), SeatMap.State.BLOCKED);
+            markSeats(column, seats.getOccupiedSeats(column, fromStop, toStop), SeatMap.State.HELD);
         }
-        markOccupiedSeats(states, statesOffset, coach, seatCount, fromStop, toStop, SeatMap.State.HELD);
-        coach.ignoreHolds();
-        markOccupiedSeats(states, statesOffset, coach, seatCount, fromStop, toStop, SeatMap.State.SOLD);
+        departure.getBookings().ignoreHolds(Long.MAX_VALUE);
+        for (int column = 0; column < columnCount; column++) {
+            markSeats(column, seats.getOccupiedSeats(column, fromStop, toStop), SeatMap.State.SOLD);
+        }
+        seats.restoreIgnoredSeats();
     }
 
-    private static void markOccupiedSeats(
-            byte[] states,
-            int offset,
-            CoachOccupancy coach,
-            int seatCount,
-            int fromStop,
-            int toStop,
-            SeatMap.State state) {
-        for (int wordIndex = 0; wordIndex < coach.getWordCount(); wordIndex++) {
-            for (long seats = coach.getOccupiedSeats(wordIndex, fromStop, toStop); seats != 0; seats &= seats - 1) {
-                int seatIndex = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(seats);
-                if (seatIndex < seatCount) {
-                    states[offset + seatIndex] = (byte) state.ordinal();
-                }
-            }
+    @SuppressWarnings("EnumOrdinal") // The ordinal is the encoding.
+    private void markSeats(int column, long seats, SeatMap.State state) {
+        for (long remaining = seats; remaining != 0; remaining &= remaining - 1) {
+            seatStates[column * Long.SIZE + Long.numberOfTrailingZeros(remaining)] = (byte) state.ordinal();
         }
     }
 
     /** Selects up to {@code maxCount} live bookings after the cursor, in order of id, and returns their count. */
     private int selectLowestBookings(int maxCount) {
         lowestBookings.reset(maxCount);
-        workspace.forEachLiveShare((records, part, record) -> {
-            long idHigh = records.getIdHigh(record);
-            long idLow = records.getIdLow(record);
-            if (!request.hasCursor || LowestBookings.isLess(request.idHigh, request.idLow, idHigh, idLow)) {
-                lowestBookings.offer(idHigh, idLow, part, record);
+        BookingTable table = departures.get(0).getBookings();
+        table.forEachShare(share -> {
+            long idHigh = table.getIdHigh(share);
+            long idLow = table.getIdLow(share);
+            if (table.isLive(share)
+                    && (!request.hasCursor || LowestBookings.isLess(request.idHigh, request.idLow, idHigh, idLow))) {
+                lowestBookings.offer(idHigh, idLow, share);
             }
         });
         return lowestBookings.sort();

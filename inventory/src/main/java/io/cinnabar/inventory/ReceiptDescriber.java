@@ -1,7 +1,7 @@
 package io.cinnabar.inventory;
 
 import io.cinnabar.engine.ExecutionContext;
-import io.cinnabar.inventory.state.DepartureCursor;
+import io.cinnabar.inventory.state.DeclaredDepartures;
 import io.cinnabar.inventory.state.Line;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
@@ -21,7 +21,7 @@ final class ReceiptDescriber {
     private static final BookingStatus[] STATUSES = BookingStatus.values();
 
     private final Request request = new Request();
-    private final DepartureCursor departures = new DepartureCursor();
+    private final DeclaredDepartures departures = new DeclaredDepartures();
     private final ByteWriter definition = new ByteWriter();
 
     /** Selects a command, and returns whether its result is a receipt. */
@@ -41,7 +41,7 @@ final class ReceiptDescriber {
         }
         long expiryTime = status == BookingStatus.HELD ? Varints.read(receipt) : 0;
         BookingReference reference = readReference(receipt);
-        departures.reset(context);
+        departures.bind(context, request.keyCount);
         List<DescribedReceipt.Line> lines = new ArrayList<>(request.lineCount);
         for (int index = 0; index < request.lineCount; index++) {
             lines.add(describeLine(request.lines[index], receipt));
@@ -70,7 +70,7 @@ final class ReceiptDescriber {
             seats.add(new Seat(Line.getCoachIndex(seat), Line.getSeatIndex(seat)));
         }
         definition.truncate(0);
-        departures.select(line.keyIndex).writeDefinition(definition);
+        departures.getHeader(line.keyIndex).writeDefinition(definition);
         return DefinitionCodec.describeLine(
                 new ByteReader(definition.getArray(), 0, definition.getLength()),
                 lineNumber,

@@ -97,9 +97,9 @@ final class RequestValidator {
     private void requireInEveryKey(long requiredMask) {
         for (int keyIndex = 0; keyIndex < request.keyCount; keyIndex++) {
             long partMask = request.getPartMask(keyIndex);
-            if (partMask != Envelope.ALL_PARTS && partMask >>> Parts.FIRST_USED_ID_PART != 0) {
+            if (partMask != Envelope.ALL_PARTS && partMask >>> Parts.PART_COUNT != 0) {
                 throw new MalformedMessageException(
-                        "partMask=%x has a part above %d".formatted(partMask, Parts.FIRST_USED_ID_PART - 1));
+                        "partMask=%x has a part above %d".formatted(partMask, Parts.PART_COUNT - 1));
             }
             requireParts(keyIndex, requiredMask);
         }

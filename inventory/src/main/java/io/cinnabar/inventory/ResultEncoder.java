@@ -80,7 +80,7 @@ final class ResultEncoder {
     }
 
     private void writeShare(ByteWriter result, int keyIndex) {
-        DepartureHeader header = workspace.departures.select(keyIndex);
+        DepartureHeader header = workspace.departures.getHeader(keyIndex);
         int lineMask = booking.getLineMask(keyIndex);
         header.writeId(result);
         result.writeInt(header.getDefinitionHash()).writeByte(Integer.bitCount(lineMask));

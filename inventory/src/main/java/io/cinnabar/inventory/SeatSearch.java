@@ -1,9 +1,9 @@
 package io.cinnabar.inventory;
 
-import io.cinnabar.inventory.state.CoachOccupancy;
-import io.cinnabar.inventory.state.DepartureCursor;
+import io.cinnabar.inventory.state.DeclaredDepartures;
 import io.cinnabar.inventory.state.DepartureHeader;
 import io.cinnabar.inventory.state.Line;
+import io.cinnabar.inventory.state.StoredDeparture;
 import io.cinnabar.protocol.inventory.Limits;
 
 /**
@@ -13,18 +13,24 @@ import io.cinnabar.protocol.inventory.Limits;
 final class SeatSearch {
     private static final int WORDS_PER_COACH = Limits.MAX_SEATS_PER_COACH / Long.SIZE;
 
-    private final DepartureCursor departures;
+    private final DeclaredDepartures departures;
 
     /** The free seats of the coaches that were examined; bit {@code i} is packed seat {@code i}. */
     private final long[] freeSeats = new long[Limits.MAX_COACHES * WORDS_PER_COACH];
 
-    SeatSearch(DepartureCursor departures) {
+    /** The column of the matrix that was read last, and its free seats. Adjacent coaches share columns. */
+    private int cachedColumn;
+
+    private long cachedSeats;
+
+    SeatSearch(DeclaredDepartures departures) {
         this.departures = departures;
     }
 
     /** Fills in the line's seats, in ascending order. Returns false if the class has too few free seats. */
     boolean findSeats(Line line, int classIndex) {
-        DepartureHeader header = departures.select(line.keyIndex);
+        DepartureHeader header = departures.getHeader(line.keyIndex);
+        cachedColumn = -1;
         int nonFullCoachMask = 0;
         int sufficientCoachMask = 0;
         int totalFreeCount = 0;
@@ -47,15 +53,34 @@ final class SeatSearch {
     }
 
     private int readFreeSeats(int coachIndex, Line line) {
-        CoachOccupancy coach = departures.getCoachForRead(coachIndex);
+        StoredDeparture departure = departures.get(line.keyIndex);
+        int seatNumber = departure.getHeader().getFirstSeatNumber(coachIndex);
+        int remainingCount = departure.getHeader().getSeatCount(coachIndex);
+        int shift = seatNumber % Long.SIZE;
         int freeCount = 0;
-        for (int wordIndex = 0; wordIndex < WORDS_PER_COACH; wordIndex++) {
-            long word =
-                    wordIndex < coach.getWordCount() ? coach.getFreeSeats(wordIndex, line.fromStop, line.toStop) : 0;
+        for (int wordIndex = 0; wordIndex < WORDS_PER_COACH; wordIndex++, remainingCount -= Long.SIZE) {
+            long word = 0;
+            if (remainingCount > 0) {
+                int column = seatNumber / Long.SIZE + wordIndex;
+                int bitCount = Math.min(remainingCount, Long.SIZE);
+                word = readColumn(departure, column, line) >>> shift;
+                if (shift + bitCount > Long.SIZE) {
+                    word |= readColumn(departure, column + 1, line) << -shift;
+                }
+                word &= -1L >>> -bitCount;
+            }
             freeSeats[coachIndex * WORDS_PER_COACH + wordIndex] = word;
             freeCount += Long.bitCount(word);
         }
         return freeCount;
+    }
+
+    private long readColumn(StoredDeparture departure, int column, Line line) {
+        if (column != cachedColumn) {
+            cachedColumn = column;
+            cachedSeats = departure.getSeats().getFreeSeats(column, line.fromStop, line.toStop);
+        }
+        return cachedSeats;
     }
 
     private boolean takeAdjacentSeats(int coachIndex, Line line) {

@@ -1,8 +1,7 @@
 package io.cinnabar.inventory;
 
 import io.cinnabar.inventory.state.BookingDraft;
-import io.cinnabar.inventory.state.CoachOccupancy;
-import io.cinnabar.inventory.state.DepartureCursor;
+import io.cinnabar.inventory.state.DeclaredDepartures;
 import io.cinnabar.inventory.state.DepartureHeader;
 import io.cinnabar.inventory.state.Line;
 import io.cinnabar.protocol.inventory.BookingStatus;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class SellCommands {
     private final Workspace workspace;
     private final Request request;
-    private final DepartureCursor departures;
+    private final DeclaredDepartures departures;
     private final BookingDraft booking;
     private final LineAllocator allocator;
 
@@ -35,14 +34,14 @@ final class SellCommands {
             return cause;
         }
         if (request.opcode == Opcode.HOLD) {
-            if (departures.getLogTime() >= CoachOccupancy.MAX_EXPIRY_TIME) {
+            if (departures.getLogTime() >= BookingDraft.MAX_EXPIRY_TIME) {
                 return Cause.HOLD_EXPIRED;
             }
             booking.setHeld(computeExpiryTime(), request.holdMillis);
         }
         cause = allocator.addLines(request.tailLength);
         if (cause == null) {
-            workspace.writer.writeWithDetails(request.array, request.tailOffset, request.tailLength);
+            workspace.writer.writeWithDetails(request.tailOffset, request.tailLength);
         }
         return cause;
     }
@@ -53,7 +52,7 @@ final class SellCommands {
         booking.reset(request.idHigh, request.idLow);
         if (allocator.readDuplicate()) {
             boolean isExpired = booking.isHeld() && departures.getLogTime() >= booking.getExpiryTime();
-            return isExpired && departures.getHistory().isEnabled() ? Cause.BOOKING_ENDED : Cause.DUPLICATE_BOOKING;
+            return isExpired && departures.hasCurrentRules() ? Cause.BOOKING_ENDED : Cause.DUPLICATE_BOOKING;
         }
         return switch (workspace.findOutcome()) {
             case UNKNOWN -> null;
@@ -71,9 +70,8 @@ final class SellCommands {
         if (!workspace.writer.hasRoomForDetails(booking.getShareMask(), request.tailLength)) {
             return Cause.STORAGE_FULL;
         }
-        changeSeatExpiry(CoachOccupancy.SOLD);
         booking.setPurchased();
-        workspace.writer.writeWithDetails(request.array, request.tailOffset, request.tailLength);
+        workspace.writer.writeWithDetails(request.tailOffset, request.tailLength);
         return null;
     }
 
@@ -85,7 +83,6 @@ final class SellCommands {
         }
         long expiryTime = computeExpiryTime();
         if (expiryTime > booking.getExpiryTime()) {
-            changeSeatExpiry(expiryTime);
             booking.setHeld(expiryTime, request.holdMillis);
         }
         workspace.writer.write();
@@ -113,7 +110,7 @@ final class SellCommands {
         }
         for (int remaining = booking.getLineMask(); remaining != 0; remaining &= remaining - 1) {
             Line line = booking.getFirstLine(remaining);
-            DepartureHeader header = departures.select(line.keyIndex);
+            DepartureHeader header = departures.getHeader(line.keyIndex);
             if (header.hasLeft(line.fromStop) || header.getStatus() == DepartureState.Status.WITHDRAWN) {
                 return Cause.SALES_CLOSED;
             }
@@ -122,12 +119,6 @@ final class SellCommands {
     }
 
     private long computeExpiryTime() {
-        return Math.min(departures.getLogTime() + request.holdMillis, CoachOccupancy.MAX_EXPIRY_TIME);
-    }
-
-    private void changeSeatExpiry(long expiryTime) {
-        for (int remaining = booking.getLineMask(); remaining != 0; remaining &= remaining - 1) {
-            departures.changeExpiry(booking.getFirstLine(remaining), booking.getExpiryTime(), expiryTime);
-        }
+        return Math.min(departures.getLogTime() + request.holdMillis, BookingDraft.MAX_EXPIRY_TIME);
     }
 }

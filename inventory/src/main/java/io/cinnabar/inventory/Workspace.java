@@ -1,13 +1,11 @@
 package io.cinnabar.inventory;
 
 import io.cinnabar.engine.ExecutionContext;
-import io.cinnabar.engine.table.RecordTable;
 import io.cinnabar.inventory.state.BookingDraft;
 import io.cinnabar.inventory.state.BookingHistory;
 import io.cinnabar.inventory.state.BookingReader;
-import io.cinnabar.inventory.state.BookingTable;
 import io.cinnabar.inventory.state.BookingWriter;
-import io.cinnabar.inventory.state.DepartureCursor;
+import io.cinnabar.inventory.state.DeclaredDepartures;
 import io.cinnabar.inventory.state.Line;
 import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.Command;
@@ -18,17 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The flyweights and scratch space that the operations of one state machine instance share. */
 final class Workspace {
-    /** Receives the table, the booking part and the record of a share. */
-    @FunctionalInterface
-    interface ShareConsumer {
-        void accept(RecordTable records, int part, int record);
-    }
-
     final Request request = new Request();
-    final DepartureCursor departures = new DepartureCursor();
+    final DeclaredDepartures departures = new DeclaredDepartures();
     final BookingDraft booking = new BookingDraft();
     final BookingReader reader = new BookingReader(departures, booking);
-    final BookingWriter writer = new BookingWriter(departures, booking, reader);
+    final BookingHistory history = new BookingHistory(departures);
+    final BookingWriter writer = new BookingWriter(departures, booking, history);
 
     /** The index of the requested line that caused the rejection. */
     int rejectedLineIndex;
@@ -38,7 +31,7 @@ final class Workspace {
 
     void begin(byte[] array, int offset, boolean isCommand, ExecutionContext context) {
         request.parse(array, offset, isCommand);
-        departures.reset(context);
+        departures.bind(context, request.keyCount);
         rejectedLineIndex = Rejection.NO_LINE;
     }
 
@@ -47,13 +40,11 @@ final class Workspace {
     Cause readBooking() {
         booking.reset(request.idHigh, request.idLow);
         for (int keyIndex = 0; keyIndex < request.referenceKeyCount; keyIndex++) {
-            int record = reader.findShare(keyIndex);
-            if (record != RecordTable.NOT_FOUND) {
-                reader.readShare(keyIndex, booking.getPart(), record);
+            if (reader.readShare(keyIndex)) {
                 if (booking.isHeld() && departures.getLogTime() >= booking.getExpiryTime()) {
                     return Cause.HOLD_EXPIRED;
                 }
-                return reader.readOtherShares(request.array, request.offset) ? null : Cause.STALE_REFERENCE;
+                return reader.readOtherShares() ? null : Cause.STALE_REFERENCE;
             }
         }
         return findOutcome() == BookingHistory.Outcome.MOVED ? Cause.STALE_REFERENCE : Cause.BOOKING_NOT_FOUND;
@@ -61,7 +52,7 @@ final class Workspace {
 
     /** Returns what became of the draft's booking, which no departure of the request's reference or new booking has. */
     BookingHistory.Outcome findOutcome() {
-        return departures.getHistory().findOutcome(booking, request.array, request.offset, request.referenceKeyCount);
+        return history.findOutcome(booking, request.referenceKeyCount);
     }
 
     /** Reads the booking for a command that needs it in {@code requiredStatus}, or returns why it cannot change it. */
@@ -86,24 +77,10 @@ final class Workspace {
         return booking.isHeld() ? Cause.NOT_PURCHASED : Cause.ALREADY_PURCHASED;
     }
 
-    /** Visits the purchased bookings and unexpired holds of the selected departure. */
-    void forEachLiveShare(ShareConsumer consumer) {
-        for (int part = Parts.FIRST_BOOKING_PART; part < Parts.FIRST_COACH_PART; part++) {
-            BookingTable table = departures.getBookings(part);
-            RecordTable records = table.getRecords();
-            records.getBuffer().prefetch();
-            for (int record = records.findFirst(); record != RecordTable.NOT_FOUND; record = records.findNext(record)) {
-                if (table.isLive(record, departures.getLogTime())) {
-                    consumer.accept(records, part, record);
-                }
-            }
-        }
-    }
-
     /** Frees the seats of the draft's lines in {@code lineMask}, and removes those lines. */
     void removeLines(int lineMask) {
         for (int remaining = lineMask; remaining != 0; remaining &= remaining - 1) {
-            departures.freeSeats(booking.getFirstLine(remaining), booking.getExpiryTime());
+            departures.setOccupied(booking.getFirstLine(remaining), false);
         }
         booking.removeLines(lineMask);
     }

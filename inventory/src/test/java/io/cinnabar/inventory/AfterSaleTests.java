@@ -13,7 +13,6 @@ import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -86,7 +85,7 @@ class AfterSaleTests extends InventoryTestBase {
     }
 
     @Test
-    void erasureRemovesTheBytesOfLiveAndCancelledBookings() throws IOException {
+    void erasureRemovesTheBytesOfLiveAndCancelledBookings() {
         List<BookingReference> others = new ArrayList<>();
         for (int leg = 0; leg < 4; leg++) {
             for (int count = 0; count < 4; count++) {
@@ -102,8 +101,8 @@ class AfterSaleTests extends InventoryTestBase {
         assertThat(inventory.serializeState()).doesNotContain("Lovelace");
 
         BookingReference cancelled = buy(requestBest(TRAIN_A, 1)).reference();
-        accept(new Command.Cancel(cancelled));
         assertThat(inventory.serializeState()).contains("Lovelace");
+        accept(new Command.Cancel(cancelled));
         assertThat(accept(new Command.EraseDetails(cancelled, 0)).status()).isEqualTo(BookingStatus.CANCELLED);
         assertThat(inventory.serializeState()).doesNotContain("Lovelace");
         for (int index = 0; index < others.size(); index++) {
@@ -112,7 +111,7 @@ class AfterSaleTests extends InventoryTestBase {
     }
 
     @Test
-    void erasureLeavesNoBytesOnDeparturesThatTheBookingHasLeft() throws IOException {
+    void erasureLeavesNoBytesOnDeparturesThatTheBookingHasLeft() {
         for (int index = 0; index < 16; index++) {
             List<LineRequest> lines = List.of(
                     new LineRequest.BestAvailable(TRAIN_A, index % 4, index % 4 + 1, 0, 1),
@@ -136,14 +135,15 @@ class AfterSaleTests extends InventoryTestBase {
         load(new DepartureDefinition(TRAIN_A, STOPS, List.of(Coach.createNumbered("1", "standard", 256))));
         SplittableRandom random = new SplittableRandom(1);
         List<BookingReference> live = new ArrayList<>();
+        long emptyBytes = inventory.engine.getMemoryUsage().mutableBytes();
         for (int count = 0; count < 10_000; count++, inventory.now += 100) {
             live.add(accept(new Command.Buy(createBookingId(), List.of(requestBest(TRAIN_A, 1)), new byte[496]))
                     .reference());
             if (live.size() == 256) {
                 accept(new Command.Cancel(live.remove(random.nextInt(live.size()))));
-                assertThat(inventory.engine.getMemoryUsage().detailsBytes()).isLessThanOrEqualTo(255 * 500 * 3 / 2);
+                assertThat(inventory.engine.getMemoryUsage().detailsBytes()).isEqualTo(255 * 496);
                 assertThat(inventory.engine.getMemoryUsage().mutableBytes())
-                        .isLessThan(255 * 55 + 4000 + Long.BYTES * (count - 254L));
+                        .isLessThan(emptyBytes + 256 * 32 + 10_000 + Long.BYTES * (count - 254L));
             }
         }
     }

@@ -17,13 +17,11 @@ import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.LineRequest;
-import io.cinnabar.protocol.inventory.Parts;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Result;
-import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -31,7 +29,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.LongStream;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -111,24 +109,22 @@ class BookingHistoryTests extends InventoryTestBase {
 
     @Test
     void onlyTheOldestIdsAreForgottenAtTheLimit() {
-        int excessCount = Limits.MAX_USED_IDS_PER_PART * 3 / 4;
-        List<Command.Hold> holds = LongStream.iterate(1, low -> low + 1)
-                .filter(low -> Parts.getBookingPart(1, low) == Parts.FIRST_BOOKING_PART)
-                .limit(Limits.MAX_USED_IDS_PER_PART + excessCount)
-                .mapToObj(low -> new Command.Hold(new BookingId(1, low), List.of(requestBest(TRAIN_A, 1)), 1))
-                .toList();
-        for (Command.Hold hold : holds) {
+        int excessCount = 1000;
+        int holdCount = Limits.MAX_USED_IDS + excessCount;
+        LongFunction<Command.Hold> holds =
+                low -> new Command.Hold(new BookingId(1, low), List.of(requestBest(TRAIN_A, 1)), 1);
+        for (int index = 0; index < holdCount; index++) {
             inventory.now++;
-            accept(hold);
+            accept(holds.apply(index));
         }
         advanceAndSweep(Duration.ofMinutes(11));
 
         assertThat(inventory.engine.getMemoryUsage().mutableBytes())
-                .isLessThan((long) Limits.MAX_USED_IDS_PER_PART * Long.BYTES + (1 << 20));
-        for (int index = excessCount; index < holds.size(); index += 7) {
-            assertRejected(holds.get(index), Cause.BOOKING_ENDED);
+                .isLessThan((long) Limits.MAX_USED_IDS * Long.BYTES + (1 << 20));
+        for (int index = excessCount; index < holdCount; index += 29) {
+            assertRejected(holds.apply(index), Cause.BOOKING_ENDED);
         }
-        accept(holds.get(excessCount - 1));
+        accept(holds.apply(excessCount - 1));
     }
 
     @Test
@@ -145,10 +141,9 @@ class BookingHistoryTests extends InventoryTestBase {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void everyReferenceLeadsToTheBookingAndErasesItsDetails(long seed) throws IOException {
+    void everyReferenceLeadsToTheBookingAndErasesItsDetails(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         for (int round = 0; round < 100; round++) {
-            // Details of other bookings keep a replica from compacting by itself.
             TRAINS.forEach(this::reload);
             List<BookingReference> issued =
                     new ArrayList<>(List.of(accept(new Command.Buy(createBookingId(), createLines(random), DETAILS))
@@ -186,7 +181,7 @@ class BookingHistoryTests extends InventoryTestBase {
     }
 
     @Test
-    void erasureReachesADepartureThatRetiredSinceTheLastSweep() throws IOException {
+    void erasureReachesADepartureThatRetiredSinceTheLastSweep() {
         load(new DepartureDefinition(TRAIN_A, STOPS, COACHES, null, Instant.ofEpochMilli(inventory.now + 1)));
         BookingReference journey =
                 buy(requestBest(TRAIN_A, 1), requestBest(TRAIN_B, 1)).reference();

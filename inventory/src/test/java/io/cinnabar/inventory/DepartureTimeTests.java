@@ -168,7 +168,7 @@ class DepartureTimeTests extends InventoryTestBase {
         inventory.engine.setFormatVersion(FormatVersion.SECOND);
         load(new DepartureDefinition(TRAIN, TIMED_STOPS, COACHES));
         inventory.now = ARRIVAL_TIME;
-        assertStopsOnSale(0, 1, 2, 3);
+        IntStream.range(0, 4).forEach(stop -> buy(requestFrom(stop)));
     }
 
     private void store(DepartureDefinition definition, Storage storage) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.SynchronousEngine;
-import io.cinnabar.engine.snapshot.Snapshot;
+import io.cinnabar.engine.image.ImageVersion;
+import io.cinnabar.engine.partition.Partition;
+import io.cinnabar.engine.partition.State;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
@@ -16,9 +18,6 @@ import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.ManifestPage;
 import io.cinnabar.protocol.inventory.Query;
-import java.io.ByteArrayOutputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,12 +80,37 @@ final class InventoryHarness implements AutoCloseable {
         return bookings;
     }
 
-    String serializeState() throws IOException {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        try (Snapshot snapshot = engine.openSnapshot()) {
-            SynchronousEngine.writeSnapshot(snapshot, new DataOutputStream(bytes));
+    /** Returns what a backup would hold: the images, and the details that they refer to. */
+    String serializeState() {
+        ByteWriter bytes = new ByteWriter();
+        for (int number = 0; number < Partition.COUNT; number++) {
+            Partition partition = engine.getState().getPartition(number);
+            int imageLength = partition.getImage().getLength();
+            int imageOffset = bytes.reserve(imageLength);
+            partition.getImage().getBytes(0, bytes.getArray(), imageOffset, imageLength);
+            partition.forEachSegment(segment -> validator.listDetails(segment, (id, length) -> {
+                int offset = bytes.reserve(length);
+                engine.getDetails().read(id, bytes.getArray(), offset, length).join();
+            }));
         }
-        return bytes.toString(StandardCharsets.ISO_8859_1);
+        return new String(bytes.finish(), StandardCharsets.ISO_8859_1);
+    }
+
+    /** Loads the images anew, as a restart does, which drops their indexes. */
+    void reloadImages() {
+        try (State copy = new State()) {
+            copyImages(engine.getState(), copy);
+            copyImages(copy, engine.getState());
+        }
+    }
+
+    private static void copyImages(State source, State target) {
+        for (int number = 0; number < Partition.COUNT; number++) {
+            source.getPartition(number).getImage().setWritable(true);
+            try (ImageVersion version = source.getPartition(number).getImage().capture(0)) {
+                target.getPartition(number).load(version);
+            }
+        }
     }
 
     @Override

@@ -17,22 +17,22 @@ class KeyedCommandTests extends InventoryTestBase {
     private static final String MESSAGE = "m".repeat(KeyedCommand.MAX_MESSAGE_LENGTH);
 
     @Test
-    void retentionHalvesWithEach64KibibytesOfAPart() {
-        // Each of these ids selects the same part, and each result takes a little over 1,000 bytes.
+    void retentionHalvesWithEach256KibibytesOfAPartition() {
+        // Each of these ids selects the same partition, and each result takes a little over 1,000 bytes.
         List<Long> ids = LongStream.iterate(0, id -> id + 1)
                 .filter(id -> KeyedCommand.getHomeSegmentKey(id, 0) == KeyedCommand.getHomeSegmentKey(0, 0))
-                .limit(1000)
+                .limit(4000)
                 .boxed()
                 .toList();
         ids.forEach(id -> reject(id, true, MESSAGE));
         inventory.now += InventoryHarness.DEADLINE_MILLIS;
         assertThat(ids).allMatch(this::isStored);
         inventory.now += Duration.ofMinutes(11).toMillis();
-        assertThat(List.of(700, 900)).map(index -> isStored(ids.get(index))).containsExactly(true, false);
+        assertThat(List.of(2800, 3600)).map(index -> isStored(ids.get(index))).containsExactly(true, false);
         inventory.now += Duration.ofDays(8).toMillis();
-        assertThat(List.of(100, 150)).map(index -> isStored(ids.get(index))).containsExactly(true, false);
+        assertThat(List.of(400, 600)).map(index -> isStored(ids.get(index))).containsExactly(true, false);
         inventory.now += Duration.ofDays(21).toMillis();
-        assertThat(List.of(50, 100)).map(index -> isStored(ids.get(index))).containsExactly(true, false);
+        assertThat(List.of(200, 400)).map(index -> isStored(ids.get(index))).containsExactly(true, false);
     }
 
     @Test

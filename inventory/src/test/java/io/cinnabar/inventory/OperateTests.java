@@ -200,13 +200,15 @@ class OperateTests extends InventoryTestBase {
         load(new DepartureDefinition(
                 TRAIN_A, createTimedStops(retireTime, 0), COACHES, null, Instant.ofEpochMilli(retireTime)));
         buy(requestBest(TRAIN_A, 1), requestBest(TRAIN_B, 1));
+        // The first write to an image adds its header.
+        assertRejected(createHold(requestBest(UNKNOWN_TRAIN, 1)), Cause.DEPARTURE_NOT_FOUND);
         inventory.engine.sweepAll(inventory.now += 20_000);
         long mutableBytes = inventory.engine.getMemoryUsage().mutableBytes();
         hold(requestBest(TRAIN_C, 5));
         assertRejected(createHold(requestBest(UNKNOWN_TRAIN, 1)), Cause.DEPARTURE_NOT_FOUND);
         inventory.engine.sweepAll(inventory.now += 20_000);
-        // The hold's id stays, in a part with a header of 12 bytes.
-        assertThat(inventory.engine.getMemoryUsage().mutableBytes()).isEqualTo(mutableBytes + 12 + Long.BYTES);
+        // The hold's id stays, in a page of 512 bytes and a list of pages of 64.
+        assertThat(inventory.engine.getMemoryUsage().mutableBytes()).isEqualTo(mutableBytes + 512 + 64);
         retire(TRAIN_B);
         retire(TRAIN_C);
         inventory.engine.sweepAll(retireTime);

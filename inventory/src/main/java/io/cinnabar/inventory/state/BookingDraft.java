@@ -1,30 +1,44 @@
 package io.cinnabar.inventory.state;
 
+import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Varints;
+import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Limits;
-import io.cinnabar.protocol.inventory.Parts;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A reusable working copy of one booking. {@link BookingReader} fills it from the shares that the booking's departures
  * store, a command changes it, and {@link BookingWriter} writes it back. Departures are identified by key index.
  */
 public final class BookingDraft {
+    /** In place of an expiry time: the booking is purchased. */
+    public static final long SOLD = 0;
+
+    /** In the year 2109. */
+    public static final long MAX_EXPIRY_TIME = (1L << 42) - 1;
+
     private final Line[] lines = new Line[Limits.MAX_LINES_PER_BOOKING];
 
     long idHigh;
     long idLow;
-    int part;
     int version;
     long expiryTime;
     int retentionSeconds;
+    long detailsId;
     int detailsLength;
     int lineMask;
 
     /** The key indexes whose segments stored a share when the booking was read. */
     int shareMask;
+
+    /** The share of each key index in {@link #shareMask}. */
+    final int[] shares = new int[Envelope.MAX_KEY_COUNT];
 
     /** The reference as it was read. It may list departures that have been retired since the last change. */
     final long[] referenceSegmentKeys = new long[Limits.MAX_DEPARTURES_PER_BOOKING];
@@ -40,17 +54,21 @@ public final class BookingDraft {
     public void reset(long newIdHigh, long newIdLow) {
         idHigh = newIdHigh;
         idLow = newIdLow;
-        part = Parts.getBookingPart(newIdHigh, newIdLow);
         version = 0;
-        expiryTime = CoachOccupancy.SOLD;
+        expiryTime = SOLD;
+        detailsId = 0;
         detailsLength = 0;
         lineMask = 0;
         shareMask = 0;
         referenceKeyCount = 0;
     }
 
-    public int getPart() {
-        return part;
+    public BookingId getId() {
+        return new BookingId(idHigh, idLow);
+    }
+
+    public void setVersion(int newVersion) {
+        version = newVersion;
     }
 
     public int getVersion() {
@@ -58,10 +76,10 @@ public final class BookingDraft {
     }
 
     public boolean isHeld() {
-        return expiryTime != CoachOccupancy.SOLD;
+        return expiryTime != SOLD;
     }
 
-    /** Returns the expiry time of a hold, or {@link CoachOccupancy#SOLD}. */
+    /** Returns the expiry time of a hold, or {@link #SOLD}. */
     public long getExpiryTime() {
         return expiryTime;
     }
@@ -71,8 +89,33 @@ public final class BookingDraft {
         retentionSeconds = Math.ceilDiv(Math.max(holdMillis, Limits.MIN_EXPIRED_HOLD_RETENTION_MILLIS), 1000);
     }
 
+    /** Returns for how long a hold is remembered after its expiry. */
+    public int getRetentionSeconds() {
+        return retentionSeconds;
+    }
+
     public void setPurchased() {
-        expiryTime = CoachOccupancy.SOLD;
+        expiryTime = SOLD;
+    }
+
+    /** Returns the id of the details, or 0 if they are empty. */
+    public long getDetailsId() {
+        return detailsId;
+    }
+
+    public void setDetails(long id, int length) {
+        detailsId = id;
+        detailsLength = length;
+    }
+
+    /** Reports that the shares that were read give up the details. Each stands for an equal part of their bytes. */
+    void releaseDetails(ExecutionContext context) {
+        if (detailsLength > 0) {
+            // An old entry leaves a retired departure's share until the next sweep, whatever the reference lists.
+            boolean isLastReference = !hasRetiredDeparture() && context.getFormatVersion() >= FormatVersion.THIRD;
+            context.releaseDetails(
+                    detailsId, detailsLength * Integer.bitCount(shareMask) / referenceKeyCount, isLastReference);
+        }
     }
 
     public int getDetailsLength() {
@@ -96,9 +139,13 @@ public final class BookingDraft {
     /** Copies {@code line} to the lowest unused line number, and returns that number. */
     public int addLine(Line line) {
         int lineNumber = Integer.numberOfTrailingZeros(~lineMask);
+        setLine(lineNumber, line);
+        return lineNumber;
+    }
+
+    public void setLine(int lineNumber, Line line) {
         lines[lineNumber].copyFrom(line);
         lineMask |= 1 << lineNumber;
-        return lineNumber;
     }
 
     /** Removes lines; {@link #getLine} still returns them until the next {@link #addLine}. */
@@ -108,6 +155,14 @@ public final class BookingDraft {
 
     public int getShareMask() {
         return shareMask;
+    }
+
+    public boolean hasShare(int keyIndex) {
+        return (shareMask & 1 << keyIndex) != 0;
+    }
+
+    void addShare(int keyIndex) {
+        shareMask |= 1 << keyIndex;
     }
 
     public boolean hasRetiredDeparture() {
@@ -150,6 +205,30 @@ public final class BookingDraft {
             seatCount += line.keyIndex == keyIndex ? line.seatCount : 0;
         }
         return seatCount;
+    }
+
+    /** Returns the keys of the reference in their stored order. */
+    public List<BookingReference.Key> listReferenceKeys() {
+        return IntStream.range(0, referenceKeyCount)
+                .mapToObj(index -> new BookingReference.Key(referenceSegmentKeys[index], referenceCoachMasks[index]))
+                .toList();
+    }
+
+    public void addReferenceKey(long segmentKey, int coachMask) {
+        referenceSegmentKeys[referenceKeyCount] = segmentKey;
+        referenceCoachMasks[referenceKeyCount++] = coachMask;
+    }
+
+    /** Puts a key of the reference in three words: the halves of its segment key, and its coach mask. Returns their end. */
+    int packReferenceKey(int index, int[] words, int wordIndex) {
+        words[wordIndex] = (int) referenceSegmentKeys[index];
+        words[wordIndex + 1] = (int) (referenceSegmentKeys[index] >>> Integer.SIZE);
+        words[wordIndex + 2] = referenceCoachMasks[index];
+        return wordIndex + 3;
+    }
+
+    static long unpackSegmentKey(int[] words, int wordIndex) {
+        return Integer.toUnsignedLong(words[wordIndex]) | (long) words[wordIndex + 1] << Integer.SIZE;
     }
 
     /** Takes the version and reference of {@code source}. */

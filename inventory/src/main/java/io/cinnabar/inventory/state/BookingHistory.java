@@ -1,15 +1,13 @@
 package io.cinnabar.inventory.state;
 
 import io.cinnabar.engine.FormatVersion;
-import io.cinnabar.engine.table.RecordTable;
-import io.cinnabar.protocol.inventory.Limits;
-import io.cinnabar.protocol.inventory.Parts;
+import io.cinnabar.engine.image.Image;
 
 /**
- * What the departures remember of bookings that they no longer have: a {@link BookingIdRing} and a {@link ForwardTable}
- * for each booking part. A hold expires without a command, so its id enters the ring when it is created. The id of a
- * purchased booking enters when the booking is cancelled or the departure is retired. Entries before {@link
- * FormatVersion#THIRD} neither read nor write a history.
+ * What the departures remember of bookings that they no longer have, in their {@link UsedIds} and {@link ForwardTable}.
+ * A hold expires without a command, so its id is recorded when it is created. That of a purchased booking is recorded
+ * when the booking is cancelled or the departure is retired. Entries before {@link FormatVersion#THIRD} neither read nor
+ * write a history.
  */
 public final class BookingHistory {
     /** What became of a booking that none of the searched departures has. */
@@ -23,34 +21,34 @@ public final class BookingHistory {
         MOVED
     }
 
-    private final DepartureCursor departures;
-    private final BookingIdRing ring = new BookingIdRing();
-    private final ForwardTable forwards = new ForwardTable();
+    private final DeclaredDepartures departures;
     private final BookingDraft scratch = new BookingDraft();
-    private final BookingReader scratchReader;
 
-    BookingHistory(DepartureCursor departures) {
+    public BookingHistory(DeclaredDepartures departures) {
         this.departures = departures;
-        scratchReader = new BookingReader(departures, scratch);
     }
 
-    /** Searches the first {@code keyCount} departures of the envelope at {@code offset} for the draft's id. */
-    public Outcome findOutcome(BookingDraft booking, byte[] array, int offset, int keyCount) {
-        if (!isEnabled()) {
+    /** Searches the first {@code keyCount} declared departures for the draft's id. */
+    public Outcome findOutcome(BookingDraft booking, int keyCount) {
+        if (!departures.hasCurrentRules()) {
             return Outcome.UNKNOWN;
         }
-        int maxOtherKeyCount = BookingIdRing.NOT_FOUND;
+        int maxOtherKeyCount = UsedIds.NOT_FOUND;
         boolean hasEvicted = false;
         booking.version = 0;
         for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
-            scratch.reset(booking.idHigh, booking.idLow);
-            select(keyIndex, booking.part);
-            hasEvicted |= forwards.hasEvicted();
-            maxOtherKeyCount = Math.max(maxOtherKeyCount, ring.findOtherKeyCount(booking.idHigh, booking.idLow));
-            int forward = forwards.find(booking);
-            if (forward != RecordTable.NOT_FOUND) {
-                forwards.read(forward, scratch);
-            } else if (readUnsweptShare(keyIndex)) {
+            StoredDeparture departure = departures.get(keyIndex);
+            if (departure.root == Image.NULL) {
+                continue;
+            }
+            scratch.version = 0;
+            hasEvicted |= departure.forwards.hasEvicted();
+            maxOtherKeyCount =
+                    Math.max(maxOtherKeyCount, departure.usedIds.findOtherKeyCount(booking.idHigh, booking.idLow));
+            int forward = departure.forwards.find(booking);
+            if (forward != ForwardTable.NOT_FOUND) {
+                departure.forwards.read(forward, scratch);
+            } else if (!departure.exists() && readUnsweptShare(departure.getBookings(), booking)) {
                 maxOtherKeyCount = Math.max(maxOtherKeyCount, scratch.referenceKeyCount - 1);
                 scratch.version = scratch.referenceKeyCount > 1 ? scratch.version : 0;
             }
@@ -59,10 +57,10 @@ public final class BookingHistory {
                 booking.copyReference(scratch);
             }
         }
-        if (booking.version != 0 && !isReferenceDeclared(booking, array, offset, keyCount)) {
+        if (booking.version != 0 && !isReferenceDeclared(booking, keyCount)) {
             return Outcome.MOVED;
         }
-        if (booking.version == 0 && maxOtherKeyCount == BookingIdRing.NOT_FOUND) {
+        if (booking.version == 0 && maxOtherKeyCount == UsedIds.NOT_FOUND) {
             return Outcome.UNKNOWN;
         }
         return !hasEvicted && (booking.version != 0 || maxOtherKeyCount < keyCount)
@@ -73,99 +71,49 @@ public final class BookingHistory {
     /** Records the change of a booking that now has the departures in {@code keyMask}, and its next reference. */
     void recordChange(BookingDraft booking, int keyMask) {
         int oldKeyMask = booking.shareMask;
-        if (keyMask == oldKeyMask || !isEnabled()) {
+        if (keyMask == oldKeyMask || !departures.hasCurrentRules()) {
             return;
         }
         int allKeysMask = keyMask | oldKeyMask;
+        int otherKeyCount = Integer.bitCount(allKeysMask) - 1;
         for (int remaining = allKeysMask; remaining != 0; remaining &= remaining - 1) {
-            select(Integer.numberOfTrailingZeros(remaining), booking.part);
-            if (keyMask != 0 && oldKeyMask != 0) {
+            StoredDeparture departure = departures.get(Integer.numberOfTrailingZeros(remaining));
+            if (keyMask == 0) {
+                recordEnd(departure.usedIds, booking, otherKeyCount);
+            } else if (oldKeyMask == 0) {
+                if (booking.isHeld()) {
+                    departure.usedIds.add(booking.idHigh, booking.idLow, otherKeyCount);
+                }
+            } else if (booking.hasShare(departure.keyIndex)
+                    || departure.forwards.find(booking) != ForwardTable.NOT_FOUND) {
                 // A departure that the booking returns to must not keep its older forward.
-                if ((oldKeyMask & Integer.lowestOneBit(remaining)) != 0
-                        || forwards.find(booking) != RecordTable.NOT_FOUND) {
-                    forwards.write(booking, true);
-                }
-            } else if (isIdDue(booking, oldKeyMask == 0)) {
-                ring.add(booking.idHigh, booking.idLow, Integer.bitCount(allKeysMask) - 1);
+                departure.forwards.write(booking, true);
             }
         }
     }
 
-    /** Records the purchased bookings in a part of the selected departure, before its retirement removes them. */
-    void recordRetirement(int keyIndex, int part) {
-        if (!isEnabled()) {
-            return;
-        }
-        select(keyIndex, part);
-        RecordTable shares = departures.getBookings(part).getRecords();
-        for (int record = shares.findFirst(); record != RecordTable.NOT_FOUND; record = shares.findNext(record)) {
-            scratchReader.readShare(keyIndex, part, record);
-            if (!scratch.isHeld()) {
-                ring.add(scratch.idHigh, scratch.idLow, scratch.referenceKeyCount - 1);
-                if (scratch.referenceKeyCount > 1 && forwards.find(scratch) == RecordTable.NOT_FOUND) {
-                    forwards.write(scratch, false);
-                }
-            }
+    /** A released hold has no entry only if an older release created it, or its entry was overwritten. */
+    private static void recordEnd(UsedIds usedIds, BookingDraft booking, int otherKeyCount) {
+        if (!booking.isHeld()) {
+            usedIds.renew(booking.idHigh, booking.idLow, otherKeyCount);
+        } else if (usedIds.findOtherKeyCount(booking.idHigh, booking.idLow) == UsedIds.NOT_FOUND) {
+            usedIds.add(booking.idHigh, booking.idLow, otherKeyCount);
         }
     }
 
-    /** Stops the retention period of a part, because its departure is loaded again. */
-    void recordLoad(int keyIndex, int part) {
-        select(keyIndex, part);
-        if (ring.getRetiredTime() != 0) {
-            ring.setRetiredTime(0);
-        }
-    }
-
-    void sweep(int keyIndex, int part, boolean isRetired) {
-        select(keyIndex, part);
-        if (isRetired && !ring.isEmpty()) {
-            if (ring.getRetiredTime() == 0) {
-                ring.setRetiredTime(departures.getLogTime());
-            } else if (departures.getLogTime() - ring.getRetiredTime() >= Limits.RETIRED_ID_RETENTION_MILLIS) {
-                ring.clear();
-                forwards.discardRetirementForwards();
-            }
-        }
-        forwards.sweep();
-    }
-
-    public boolean isEnabled() {
-        return departures.hasFormatVersion(FormatVersion.THIRD);
-    }
-
-    /** A released hold is missing from the ring only if an older release created it, or its entry was overwritten. */
-    private boolean isIdDue(BookingDraft booking, boolean isNew) {
-        if (isNew) {
-            return booking.isHeld();
-        }
-        return !booking.isHeld() || ring.findOtherKeyCount(booking.idHigh, booking.idLow) == BookingIdRing.NOT_FOUND;
-    }
-
-    /** Reads a purchased share that {@link #recordRetirement} has yet to record, because no sweep has run. */
-    private boolean readUnsweptShare(int keyIndex) {
-        if (departures.select(keyIndex).exists()) {
+    /** Reads a purchased share of a retired departure whose history lacks it, because nothing has written since. */
+    private boolean readUnsweptShare(BookingTable table, BookingDraft booking) {
+        int share = table.find(booking.idHigh, booking.idLow);
+        if (share == BookingTable.NOT_FOUND || !table.isPurchased(share)) {
             return false;
         }
-        BookingTable table = departures.getBookings(scratch.part);
-        int record = table.getRecords().find(scratch.idHigh, scratch.idLow);
-        if (record == RecordTable.NOT_FOUND || BookingTable.isHeld(table.getState(record))) {
-            return false;
-        }
-        scratchReader.readShare(keyIndex, scratch.part, record);
+        table.read(share, scratch);
         return true;
     }
 
-    private void select(int keyIndex, int bookingPart) {
-        departures.select(keyIndex);
-        int partIndex = bookingPart - Parts.FIRST_BOOKING_PART;
-        ring.wrap(departures.getSegment(), Parts.FIRST_USED_ID_PART + partIndex);
-        forwards.wrap(departures.getSegment(), Parts.FIRST_FORWARD_PART + partIndex, departures.getLogTime());
-    }
-
-    private static boolean isReferenceDeclared(BookingDraft booking, byte[] array, int offset, int keyCount) {
+    private boolean isReferenceDeclared(BookingDraft booking, int keyCount) {
         for (int index = 0; index < booking.referenceKeyCount; index++) {
-            int keyIndex = BookingReader.findKeyIndex(array, offset, booking.referenceSegmentKeys[index]);
+            int keyIndex = departures.findKeyIndex(booking.referenceSegmentKeys[index]);
             if (keyIndex < 0 || keyIndex >= keyCount) {
                 return false;
             }

@@ -1,208 +1,261 @@
 package io.cinnabar.inventory.state;
 
-import io.cinnabar.engine.FormatVersion;
-import io.cinnabar.engine.SegmentAccess;
-import io.cinnabar.engine.table.RecordTable;
-import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.engine.details.DetailsConsumer;
+import io.cinnabar.engine.image.Image;
+import io.cinnabar.engine.partition.KeyedHash;
 import io.cinnabar.protocol.inventory.Limits;
-import java.util.Arrays;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import io.cinnabar.protocol.inventory.Parts;
+import java.util.function.IntConsumer;
 
 /**
- * A booking part: a {@link RecordTable} of this departure's shares of bookings, and their details. A payload is:
- *
- * <pre>
- *  0  u64  from bit 0: 3 bits that count the booking's other departures, 1 bit for held, then
- *          if held: 17 bits of retention in seconds, 42 of expiry time
- *          if not:  18 bits of details length, 31 of details offset
- *  8  i32  version
- * 12  per other departure: i64 segment key, i32 coach mask
- *     per line on this departure: u8 line number, u8 fromStop, u8 toStop, u8 seat count, u16 seats
- * </pre>
- *
- * The table's counter is the number of details bytes that its records refer to.
+ * A departure's {@link ShareCodec shares} of bookings, each identified by its head slot. The table keeps its index, the
+ * queues of holds and the counts of details in step with them. Except for expiry, the caller marks the seats.
  */
 public final class BookingTable {
-    static final int VERSION_OFFSET = 8;
-    static final int OTHER_KEYS_OFFSET = 12;
-    static final int OTHER_KEY_BYTES = 12;
-    static final int LINE_HEADER_BYTES = 4;
+    public static final int NOT_FOUND = Image.NULL;
 
-    private static final long OTHER_KEY_COUNT_MASK = 7;
-    private static final long HELD_FLAG = 8;
-    private static final int FIELDS_SHIFT = 4;
-    private static final int RETENTION_BITS = 17;
-    private static final int DETAILS_LENGTH_BITS = 18;
+    private final StoredDeparture departure;
+    private final ShareCodec codec;
+    private final BookingDraft expiredHold;
+    private final HashIndex index = new HashIndex(RootLayout.BOOKING_INDEX_NUMBER);
+    private final TimeQueue expiryQueue;
+    private final TimeQueue discardQueue;
+    private final IntConsumer seatIgnorer = this::ignoreSeats;
 
-    /** Compacted details are written to the next checkpoint and transferred again, so small amounts stay. */
-    private static final int MIN_GARBAGE_BYTES = 2048;
-
-    private final RecordTable records = new RecordTable((buffer, record) -> getDiscardTime(buffer.getLong(record)));
-    private int[] detailsOffsets = new int[64];
-    private int[] detailsLengths = new int[detailsOffsets.length];
-    private @Nullable SegmentAccess segment;
-    private int part;
-
-    void wrap(SegmentAccess newSegment, int newPart, long logTime) {
-        segment = newSegment;
-        part = newPart;
-        records.wrap(newSegment, newPart, logTime);
+    BookingTable(StoredDeparture departure, Scratch scratch) {
+        this.departure = departure;
+        codec = scratch.codec;
+        expiredHold = scratch.booking;
+        expiryQueue = new TimeQueue(
+                departure,
+                RootLayout.EXPIRY_QUEUE_OFFSET,
+                (share, time) ->
+                        getKind(share) == ShareCodec.HELD && ShareCodec.getExpiryTime(departure.image, share) == time);
+        discardQueue = new TimeQueue(departure, RootLayout.DISCARD_QUEUE_OFFSET, (share, time) -> true);
     }
 
-    public RecordTable getRecords() {
-        return records;
+    /** Returns the purchased, held or remembered share with the id, or {@link #NOT_FOUND}. The segment must exist. */
+    int find(long idHigh, long idLow) {
+        Image image = departure.image;
+        index.wrap(departure.getSegment());
+        if (!index.exists()) {
+            if (SlotPool.getUsedCount(image, getPool()) == 0) {
+                return NOT_FOUND;
+            }
+            buildIndex();
+        }
+        int share = index.findFirst(KeyedHash.hashId(idHigh, idLow));
+        while (share != HashIndex.END && !SlotPool.hasId(image, share, idHigh, idLow)) {
+            share = index.findNext();
+        }
+        return share != HashIndex.END && isRemembered(share) ? share : NOT_FOUND;
     }
 
-    /** Returns whether the record is a purchased booking, or a hold that has not expired. */
-    public boolean isLive(int record, long logTime) {
-        long state = getState(record);
-        return !isHeld(state) || logTime < getExpiryTime(state);
+    /** Replaces the draft by the booking of {@code share}, with only the lines on this departure. */
+    public void read(int share, BookingDraft booking) {
+        codec.read(departure.image, share, departure.key, departure.keyIndex, booking);
+        booking.shares[departure.keyIndex] = share;
     }
 
-    /** Returns whether a live record is a purchased booking. */
-    public boolean isPurchased(int record) {
-        return !isHeld(getState(record));
+    /** Adds the share's lines to the draft and returns their coach mask if it lists {@code otherKey}, or returns 0. */
+    int readLinesIfLinked(int share, long otherKey, BookingDraft booking) {
+        booking.shares[departure.keyIndex] = share;
+        return codec.readLinesIfLinked(departure.image, share, otherKey, departure.keyIndex, booking);
     }
 
-    long getState(int record) {
-        return records.getBuffer().getLong(record);
+    public long getIdHigh(int share) {
+        return SlotPool.getIdHigh(departure.image, share);
     }
 
-    /** Returns whether the record lists {@code segmentKey} among its booking's other departures. */
-    boolean hasOtherKey(int record, long segmentKey) {
-        for (int index = 0; index < getOtherKeyCount(getState(record)); index++) {
-            if (records.getBuffer().getLong(record + OTHER_KEYS_OFFSET + index * OTHER_KEY_BYTES) == segmentKey) {
-                return true;
+    public long getIdLow(int share) {
+        return SlotPool.getIdLow(departure.image, share);
+    }
+
+    public boolean isPurchased(int share) {
+        return getKind(share) == ShareCodec.PURCHASED;
+    }
+
+    /** Returns whether the share is purchased, or a hold that has not expired. */
+    public boolean isLive(int share) {
+        return isPurchased(share) || departure.logTime < ShareCodec.getExpiryTime(departure.image, share);
+    }
+
+    /** Returns whether the share is live, or an expired hold that is not yet forgotten. */
+    public boolean isRemembered(int share) {
+        return isPurchased(share) || departure.logTime < ShareCodec.getDiscardTime(departure.image, share);
+    }
+
+    public boolean hasLiveShare() {
+        return SlotPool.findHead(departure.image, getPool(), this::isLive) != Image.NULL;
+    }
+
+    /** Visits all shares in storage order, which no reply may depend on. It includes forgotten holds. */
+    public void forEachShare(IntConsumer consumer) {
+        SlotPool.forEachHead(departure.image, getPool(), consumer);
+    }
+
+    public void listDetails(DetailsConsumer consumer) {
+        Image image = departure.image;
+        forEachShare(share -> {
+            int length = ShareCodec.getDetailsLength(image, share);
+            if (length > 0) {
+                consumer.accept(ShareCodec.getDetailsId(image, share), length);
+            }
+        });
+    }
+
+    /** The limit of releases 0.1.x was per booking part and in other units, so it does not bind their entries. */
+    boolean hasRoomForShare() {
+        int usedCount = SlotPool.getUsedCount(departure.image, getPool());
+        return !departure.image.isFull()
+                && (usedCount < Limits.MAX_BOOKING_BYTES / SlotPool.SLOT_BYTES || !departure.hasCurrentRules);
+    }
+
+    /** Returns whether the draft's booking part has room for {@code newLength} bytes in place of {@code oldLength}. */
+    boolean hasRoomForDetails(BookingDraft booking, int oldLength, int newLength) {
+        int addedBytes = getCountedBytes(newLength) - getCountedBytes(oldLength);
+        return addedBytes <= 0
+                || departure.image.getInt(locateDetailsBytes(booking.idHigh, booking.idLow)) + addedBytes
+                        <= Limits.MAX_DETAILS_BYTES_PER_PART;
+    }
+
+    /** Stores the draft, whose id is not in the table, and returns its share. A hold may have expired. */
+    int insert(BookingDraft booking) {
+        Image image = departure.image;
+        int share = SlotPool.allocateHead(image, getPool(), booking.idHigh, booking.idLow);
+        writeShare(share, booking, 0);
+        if (booking.isHeld() && booking.expiryTime > departure.logTime) {
+            expiryQueue.add(share, booking.expiryTime);
+        } else if (booking.isHeld()) {
+            rememberHold(share);
+        }
+        index.wrap(departure.getSegment());
+        if (index.canHold(SlotPool.getUsedCount(image, getPool()))) {
+            index.add(KeyedHash.hashId(booking.idHigh, booking.idLow), share);
+        } else if (index.exists()) {
+            buildIndex();
+        }
+        return share;
+    }
+
+    /** Replaces a live share by the draft. */
+    public void update(int share, BookingDraft booking) {
+        Image image = departure.image;
+        long oldExpiryTime = getExpiryTime(share);
+        int oldDetailsLength = ShareCodec.getDetailsLength(image, share);
+        SlotPool.freeExtensions(image, getPool(), ShareCodec.getExtension(image, share));
+        writeShare(share, booking, oldDetailsLength);
+        if (booking.expiryTime != oldExpiryTime) {
+            if (booking.isHeld()) {
+                // Adding first keeps the queue's block.
+                expiryQueue.add(share, booking.expiryTime);
+            }
+            expiryQueue.remove(share, oldExpiryTime);
+        }
+    }
+
+    /** Removes a live share. */
+    void remove(int share) {
+        Image image = departure.image;
+        long expiryTime = getExpiryTime(share);
+        countDetails(share, ShareCodec.getDetailsLength(image, share), 0);
+        if (expiryTime != BookingDraft.SOLD) {
+            ShareCodec.markExpired(image, share);
+            expiryQueue.remove(share, expiryTime);
+        }
+        freeShare(share);
+    }
+
+    /** Frees the seats of the holds that have expired, and the slots of those that are forgotten. */
+    void expireHolds() {
+        long logTime = departure.logTime;
+        while (discardQueue.isDue(logTime)) {
+            freeShare(discardQueue.poll(logTime));
+        }
+        for (int share = expiryQueue.poll(logTime); share != Image.NULL; share = expiryQueue.poll(logTime)) {
+            read(share, expiredHold);
+            departure.getSeats().setOccupied(expiredHold, false);
+            if (isRemembered(share)) {
+                rememberHold(share);
+            } else {
+                freeShare(share);
             }
         }
-        return false;
     }
 
-    int getLinesOffset(int record) {
-        return record + OTHER_KEYS_OFFSET + getOtherKeyCount(getState(record)) * OTHER_KEY_BYTES;
-    }
-
-    /** Returns whether details of {@code newLength} bytes fit in place of details of {@code oldLength} bytes. */
-    boolean hasRoomForDetails(int oldLength, int newLength) {
-        return records.getCounter() - getStoredBytes(oldLength) + getStoredBytes(newLength)
-                <= Limits.MAX_DETAILS_BYTES_PER_PART;
-    }
-
-    /** Returns the offset of the appended details. */
-    int appendDetails(byte[] source, int offset, int length) {
-        return length == 0 ? 0 : getSegment().appendDetails(part, source, offset, length);
-    }
-
-    /** Appends the record's details to {@code target}, as a 32-bit length and the bytes. */
-    void readDetails(int record, ByteWriter target) {
-        long state = getState(record);
-        if (getDetailsLength(state) == 0) {
-            target.writeInt(0);
-        } else {
-            getSegment().readDetails(part, getDetailsOffset(state), target);
-        }
-    }
-
-    /** Compacts the details once a third of them is garbage, which copies at most two bytes per byte freed. */
-    void compactDetailsIfDue() {
-        int liveBytes = records.getCounter();
-        int garbageBytes = getSegment().getDetailsLength(part) - liveBytes;
-        if (liveBytes == 0 || (garbageBytes >= getMinGarbageBytes() && 2 * garbageBytes > liveBytes)) {
-            compactDetails();
-        }
-    }
-
-    /** Removes all details that no record refers to. */
-    public void compactDetails() {
-        if (getSegment().getDetailsLength(part) == records.getCounter()) {
-            return;
-        }
-        records.prepareForWrite();
-        if (records.getCounter() == 0) {
-            getSegment().compactDetails(part, detailsOffsets, detailsLengths, 0);
-            return;
-        }
-        records.getBuffer().prefetch();
-        int count = 0;
-        for (int record = records.findFirst(); record != RecordTable.NOT_FOUND; record = records.findNext(record)) {
-            if (getDetailsLength(getState(record)) > 0) {
-                if (count == detailsOffsets.length) {
-                    detailsOffsets = Arrays.copyOf(detailsOffsets, 2 * count);
-                    detailsLengths = Arrays.copyOf(detailsLengths, 2 * count);
-                }
-                detailsLengths[count] = getDetailsLength(getState(record));
-                detailsOffsets[count++] = getDetailsOffset(getState(record));
-            }
-        }
-        getSegment().compactDetails(part, detailsOffsets, detailsLengths, count);
-        int index = 0;
-        for (int record = records.findFirst(); record != RecordTable.NOT_FOUND; record = records.findNext(record)) {
-            long state = getState(record);
-            if (getDetailsLength(state) > 0) {
-                records.getBuffer()
-                        .putLong(
-                                record,
-                                packPurchased(
-                                        getOtherKeyCount(state), detailsOffsets[index++], getDetailsLength(state)));
-            }
-        }
+    /** Makes the matrix report the seats of the holds that expire up to {@code time} as free. It writes no state. */
+    public void ignoreHolds(long time) {
+        expiryQueue.forEachDue(time, seatIgnorer);
     }
 
     void clear() {
-        records.clear();
-        compactDetails();
+        expiryQueue.clear();
+        discardQueue.clear();
+        SlotPool.clear(departure.image, getPool());
+        departure.image.clearBytes(
+                departure.root + RootLayout.DETAILS_BYTES_OFFSET, Parts.BOOKING_PART_COUNT * Integer.BYTES);
+        index.reset(departure.getSegment(), 0);
     }
 
-    static long packHeld(int otherKeyCount, long expiryTime, int retentionSeconds) {
-        return (expiryTime << RETENTION_BITS | retentionSeconds) << FIELDS_SHIFT | HELD_FLAG | otherKeyCount;
+    private void ignoreSeats(int share) {
+        read(share, expiredHold);
+        for (int remaining = expiredHold.lineMask; remaining != 0; remaining &= remaining - 1) {
+            departure.getSeats().ignoreSeats(expiredHold.getFirstLine(remaining));
+        }
     }
 
-    static long packPurchased(int otherKeyCount, int detailsOffset, int detailsLength) {
-        return ((long) detailsOffset << DETAILS_LENGTH_BITS | detailsLength) << FIELDS_SHIFT | otherKeyCount;
+    private void rememberHold(int share) {
+        ShareCodec.markExpired(departure.image, share);
+        discardQueue.add(share, ShareCodec.getDiscardTime(departure.image, share));
     }
 
-    static int getOtherKeyCount(long state) {
-        return (int) (state & OTHER_KEY_COUNT_MASK);
+    private void writeShare(int share, BookingDraft booking, int oldDetailsLength) {
+        codec.write(departure.image, getPool(), share, departure.key, departure.keyIndex, booking);
+        countDetails(share, oldDetailsLength, booking.detailsLength);
     }
 
-    static boolean isHeld(long state) {
-        return (state & HELD_FLAG) != 0;
+    private void freeShare(int share) {
+        Image image = departure.image;
+        index.wrap(departure.getSegment());
+        if (index.exists()) {
+            index.remove(SlotPool.hashId(image, share), share);
+        }
+        SlotPool.freeExtensions(image, getPool(), ShareCodec.getExtension(image, share));
+        SlotPool.free(image, getPool(), share);
     }
 
-    static long getExpiryTime(long state) {
-        return isHeld(state) ? state >>> (FIELDS_SHIFT + RETENTION_BITS) : CoachOccupancy.SOLD;
+    private void buildIndex() {
+        Image image = departure.image;
+        index.reset(departure.getSegment(), SlotPool.getUsedCount(image, getPool()));
+        forEachShare(share -> index.add(SlotPool.hashId(image, share), share));
     }
 
-    static int getRetentionSeconds(long state) {
-        return (int) (state >>> FIELDS_SHIFT) & ((1 << RETENTION_BITS) - 1);
+    private void countDetails(int share, int oldLength, int newLength) {
+        if (oldLength != newLength) {
+            departure.image.addInt(
+                    locateDetailsBytes(getIdHigh(share), getIdLow(share)),
+                    getCountedBytes(newLength) - getCountedBytes(oldLength));
+        }
     }
 
-    static long getDiscardTime(long state) {
-        return isHeld(state) ? getExpiryTime(state) + 1000L * getRetentionSeconds(state) : RecordTable.NEVER;
+    private int locateDetailsBytes(long idHigh, long idLow) {
+        int partIndex = Parts.getBookingPart(idHigh, idLow) - Parts.FIRST_BOOKING_PART;
+        return departure.root + RootLayout.DETAILS_BYTES_OFFSET + partIndex * Integer.BYTES;
     }
 
-    static int getDetailsLength(long state) {
-        return isHeld(state) ? 0 : (int) (state >>> FIELDS_SHIFT) & ((1 << DETAILS_LENGTH_BITS) - 1);
+    private long getExpiryTime(int share) {
+        return isPurchased(share) ? BookingDraft.SOLD : ShareCodec.getExpiryTime(departure.image, share);
     }
 
-    static int getDetailsOffset(long state) {
-        return isHeld(state) ? 0 : (int) (state >>> (FIELDS_SHIFT + DETAILS_LENGTH_BITS));
+    private int getKind(int share) {
+        return SlotPool.getKind(departure.image, share);
     }
 
-    /** Returns the bytes that details occupy with their length prefix; empty details are not stored. */
-    static int getStoredBytes(int detailsLength) {
+    private int getPool() {
+        return departure.root + RootLayout.BOOKING_POOL_OFFSET;
+    }
+
+    private static int getCountedBytes(int detailsLength) {
         return detailsLength == 0 ? 0 : Integer.BYTES + detailsLength;
-    }
-
-    /** A compaction scans the table too, which on a busy departure is mostly remembered holds. */
-    private int getMinGarbageBytes() {
-        return getSegment().getFormatVersion() == FormatVersion.FIRST
-                ? MIN_GARBAGE_BYTES
-                : Math.max(MIN_GARBAGE_BYTES, records.getBuffer().getLength());
-    }
-
-    private SegmentAccess getSegment() {
-        return Objects.requireNonNull(segment);
     }
 }

@@ -1,221 +1,176 @@
 package io.cinnabar.inventory.state;
 
-import io.cinnabar.engine.FormatVersion;
-import io.cinnabar.engine.PartBuffer;
-import io.cinnabar.engine.SegmentAccess;
+import io.cinnabar.engine.image.Image;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
-import io.cinnabar.protocol.Bytes;
-import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.DefinitionCodec;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.DepartureState.Status;
-import io.cinnabar.protocol.inventory.Limits;
-import io.cinnabar.protocol.inventory.Rejection;
+import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Stop;
-import java.time.Instant;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The header part. What a sale needs comes first, and fits in about one cache line.
+ * What a sale needs of the definition and state, at these offsets of the {@link RootLayout root block}.
  *
  * <pre>
- *  0  u8   version of the format of all inventory parts
- *  1  u8   status
- *  2  u8   stop count
- *  3  u8   coach count
- *  4  i32  definition hash
- *  8  i64  close time: the scheduled one, or when the train has left every stop
- * 16  i64  retire time: the scheduled one, but not before the arrival
- * 24  u8   class count
- * 25  i64  the earliest time at which the train leaves a stop
- * 33  per coach: u8 class index, u8 seat count - 1
- *     per stop: u8 pickup and drop-off flags
- *     u16 length, the {@link DepartureState}
- *     the definition as {@link DefinitionCodec} encodes it
+ *  80  u8   status
+ *  81  u8   stop count
+ *  82  u8   coach count
+ *  83  u8   class count
+ *  84  u8   the columns of the seat matrix
+ *  86  u16  blocked seat count
+ *  88  i32  definition hash
+ *  92  i32  the {@link DefinitionBlock}, or 0 if the segment has only a history
+ *  96  i64  close time: the scheduled one, or when the train has left every stop
+ * 104  i64  retire time: the scheduled one, but not before the arrival
+ * 112  i64  the earliest time at which the train leaves a stop
+ * 120  per coach: u16 the number of its first seat, u8 seat count - 1, u8 class index
+ *      per stop: u8 pickup and drop-off flags
+ *      padding to 8 bytes, then the {@link SeatMatrix}
  * </pre>
  *
- * A retired departure has counts of 0, its state and definition, and as its close time the time until
- * which it is listed.
- *
- * <p>Version 1 lacks the field at offset 25 and the state, and has the scheduled times as they are. Entries from before
- * {@link FormatVersion#THIRD} write it and ignore stop times. Later ones derive the times until a sweep converts it.
+ * A departure that an operator retired has counts and a retire time of 0, and as its close time the time until which it
+ * is listed. Entries from before {@link FormatVersion#THIRD} use the scheduled times, and ignore stop times.
  */
 public final class DepartureHeader {
-    /** What remains of a departure that an operator retired. */
-    record RetiredRecord(DepartureDefinition definition, DepartureState state, long discardTime) {}
-
-    /** The times at offsets 8, 16 and 25. */
-    private record Deadlines(long closeTime, long retireTime, long firstLeaveTime) {
-        static Deadlines derive(long scheduledCloseTime, long scheduledRetireTime, StopTimes times) {
-            return new Deadlines(
-                    Math.min(scheduledCloseTime, times.getLastLeaveTime()),
-                    Math.max(scheduledRetireTime, times.getArrivalTime()),
-                    times.getFirstLeaveTime());
-        }
-    }
-
-    private static final byte FIRST_VERSION = 1;
-    private static final byte CURRENT_VERSION = 2;
-    private static final int STATUS_OFFSET = 1;
-    private static final int STOP_COUNT_OFFSET = 2;
-    private static final int COACH_COUNT_OFFSET = 3;
-    private static final int HASH_OFFSET = 4;
-    private static final int CLOSE_TIME_OFFSET = 8;
-    private static final int RETIRE_TIME_OFFSET = 16;
-    private static final int CLASS_COUNT_OFFSET = 24;
-    private static final int FIRST_LEAVE_TIME_OFFSET = 25;
+    private static final int COUNTS_OFFSET = RootLayout.HEADER_OFFSET;
+    private static final int BLOCKED_COUNT_OFFSET = 86;
+    private static final int HASH_OFFSET = 88;
+    private static final int DEFINITION_BLOCK_OFFSET = 92;
+    private static final int CLOSE_TIME_OFFSET = 96;
+    private static final int RETIRE_TIME_OFFSET = 104;
+    private static final int FIRST_LEAVE_TIME_OFFSET = 112;
+    private static final int COACHES_OFFSET = 120;
+    private static final int COACH_BYTES = 4;
     private static final int PICKUP_FLAG = 1;
     private static final int DROP_OFF_FLAG = 2;
     private static final Status[] STATUSES = Status.values();
 
-    private final PartBuffer buffer = new PartBuffer();
-    private long logTime;
-    private boolean usesStopTimes;
-    private boolean isFirstVersion;
-    private int coachesOffset;
-    private long closeTime;
-    private long retireTime;
-    private long firstLeaveTime;
+    private final StoredDeparture departure;
 
-    void wrap(SegmentAccess segment, long newLogTime) {
-        segment.wrapForRead(Envelope.HEADER_PART, buffer);
-        logTime = newLogTime;
-        usesStopTimes = segment.getFormatVersion() >= FormatVersion.THIRD;
-        if (!isStored()) {
-            return;
-        }
-        byte version = buffer.getByte(0);
-        if (version != FIRST_VERSION && version != CURRENT_VERSION) {
-            throw new IllegalStateException(
-                    "segmentKey=%x has inventory formatVersion=%d, but this release reads up to %d"
-                            .formatted(segment.getKey(), version, CURRENT_VERSION));
-        }
-        isFirstVersion = version == FIRST_VERSION;
-        coachesOffset = FIRST_LEAVE_TIME_OFFSET + (isFirstVersion ? 0 : Long.BYTES);
-        closeTime = buffer.getLong(CLOSE_TIME_OFFSET);
-        retireTime = buffer.getLong(RETIRE_TIME_OFFSET);
-        firstLeaveTime = isFirstVersion ? Long.MAX_VALUE : buffer.getLong(FIRST_LEAVE_TIME_OFFSET);
-        if (needsConversion()) {
-            Deadlines deadlines = Deadlines.derive(closeTime, retireTime, decodeStopTimes());
-            closeTime = deadlines.closeTime();
-            retireTime = deadlines.retireTime();
-            firstLeaveTime = deadlines.firstLeaveTime();
-        }
+    /** The 8 bytes at {@link #COUNTS_OFFSET}. */
+    private long counts;
+
+    private int matrixOffset;
+    private boolean exists;
+
+    DepartureHeader(StoredDeparture departure) {
+        this.departure = departure;
     }
 
-    void write(SegmentAccess segment, DepartureDefinition definition, DepartureState state) {
+    /** Returns the bytes of the root block of a departure with {@code definition}. */
+    static int getRootBytes(DepartureDefinition definition) {
+        int stopCount = definition.stops().size();
+        return getMatrixStart(definition.coaches().size(), stopCount)
+                + SeatMatrix.getByteCount(countSeats(definition), stopCount);
+    }
+
+    /** Reads the cached fields, after the root has changed. */
+    void refresh() {
+        if (departure.root == Image.NULL) {
+            exists = false;
+            return;
+        }
+        counts = getLong(COUNTS_OFFSET);
+        matrixOffset = departure.root + getMatrixStart(getCoachCount(), getStopCount());
+        exists = getStopCount() > 0
+                && departure.logTime
+                        < (departure.hasCurrentRules
+                                ? getLong(RETIRE_TIME_OFFSET)
+                                : DefinitionBlock.getScheduledRetireTime(departure.image, getDefinitionBlock()));
+    }
+
+    /** Writes the counts, coaches and stops to a root of {@link #getRootBytes} whose header is zero. */
+    void writeGeometry(DepartureDefinition definition) {
         List<String> classes = definition.getClasses();
-        ByteWriter writer = beginHeader(
-                state,
-                definition.stops().size(),
-                definition.coaches().size(),
-                classes.size(),
-                computeDeadlines(definition, state.delayMinutes()));
+        ByteWriter writer = new ByteWriter();
+        int firstSeatNumber = 0;
         for (Coach coach : definition.coaches()) {
-            writer.writeByte(classes.indexOf(coach.travelClass()))
-                    .writeByte(coach.seatLabels().size() - 1);
+            writer.writeShort(firstSeatNumber)
+                    .writeByte(coach.seatLabels().size() - 1)
+                    .writeByte(classes.indexOf(coach.travelClass()));
+            firstSeatNumber += coach.seatLabels().size();
         }
         for (Stop stop : definition.stops()) {
             writer.writeByte((stop.pickupAllowed() ? PICKUP_FLAG : 0) | (stop.dropOffAllowed() ? DROP_OFF_FLAG : 0));
         }
-        if (usesStopTimes) {
-            writeState(writer, state);
+        departure.image.putBytes(departure.root + COACHES_OFFSET, writer.getArray(), 0, writer.getLength());
+        putLong(
+                COUNTS_OFFSET,
+                (long) definition.stops().size() << 8
+                        | (long) definition.coaches().size() << 16
+                        | (long) classes.size() << 24
+                        | (long) Math.ceilDiv(firstSeatNumber, Long.SIZE) << 32);
+    }
+
+    /** Replaces the state and the times, and stores the definition. */
+    void writeState(DepartureDefinition definition, DepartureState state) {
+        StopTimes times = new StopTimes(definition.id(), definition.stops(), state.delayMinutes());
+        Image image = departure.image;
+        freeDefinitionBlock();
+        int block = DefinitionBlock.create(
+                image,
+                definition,
+                departure.hasCurrentRules ? state : new DepartureState(state.status(), state.definitionHash()),
+                times);
+        image.putInt(departure.root + DEFINITION_BLOCK_OFFSET, block);
+        image.putInt(departure.root + HASH_OFFSET, state.definitionHash());
+        writeStatus(state.status());
+        putLong(
+                CLOSE_TIME_OFFSET,
+                Math.min(DefinitionBlock.toLogTime(definition.salesCloseTime()), times.getLastLeaveTime()));
+        putLong(RETIRE_TIME_OFFSET, computeRetireTime(definition, times));
+        putLong(FIRST_LEAVE_TIME_OFFSET, times.getFirstLeaveTime());
+        refresh();
+    }
+
+    /** Writes what remains of a departure that an operator retired, to a header that is zero. */
+    void writeRetired(DepartureDefinition definition, DepartureState state, long discardTime) {
+        writeState(definition, state);
+        putLong(CLOSE_TIME_OFFSET, discardTime);
+        putLong(RETIRE_TIME_OFFSET, 0);
+    }
+
+    void freeDefinitionBlock() {
+        if (isStored()) {
+            DefinitionBlock.free(departure.image, getDefinitionBlock());
         }
-        store(segment, writer.writeBytes(DefinitionCodec.encode(definition)));
-    }
-
-    void write(SegmentAccess segment, RetiredRecord retired) {
-        ByteWriter writer = beginHeader(retired.state(), 0, 0, 0, new Deadlines(retired.discardTime(), 0, 0));
-        writeState(writer, retired.state());
-        store(segment, writer.writeBytes(DefinitionCodec.encode(retired.definition())));
-    }
-
-    /** Returns what remains if the departure is retired now, or null if nothing does. */
-    @Nullable
-    RetiredRecord createRetiredRecord() {
-        long discardTime = decodeStopTimes().getArrivalTime() + Limits.RETIRED_DEPARTURE_RETENTION_MILLIS;
-        return usesStopTimes && logTime < discardTime
-                ? new RetiredRecord(
-                        decodeDefinition(),
-                        decodeState().withStatus(Status.RETIRED).withDelay(0),
-                        discardTime)
-                : null;
     }
 
     /** Returns whether {@code definition} would be retired already, or has a stop time after its retire time. */
     public boolean hasInvalidRetireTime(DepartureDefinition definition, int delayMinutes) {
-        return logTime >= computeDeadlines(definition, delayMinutes).retireTime()
-                || (usesStopTimes && toLogTime(definition.retireTime()) < StopTimes.findLatestTime(definition.stops()));
+        long scheduledTime = DefinitionBlock.toLogTime(definition.retireTime());
+        if (!departure.hasCurrentRules) {
+            return departure.logTime >= scheduledTime;
+        }
+        StopTimes times = new StopTimes(definition.id(), definition.stops(), delayMinutes);
+        return departure.logTime >= computeRetireTime(definition, times)
+                || scheduledTime < StopTimes.findLatestTime(definition.stops());
     }
 
-    private Deadlines computeDeadlines(DepartureDefinition definition, int delayMinutes) {
-        long scheduledCloseTime = toLogTime(definition.salesCloseTime());
-        long scheduledRetireTime = toLogTime(definition.retireTime());
-        return usesStopTimes
-                ? Deadlines.derive(
-                        scheduledCloseTime,
-                        scheduledRetireTime,
-                        new StopTimes(definition.id(), definition.stops(), delayMinutes))
-                : new Deadlines(scheduledCloseTime, scheduledRetireTime, Long.MAX_VALUE);
-    }
-
-    private ByteWriter beginHeader(
-            DepartureState state, int stopCount, int coachCount, int classCount, Deadlines deadlines) {
-        ByteWriter writer = new ByteWriter(1024)
-                .writeByte(usesStopTimes ? CURRENT_VERSION : FIRST_VERSION)
-                .writeEnum(state.status())
-                .writeByte(stopCount)
-                .writeByte(coachCount)
-                .writeInt(state.definitionHash())
-                .writeLong(deadlines.closeTime())
-                .writeLong(deadlines.retireTime())
-                .writeByte(classCount);
-        return usesStopTimes ? writer.writeLong(deadlines.firstLeaveTime()) : writer;
-    }
-
-    private static void writeState(ByteWriter writer, DepartureState state) {
-        int lengthOffset = writer.reserve(Short.BYTES);
-        state.write(writer);
-        Bytes.putShort(writer.getArray(), lengthOffset, writer.getLength() - lengthOffset - Short.BYTES);
-    }
-
-    private void store(SegmentAccess segment, ByteWriter writer) {
-        segment.resizePart(Envelope.HEADER_PART, writer.getLength(), buffer);
-        buffer.putBytes(0, writer.getArray(), 0, writer.getLength());
-        wrap(segment, logTime);
-    }
-
-    /** Converts a scheduled time, where null means never. */
-    private static long toLogTime(@Nullable Instant time) {
-        return time == null ? Long.MAX_VALUE : time.toEpochMilli();
-    }
-
-    /** Returns whether the header has bytes, which it keeps from the retire time until the next sweep. */
-    boolean isStored() {
-        return buffer.getLength() != 0;
-    }
-
-    boolean needsConversion() {
-        return isFirstVersion && usesStopTimes;
+    /** Returns whether the segment has a definition, which it keeps from the retire time until it is next written. */
+    public boolean isStored() {
+        return departure.root != Image.NULL && getDefinitionBlock() != Image.NULL;
     }
 
     /** Returns whether the departure is loaded and not retired. The other getters require this. */
     public boolean exists() {
-        return isStored() && logTime < retireTime;
+        return exists;
     }
 
-    /** Returns whether the departure exists or has a {@link RetiredRecord}. Either has a definition and a state. */
+    /** Returns whether the departure exists, or an operator retired it recently. Either has a definition and a state. */
     public boolean isListed() {
-        return exists() || (isStored() && getStatus() == Status.RETIRED && !isPastCloseTime());
+        return exists || (isStored() && getStatus() == Status.RETIRED && !isPastCloseTime());
     }
 
     public Status getStatus() {
-        return STATUSES[buffer.getByte(STATUS_OFFSET)];
+        return STATUSES[getCount(0)];
     }
 
     public boolean isSalesOpen() {
@@ -223,7 +178,10 @@ public final class DepartureHeader {
     }
 
     public boolean isPastCloseTime() {
-        return logTime >= closeTime;
+        return departure.logTime
+                >= (departure.hasCurrentRules
+                        ? getLong(CLOSE_TIME_OFFSET)
+                        : DefinitionBlock.getScheduledCloseTime(departure.image, getDefinitionBlock()));
     }
 
     /** Returns whether a journey from {@code fromStop} can be sold. */
@@ -231,20 +189,24 @@ public final class DepartureHeader {
         return isSalesOpen() && !hasLeft(fromStop);
     }
 
-    /** Returns whether the train has left the stop. Only a train that has started needs its stops decoded. */
     public boolean hasLeft(int stopIndex) {
-        return logTime >= firstLeaveTime
+        return departure.logTime >= getLong(FIRST_LEAVE_TIME_OFFSET)
+                && departure.hasCurrentRules
                 && stopIndex < getStopCount()
-                && logTime >= decodeStopTimes().getLeaveTime(stopIndex);
+                && departure.logTime >= DefinitionBlock.getLeaveTime(departure.image, getDefinitionBlock(), stopIndex);
     }
 
     /** Returns whether the train has yet to arrive at its last stop. Old entries ignore this. */
     public boolean isBeforeArrival() {
-        return usesStopTimes && logTime < decodeStopTimes().getArrivalTime();
+        return departure.hasCurrentRules && departure.logTime < getArrivalTime();
+    }
+
+    long getArrivalTime() {
+        return DefinitionBlock.getArrivalTime(departure.image, getDefinitionBlock());
     }
 
     public int getDefinitionHash() {
-        return buffer.getInt(HASH_OFFSET);
+        return departure.image.getInt(departure.root + HASH_OFFSET);
     }
 
     public boolean matchesHash(int expectedHash) {
@@ -252,23 +214,54 @@ public final class DepartureHeader {
     }
 
     public int getStopCount() {
-        return getUnsignedByte(STOP_COUNT_OFFSET);
+        return getCount(1);
+    }
+
+    int getLegCount() {
+        return getStopCount() - 1;
     }
 
     public int getCoachCount() {
-        return getUnsignedByte(COACH_COUNT_OFFSET);
+        return getCount(2);
     }
 
     public int getClassCount() {
-        return getUnsignedByte(CLASS_COUNT_OFFSET);
+        return getCount(3);
     }
 
-    public int getClassIndex(int coachIndex) {
-        return getUnsignedByte(coachesOffset + 2 * coachIndex);
+    public int getColumnCount() {
+        return getCount(4);
+    }
+
+    int getMatrixOffset() {
+        return matrixOffset;
+    }
+
+    boolean hasBlockedSeats() {
+        return counts >>> (BLOCKED_COUNT_OFFSET - COUNTS_OFFSET) * Byte.SIZE != 0;
+    }
+
+    void addBlockedSeats(int delta) {
+        int offset = departure.root + BLOCKED_COUNT_OFFSET;
+        departure.image.putChar(offset, (char) (departure.image.getChar(offset) + delta));
+        refresh();
+    }
+
+    public int getFirstSeatNumber(int coachIndex) {
+        return getCoach(coachIndex) & 0xFFFF;
     }
 
     public int getSeatCount(int coachIndex) {
-        return getUnsignedByte(coachesOffset + 2 * coachIndex + 1) + 1;
+        return (getCoach(coachIndex) >>> 16 & 0xFF) + 1;
+    }
+
+    public int getClassIndex(int coachIndex) {
+        return getCoach(coachIndex) >>> 24;
+    }
+
+    /** Returns the number across the train of a packed seat that exists. */
+    public int getSeatNumber(char seat) {
+        return getFirstSeatNumber(Line.getCoachIndex(seat)) + Line.getSeatIndex(seat);
     }
 
     public boolean hasSeat(char seat) {
@@ -277,75 +270,80 @@ public final class DepartureHeader {
     }
 
     /** Returns why a passenger cannot travel from {@code fromStop} to the later {@code toStop}, or null. */
-    public Rejection.@Nullable Cause checkStops(int fromStop, int toStop) {
+    public @Nullable Cause checkStops(int fromStop, int toStop) {
         if (toStop >= getStopCount()) {
-            return Rejection.Cause.STOP_NOT_FOUND;
+            return Cause.STOP_NOT_FOUND;
         }
-        if ((buffer.getByte(getStopsOffset() + fromStop) & PICKUP_FLAG) == 0) {
-            return Rejection.Cause.PICKUP_NOT_ALLOWED;
+        int stopsOffset = departure.root + COACHES_OFFSET + getCoachCount() * COACH_BYTES;
+        if ((departure.image.getByte(stopsOffset + fromStop) & PICKUP_FLAG) == 0) {
+            return Cause.PICKUP_NOT_ALLOWED;
         }
-        return (buffer.getByte(getStopsOffset() + toStop) & DROP_OFF_FLAG) == 0
-                ? Rejection.Cause.DROP_OFF_NOT_ALLOWED
-                : null;
+        return (departure.image.getByte(stopsOffset + toStop) & DROP_OFF_FLAG) == 0 ? Cause.DROP_OFF_NOT_ALLOWED : null;
     }
 
     public void writeDefinition(ByteWriter target) {
-        copyDefinitionPrefix(target, buffer.getLength() - getDefinitionOffset());
+        DefinitionBlock.writeDefinition(departure.image, getDefinitionBlock(), target);
     }
 
-    /** Writes the encoded departure id, with which the definition starts: a string and a 32-bit date. */
     public void writeId(ByteWriter target) {
-        copyDefinitionPrefix(target, Short.BYTES + buffer.getChar(getDefinitionOffset()) + Integer.BYTES);
+        DefinitionBlock.writeId(departure.image, getDefinitionBlock(), target);
     }
 
     public DepartureId decodeId() {
-        ByteWriter encoded = new ByteWriter();
-        writeId(encoded);
-        return DepartureId.read(new ByteReader(encoded.finish()));
+        return DepartureId.read(copyBytes(this::writeId));
     }
 
     public DepartureDefinition decodeDefinition() {
-        return DefinitionCodec.decode(copyRange(getDefinitionOffset(), buffer.getLength()));
+        return DefinitionCodec.decode(copyBytes(this::writeDefinition));
     }
 
     public DepartureState decodeState() {
-        return isFirstVersion
-                ? new DepartureState(getStatus(), getDefinitionHash())
-                : DepartureState.read(copyRange(getStateOffset() + Short.BYTES, getDefinitionOffset()));
+        return DepartureState.read(
+                copyBytes(target -> DefinitionBlock.writeState(departure.image, getDefinitionBlock(), target)));
     }
 
-    private StopTimes decodeStopTimes() {
-        ByteReader reader = copyRange(getDefinitionOffset(), buffer.getLength());
-        return new StopTimes(
-                DepartureId.read(reader),
-                DefinitionCodec.decodeStops(reader),
-                decodeState().delayMinutes());
+    @SuppressWarnings("EnumOrdinal") // The ordinal is the encoding.
+    private void writeStatus(Status status) {
+        departure.image.putByte(departure.root + COUNTS_OFFSET, (byte) status.ordinal());
     }
 
-    private ByteReader copyRange(int offset, int endOffset) {
-        byte[] bytes = new byte[endOffset - offset];
-        buffer.getBytes(offset, bytes, 0, bytes.length);
-        return new ByteReader(bytes);
+    private int getDefinitionBlock() {
+        return departure.image.getInt(departure.root + DEFINITION_BLOCK_OFFSET);
     }
 
-    private void copyDefinitionPrefix(ByteWriter target, int byteCount) {
-        int targetOffset = target.reserve(byteCount);
-        buffer.getBytes(getDefinitionOffset(), target.getArray(), targetOffset, byteCount);
+    private int getCoach(int coachIndex) {
+        return departure.image.getInt(departure.root + COACHES_OFFSET + coachIndex * COACH_BYTES);
     }
 
-    private int getStopsOffset() {
-        return coachesOffset + 2 * getCoachCount();
+    private int getCount(int byteIndex) {
+        return (int) (counts >>> byteIndex * Byte.SIZE) & 0xFF;
     }
 
-    private int getStateOffset() {
-        return getStopsOffset() + getStopCount();
+    private long getLong(int offset) {
+        return departure.image.getLong(departure.root + offset);
     }
 
-    private int getDefinitionOffset() {
-        return getStateOffset() + (isFirstVersion ? 0 : Short.BYTES + buffer.getChar(getStateOffset()));
+    private void putLong(int offset, long value) {
+        departure.image.putLong(departure.root + offset, value);
     }
 
-    private int getUnsignedByte(int offset) {
-        return Byte.toUnsignedInt(buffer.getByte(offset));
+    private static ByteReader copyBytes(Consumer<ByteWriter> source) {
+        ByteWriter writer = new ByteWriter();
+        source.accept(writer);
+        return new ByteReader(writer.getArray(), 0, writer.getLength());
+    }
+
+    private static long computeRetireTime(DepartureDefinition definition, StopTimes times) {
+        return Math.max(DefinitionBlock.toLogTime(definition.retireTime()), times.getArrivalTime());
+    }
+
+    private static int getMatrixStart(int coachCount, int stopCount) {
+        return (COACHES_OFFSET + coachCount * COACH_BYTES + stopCount + Long.BYTES - 1) & -Long.BYTES;
+    }
+
+    private static int countSeats(DepartureDefinition definition) {
+        return definition.coaches().stream()
+                .mapToInt(coach -> coach.seatLabels().size())
+                .sum();
     }
 }

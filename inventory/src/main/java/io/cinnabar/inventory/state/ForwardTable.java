@@ -1,98 +1,175 @@
 package io.cinnabar.inventory.state;
 
-import io.cinnabar.engine.PartBuffer;
-import io.cinnabar.engine.SegmentAccess;
-import io.cinnabar.engine.table.RecordTable;
+import io.cinnabar.engine.image.Image;
+import io.cinnabar.engine.partition.KeyedHash;
 import io.cinnabar.protocol.inventory.Limits;
+import java.time.Duration;
+import java.util.function.IntPredicate;
 
 /**
- * The forwards of one booking part: for a booking whose departures changed, its reference after that change. A payload
- * is:
+ * For each booking whose departures changed, its reference after that change. The table has a block while it has
+ * forwards, which are records of a {@link SlotPool}.
  *
  * <pre>
- *  0  i64  discard time
- *  8  i32  version
- * 12  u8   1 if a command wrote it, and 0 if the departure's retirement did
- * 13  per departure: i64 segment key, i32 coach mask
+ * block       0 the pool, 12 i32 the slot index after the last eviction or 0, 16 i64 when a sweep next scans the table
+ * state       the discard time; the kind tells whether a command or the departure's retirement wrote the forward
+ * body        32 bits of version, 32 of the first extension
+ * extensions  the key count; per departure: the low and high half of its segment key, its coach mask
  * </pre>
- *
- * The table's counter is 1 once a forward has been evicted.
  */
 final class ForwardTable {
-    private static final int VERSION_OFFSET = 8;
-    private static final int BY_COMMAND_OFFSET = 12;
-    private static final int KEYS_OFFSET = 13;
-    private static final int KEY_BYTES = 12;
+    static final int NOT_FOUND = Image.NULL;
 
-    private final RecordTable records = new RecordTable(PartBuffer::getLong);
-    private long logTime;
+    private static final int BY_COMMAND = 1;
+    private static final int BY_RETIREMENT = 2;
+    private static final int EVICTION_INDEX_OFFSET = SlotPool.FIELDS_BYTES;
+    private static final int SCAN_TIME_OFFSET = 16;
+    private static final int EXTENSION_OFFSET = SlotPool.BODY_OFFSET + Integer.BYTES;
+    private static final long MIN_SCAN_INTERVAL_MILLIS = Duration.ofDays(1).toMillis();
+    private static final int MAX_WORD_COUNT = 28;
 
-    void wrap(SegmentAccess segment, int part, long newLogTime) {
-        logTime = newLogTime;
-        records.wrap(segment, part, newLogTime);
+    private final StoredDeparture departure;
+    private final HistoryIndex historyIndex;
+    private final int[] words = new int[MAX_WORD_COUNT];
+
+    ForwardTable(StoredDeparture departure, HistoryIndex historyIndex) {
+        this.departure = departure;
+        this.historyIndex = historyIndex;
     }
 
-    /** Returns the forward of the draft's id, or {@link RecordTable#NOT_FOUND}. */
+    int getSlotCount() {
+        return isEmpty() ? 0 : SlotPool.getUsedCount(departure.image, getBlock());
+    }
+
+    boolean isEmpty() {
+        return getBlock() == Image.NULL;
+    }
+
+    boolean hasEvicted() {
+        return !isEmpty() && departure.image.getInt(getBlock() + EVICTION_INDEX_OFFSET) != 0;
+    }
+
+    /** Returns the forward of the draft's id, or {@link #NOT_FOUND}. */
     int find(BookingDraft booking) {
-        return records.find(booking.idHigh, booking.idLow);
+        int forward = findStored(booking);
+        return forward != NOT_FOUND && departure.logTime < getDiscardTime(forward) ? forward : NOT_FOUND;
     }
 
-    /** Replaces the draft's version and reference by those of {@code record}. */
-    void read(int record, BookingDraft booking) {
-        PartBuffer buffer = records.getBuffer();
-        booking.version = buffer.getInt(record + VERSION_OFFSET);
-        booking.referenceKeyCount = (records.getPayloadLength(record) - KEYS_OFFSET) / KEY_BYTES;
-        for (int index = 0; index < booking.referenceKeyCount; index++) {
-            int offset = record + KEYS_OFFSET + index * KEY_BYTES;
-            booking.referenceSegmentKeys[index] = buffer.getLong(offset);
-            booking.referenceCoachMasks[index] = buffer.getInt(offset + Long.BYTES);
+    /** Replaces the draft's version and reference by those of {@code forward}. */
+    void read(int forward, BookingDraft booking) {
+        Image image = departure.image;
+        SlotPool.readExtensions(image, image.getInt(forward + EXTENSION_OFFSET), words);
+        booking.version = image.getInt(forward + SlotPool.BODY_OFFSET);
+        booking.referenceKeyCount = 0;
+        for (int index = 0; index < words[0]; index++) {
+            booking.addReferenceKey(BookingDraft.unpackSegmentKey(words, 1 + 3 * index), words[3 + 3 * index]);
         }
     }
 
     /** Stores the draft's version and reference, in place of an earlier forward of its id. */
     void write(BookingDraft booking, boolean isByCommand) {
-        int replacedRecord = find(booking);
-        boolean evicts = replacedRecord == RecordTable.NOT_FOUND && !records.makeRoom(RecordTable.MAX_CAPACITY_BYTES);
-        if (evicts) {
-            replacedRecord = records.findFirst();
+        Image image = departure.image;
+        long discardTime = departure.logTime + Limits.FORWARD_RETENTION_MILLIS;
+        int replacedForward = findStored(booking);
+        if (isEmpty()) {
+            image.putInt(departure.root + RootLayout.FORWARDS_OFFSET, image.allocate(Image.LINE_BYTES));
+            image.putLong(getBlock() + SCAN_TIME_OFFSET, discardTime);
+        } else if (replacedForward != NOT_FOUND) {
+            remove(replacedForward);
+        } else if (getSlotCount() >= Limits.MAX_FORWARD_BYTES / SlotPool.SLOT_BYTES || image.isFull()) {
+            evictForward();
         }
-        boolean hasEvicted = evicts || hasEvicted();
-        if (replacedRecord != RecordTable.NOT_FOUND) {
-            records.prepareForWrite();
-            records.remove(replacedRecord);
-        }
-        long discardTime = logTime + Limits.FORWARD_RETENTION_MILLIS;
-        int record = records.insert(
-                booking.idHigh, booking.idLow, KEYS_OFFSET + booking.referenceKeyCount * KEY_BYTES, discardTime);
-        records.addToCounter((hasEvicted ? 1 : 0) - records.getCounter());
-        PartBuffer buffer = records.getBuffer();
-        buffer.putLong(record, discardTime);
-        buffer.putInt(record + VERSION_OFFSET, booking.version);
-        buffer.putByte(record + BY_COMMAND_OFFSET, (byte) (isByCommand ? 1 : 0));
+        words[0] = booking.referenceKeyCount;
+        int wordCount = 1;
         for (int index = 0; index < booking.referenceKeyCount; index++) {
-            int offset = record + KEYS_OFFSET + index * KEY_BYTES;
-            buffer.putLong(offset, booking.referenceSegmentKeys[index]);
-            buffer.putInt(offset + Long.BYTES, booking.referenceCoachMasks[index]);
+            wordCount = booking.packReferenceKey(index, words, wordCount);
         }
-    }
-
-    boolean hasEvicted() {
-        return records.getCounter() != 0;
+        int forward = SlotPool.allocateHead(image, getBlock(), booking.idHigh, booking.idLow);
+        image.putInt(forward + SlotPool.BODY_OFFSET, booking.version);
+        image.putInt(forward + EXTENSION_OFFSET, SlotPool.writeExtensions(image, getBlock(), words, wordCount));
+        image.putLong(
+                forward + SlotPool.STATE_OFFSET,
+                (long) (isByCommand ? BY_COMMAND : BY_RETIREMENT) << SlotPool.KIND_SHIFT | discardTime);
+        historyIndex.add(SlotPool.hashId(image, forward), forward | HistoryIndex.FORWARD_FLAG);
     }
 
     /** Discards the forwards that a retirement wrote. Every issued reference of those bookings lists their other keys. */
     void discardRetirementForwards() {
-        records.prepareForWrite();
-        PartBuffer buffer = records.getBuffer();
-        for (int record = records.findFirst(); record != RecordTable.NOT_FOUND; record = records.findNext(record)) {
-            if (buffer.getByte(record + BY_COMMAND_OFFSET) == 0) {
-                buffer.putLong(record, logTime);
-            }
+        if (!isEmpty()) {
+            removeIf(forward -> SlotPool.getKind(departure.image, forward) == BY_RETIREMENT);
         }
-        records.scheduleReclamation();
     }
 
     void sweep() {
-        records.sweep();
+        if (!isEmpty() && departure.logTime >= departure.image.getLong(getBlock() + SCAN_TIME_OFFSET)) {
+            departure.image.putLong(getBlock() + SCAN_TIME_OFFSET, departure.logTime + MIN_SCAN_INTERVAL_MILLIS);
+            removeIf(forward -> departure.logTime >= getDiscardTime(forward));
+        }
+    }
+
+    void addAllTo(HashIndex index) {
+        Image image = departure.image;
+        if (!isEmpty()) {
+            SlotPool.forEachHead(
+                    image,
+                    getBlock(),
+                    forward -> index.add(SlotPool.hashId(image, forward), forward | HistoryIndex.FORWARD_FLAG));
+        }
+    }
+
+    private int findStored(BookingDraft booking) {
+        if (isEmpty()) {
+            return NOT_FOUND;
+        }
+        HashIndex index = historyIndex.open();
+        long hash = KeyedHash.hashId(booking.idHigh, booking.idLow);
+        for (int value = index.findFirst(hash); value != HashIndex.END; value = index.findNext()) {
+            int forward = value & ~HistoryIndex.FORWARD_FLAG;
+            if (forward != value && SlotPool.hasId(departure.image, forward, booking.idHigh, booking.idLow)) {
+                return forward;
+            }
+        }
+        return NOT_FOUND;
+    }
+
+    /** Goes round the slots, and so mostly removes the oldest forward. */
+    private void evictForward() {
+        Image image = departure.image;
+        int slotIndex = image.getInt(getBlock() + EVICTION_INDEX_OFFSET);
+        int slot;
+        do {
+            slotIndex %= SlotPool.getCapacity(image, getBlock());
+            slot = SlotPool.getSlot(image, getBlock(), slotIndex++);
+        } while (SlotPool.getKind(image, slot) == 0);
+        image.putInt(getBlock() + EVICTION_INDEX_OFFSET, slotIndex);
+        remove(slot);
+    }
+
+    private void removeIf(IntPredicate predicate) {
+        Image image = departure.image;
+        SlotPool.forEachHead(image, getBlock(), forward -> {
+            if (predicate.test(forward)) {
+                remove(forward);
+            }
+        });
+        if (getSlotCount() == 0) {
+            image.free(getBlock(), Image.LINE_BYTES);
+            image.putInt(departure.root + RootLayout.FORWARDS_OFFSET, Image.NULL);
+        }
+    }
+
+    private void remove(int forward) {
+        Image image = departure.image;
+        historyIndex.remove(SlotPool.hashId(image, forward), forward | HistoryIndex.FORWARD_FLAG);
+        SlotPool.freeExtensions(image, getBlock(), image.getInt(forward + EXTENSION_OFFSET));
+        SlotPool.free(image, getBlock(), forward);
+    }
+
+    private long getDiscardTime(int forward) {
+        return departure.image.getLong(forward + SlotPool.STATE_OFFSET) & (1L << SlotPool.KIND_SHIFT) - 1;
+    }
+
+    private int getBlock() {
+        return departure.image.getInt(departure.root + RootLayout.FORWARDS_OFFSET);
     }
 }

@@ -11,6 +11,8 @@ import io.cinnabar.protocol.Hashes;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DeparturePage;
+import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
@@ -103,18 +105,35 @@ class ModelAgreementTests {
             engine.executeCommand(envelope.finish(), 0, now, result);
             Reply expected = resultStore.executeCommand(
                     command, request.requestId(), request.deadline(), now, () -> model.executeCommand(command));
-            compareReply(step, command, result, expected);
+            compareReply(step, command, decodeReply(command, result), expected);
         }
 
         private void compareQuery(int step, Query<?> query) {
+            Reply actual = query instanceof Query.ListDepartures list ? readAllPages(list) : executeQuery(query);
+            compareReply(step, query, actual, new Reply(ResultCode.EXECUTED, model.executeQuery(query)));
+        }
+
+        private Reply executeQuery(Query<?> query) {
             ByteWriter envelope = new ByteWriter();
             query.encode(envelope, 0, 0, 0);
             ByteWriter result = new ByteWriter();
             engine.executeRead(envelope.finish(), 0, now, result);
-            compareReply(step, query, result, new Reply(ResultCode.EXECUTED, model.executeQuery(query)));
+            return decodeReply(query, result);
         }
 
-        private void compareReply(int step, Operation<?> operation, ByteWriter encodedReply, Reply expected) {
+        /** The manual leaves open where a page ends, so the model has only one. */
+        private Reply readAllPages(Query.ListDepartures query) {
+            List<DepartureSummary> rows = new ArrayList<>();
+            for (Long cursor = query.cursor(); cursor != null; ) {
+                Reply reply = executeQuery(new Query.ListDepartures(query.filter(), cursor));
+                DeparturePage page = (DeparturePage) reply.result().getValue();
+                rows.addAll(page.departures());
+                cursor = page.nextCursor();
+            }
+            return new Reply(ResultCode.EXECUTED, new Result.Accepted<>(new DeparturePage(rows, null)));
+        }
+
+        private Reply decodeReply(Operation<?> operation, ByteWriter encodedReply) {
             ByteReader reader = new ByteReader(encodedReply.finish());
             ResultCode code = ResultCode.read(reader);
             Result<?> result = code == ResultCode.EXECUTED ? (Result<?>) operation.decodeResult(reader) : null;
@@ -131,7 +150,11 @@ class ModelAgreementTests {
                 // The manual leaves open which of the affected bookings is named.
                 result = new Result.Rejected<>(new Rejection(rejection.cause(), rejection.lineIndex(), null, 0));
             }
-            assertThat(new Reply(code, result))
+            return new Reply(code, result);
+        }
+
+        private void compareReply(int step, Operation<?> operation, Reply actual, Reply expected) {
+            assertThat(actual)
                     .as(() -> "seed=%d step=%d now=%d operation=%s".formatted(seed, step, now, operation))
                     .isEqualTo(expected);
         }

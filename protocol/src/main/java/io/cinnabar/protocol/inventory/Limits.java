@@ -27,6 +27,12 @@ public final class Limits {
     /** Details of the bookings in one of a departure's {@link Parts#BOOKING_PART_COUNT} booking parts. */
     public static final int MAX_DETAILS_BYTES_PER_PART = 32 * 1024 * 1024;
 
+    /** The records of a departure's purchased, held and remembered bookings, without their details. */
+    public static final int MAX_BOOKING_BYTES = 96 * 1024 * 1024;
+
+    /** The records in which a departure remembers where bookings have moved to. */
+    public static final int MAX_FORWARD_BYTES = 192 * 1024 * 1024;
+
     public static final int DEFAULT_HOLD_MILLIS = 15 * 60 * 1000;
     public static final int MAX_HOLD_MILLIS = 24 * 60 * 60 * 1000;
 
@@ -38,8 +44,8 @@ public final class Limits {
     /** A departure that an operator retired stays in the list of departures for this long after its arrival. */
     public static final long RETIRED_DEPARTURE_RETENTION_MILLIS = 30L * 24 * 60 * 60 * 1000;
 
-    /** The ids of ended bookings that one of a departure's booking parts remembers. */
-    public static final int MAX_USED_IDS_PER_PART = 262_144;
+    /** The ids of ended bookings that a departure remembers. */
+    public static final int MAX_USED_IDS = 1 << 20;
 
     /** How long a retired departure remembers the ids of its bookings, at least. */
     public static final long RETIRED_ID_RETENTION_MILLIS = Duration.ofDays(90).toMillis();

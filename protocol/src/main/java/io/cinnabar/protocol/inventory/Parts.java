@@ -3,17 +3,15 @@ package io.cinnabar.protocol.inventory;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Hashes;
 
-/** The parts of a departure's segment, beyond those that {@link Envelope} reserves. */
+/**
+ * The bits of a departure's part mask, beyond those that {@link Envelope} reserves. A request declares the booking part
+ * that its id selects, and the coaches that it may change, which is how a stale reference shows.
+ */
 public final class Parts {
     public static final int FIRST_BOOKING_PART = Envelope.FIRST_APPLICATION_PART;
     public static final int BOOKING_PART_COUNT = 4;
     public static final int FIRST_COACH_PART = FIRST_BOOKING_PART + BOOKING_PART_COUNT;
-
-    /** No request declares this part or a later one; see {@link #addHistoryParts}. */
-    public static final int FIRST_USED_ID_PART = FIRST_COACH_PART + Limits.MAX_COACHES;
-
-    public static final int FIRST_FORWARD_PART = FIRST_USED_ID_PART + BOOKING_PART_COUNT;
-    public static final int PART_COUNT = FIRST_FORWARD_PART + BOOKING_PART_COUNT;
+    public static final int PART_COUNT = FIRST_COACH_PART + Limits.MAX_COACHES;
 
     public static final long HEADER_MASK = 1L << Envelope.HEADER_PART;
     public static final long BOOKING_PARTS_MASK = ((1L << BOOKING_PART_COUNT) - 1) << FIRST_BOOKING_PART;
@@ -25,12 +23,6 @@ public final class Parts {
 
     public static int getBookingPart(long bookingIdHigh, long bookingIdLow) {
         return FIRST_BOOKING_PART + (int) (Hashes.hashId(bookingIdHigh, bookingIdLow) & (BOOKING_PART_COUNT - 1));
-    }
-
-    /** Adds the used ids and the forwards that belong to each booking part in {@code partMask}. */
-    public static long addHistoryParts(long partMask) {
-        long bookingBits = (partMask & BOOKING_PARTS_MASK) >>> FIRST_BOOKING_PART;
-        return partMask | bookingBits << FIRST_USED_ID_PART | bookingBits << FIRST_FORWARD_PART;
     }
 
     public static long toPartMask(int coachMask) {

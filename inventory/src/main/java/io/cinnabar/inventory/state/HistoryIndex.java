@@ -1,0 +1,56 @@
+package io.cinnabar.inventory.state;
+
+/**
+ * The one index of a departure's {@link UsedIds} and {@link ForwardTable}. A value is the offset of a used id, or that of
+ * a forward plus {@link #FORWARD_FLAG}.
+ */
+final class HistoryIndex {
+    static final int FORWARD_FLAG = 1;
+
+    private final HashIndex index = new HashIndex(RootLayout.HISTORY_INDEX_NUMBER);
+    private final StoredDeparture departure;
+
+    HistoryIndex(StoredDeparture departure) {
+        this.departure = departure;
+    }
+
+    /** Returns the index of a history that is not empty. */
+    HashIndex open() {
+        index.wrap(departure.getSegment());
+        if (!index.exists()) {
+            build();
+        }
+        return index;
+    }
+
+    /** Follows the addition of an entry to the image. */
+    void add(long hash, int value) {
+        index.wrap(departure.getSegment());
+        if (index.canHold(countEntries())) {
+            index.add(hash, value);
+        } else if (index.exists()) {
+            build();
+        }
+    }
+
+    void remove(long hash, int value) {
+        index.wrap(departure.getSegment());
+        if (index.exists()) {
+            index.remove(hash, value);
+        }
+    }
+
+    void drop() {
+        index.reset(departure.getSegment(), 0);
+    }
+
+    private void build() {
+        index.reset(departure.getSegment(), countEntries());
+        departure.usedIds.addAllTo(index);
+        departure.forwards.addAllTo(index);
+    }
+
+    private int countEntries() {
+        return departure.usedIds.getCount() + departure.forwards.getSlotCount();
+    }
+}

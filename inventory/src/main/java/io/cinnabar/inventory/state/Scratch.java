@@ -1,0 +1,10 @@
+package io.cinnabar.inventory.state;
+
+/** The scratch space that the {@link StoredDeparture}s of one thread share. */
+final class Scratch {
+    final ShareCodec codec = new ShareCodec();
+    final BookingDraft booking = new BookingDraft();
+
+    /** A mask over a seat matrix, which grows to the largest one. */
+    long[] ignoredSeats = {};
+}

@@ -1,0 +1,229 @@
+package io.cinnabar.inventory.state;
+
+import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.FormatVersion;
+import io.cinnabar.engine.image.Image;
+import io.cinnabar.engine.partition.Segment;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureState;
+import io.cinnabar.protocol.inventory.DepartureState.Status;
+import io.cinnabar.protocol.inventory.Limits;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reusable view of one departure's segment, which may not exist. It creates and removes the {@link RootLayout root
+ * block}; its members own the structures that the root refers to.
+ */
+public final class StoredDeparture {
+    private static final Image NO_IMAGE = new Image();
+
+    /** The key index of the lines that this view reads and writes. */
+    final int keyIndex;
+
+    final UsedIds usedIds;
+    final ForwardTable forwards;
+
+    Image image = NO_IMAGE;
+    int root;
+    long key;
+    long logTime;
+
+    /** False for an entry from before {@link FormatVersion#THIRD}, which knows no stop times, states or history. */
+    boolean hasCurrentRules;
+
+    private final DepartureHeader header = new DepartureHeader(this);
+    private final SeatMatrix seats;
+    private final BookingTable bookings;
+    private final BookingDraft retiredShare;
+    private @Nullable Segment segment;
+
+    /** Creates a view for use outside a request. Its lines have key index 0. */
+    public StoredDeparture() {
+        this(0, new Scratch());
+    }
+
+    StoredDeparture(int keyIndex, Scratch scratch) {
+        this.keyIndex = keyIndex;
+        HistoryIndex historyIndex = new HistoryIndex(this);
+        usedIds = new UsedIds(this, historyIndex);
+        forwards = new ForwardTable(this, historyIndex);
+        seats = new SeatMatrix(this, header, scratch);
+        bookings = new BookingTable(this, scratch);
+        retiredShare = scratch.booking;
+    }
+
+    /** Points the view at a segment, as a request with this log time and {@link FormatVersion} sees it. */
+    public StoredDeparture bind(Segment newSegment, long newLogTime, int formatVersion) {
+        if (segment != newSegment) { // The test avoids a garbage collector barrier.
+            segment = newSegment;
+        }
+        image = newSegment.getImage();
+        root = newSegment.getRoot();
+        key = newSegment.getKey();
+        logTime = newLogTime;
+        hasCurrentRules = formatVersion >= FormatVersion.THIRD;
+        header.refresh();
+        seats.restoreIgnoredSeats();
+        return this;
+    }
+
+    public DepartureHeader getHeader() {
+        return header;
+    }
+
+    public SeatMatrix getSeats() {
+        return seats;
+    }
+
+    public BookingTable getBookings() {
+        return bookings;
+    }
+
+    public boolean exists() {
+        return header.exists();
+    }
+
+    public boolean isImageFull() {
+        return image.isFull();
+    }
+
+    /**
+     * Creates the departure, or replaces its definition. All seats are then free and not blocked, and the bookings stay
+     * as they are.
+     */
+    public void writeDefinition(DepartureDefinition definition, DepartureState state) {
+        replaceRoot(DepartureHeader.getRootBytes(definition));
+        image.putLong(root + RootLayout.RETIRED_TIME_OFFSET, 0);
+        header.writeGeometry(definition);
+        header.writeState(definition, state);
+    }
+
+    /** Replaces the state, and keeps all else. */
+    public void setState(DepartureState state) {
+        header.writeState(header.decodeDefinition(), state);
+    }
+
+    /**
+     * Adds a share from outside a command, such as from an older format, and occupies its seats unless it has expired.
+     * The draft has only this departure's lines and its complete reference. A forgotten hold is skipped.
+     */
+    public void importShare(BookingDraft share) {
+        if (!share.isHeld() || logTime < share.getExpiryTime() + 1000L * share.getRetentionSeconds()) {
+            if (bookings.isLive(bookings.insert(share))) {
+                seats.setOccupied(share, true);
+            }
+        }
+    }
+
+    /** Removes the departure, but for its history and the record that an operator retired it. */
+    public void retire(ExecutionContext context) {
+        long discardTime = header.getArrivalTime() + Limits.RETIRED_DEPARTURE_RETENTION_MILLIS;
+        DepartureDefinition definition = header.decodeDefinition();
+        DepartureState state = header.decodeState().withStatus(Status.RETIRED).withDelay(0);
+        clear(context);
+        if (hasCurrentRules && logTime < discardTime) {
+            replaceRoot(RootLayout.MIN_ROOT_BYTES);
+            header.writeRetired(definition, state, discardTime);
+        }
+    }
+
+    /** Removes the departure, but for its history. */
+    public void clear(ExecutionContext context) {
+        if (!header.isStored()) {
+            return;
+        }
+        bookings.forEachShare(share -> {
+            if (bookings.isPurchased(share)) {
+                retireShare(share, context);
+            }
+        });
+        bookings.clear();
+        replaceRoot(RootLayout.MIN_ROOT_BYTES);
+        removeIfEmpty();
+    }
+
+    /**
+     * Applies what time alone has changed, as every command must first. So a command finds no expired hold in the
+     * matrix, and no retired departure that still refers to details.
+     */
+    void advanceTime(ExecutionContext context) {
+        if (exists()) {
+            bookings.expireHolds();
+        } else if (hasCurrentRules && !header.isListed()) {
+            clear(context);
+        }
+    }
+
+    /** Reclaims the space of whatever has expired or retired. */
+    public void sweep(ExecutionContext context) {
+        if (exists()) {
+            bookings.expireHolds();
+            forwards.sweep();
+            return;
+        }
+        if (!header.isListed()) {
+            clear(context);
+        }
+        if (root != Image.NULL) {
+            sweepRetiredHistory();
+            removeIfEmpty();
+        }
+    }
+
+    Segment getSegment() {
+        return Objects.requireNonNull(segment);
+    }
+
+    private void sweepRetiredHistory() {
+        long retiredTime = image.getLong(root + RootLayout.RETIRED_TIME_OFFSET);
+        if (usedIds.getCount() > 0 && retiredTime == 0) {
+            image.putLong(root + RootLayout.RETIRED_TIME_OFFSET, logTime);
+        } else if (usedIds.getCount() > 0 && logTime - retiredTime >= Limits.RETIRED_ID_RETENTION_MILLIS) {
+            usedIds.clear();
+            forwards.discardRetirementForwards();
+        }
+        forwards.sweep();
+    }
+
+    private void retireShare(int share, ExecutionContext context) {
+        BookingDraft booking = retiredShare;
+        bookings.read(share, booking);
+        booking.releaseDetails(context);
+        if (hasCurrentRules) {
+            usedIds.renew(booking.idHigh, booking.idLow, booking.referenceKeyCount - 1);
+            if (booking.referenceKeyCount > 1 && forwards.find(booking) == ForwardTable.NOT_FOUND) {
+                forwards.write(booking, false);
+            }
+        }
+    }
+
+    /** Gives the segment a root of {@code byteCount} bytes with no header, and keeps its bookings and history. */
+    private void replaceRoot(int byteCount) {
+        int newRoot = image.allocate(byteCount);
+        if (root != Image.NULL) {
+            image.moveBytes(root, newRoot, RootLayout.HEADER_OFFSET);
+            header.freeDefinitionBlock();
+            freeRoot();
+        }
+        image.putInt(newRoot + RootLayout.ROOT_BYTES_OFFSET, byteCount);
+        setRoot(newRoot);
+    }
+
+    private void removeIfEmpty() {
+        if (!header.isStored() && usedIds.getCount() == 0 && forwards.isEmpty()) {
+            freeRoot();
+            setRoot(Image.NULL);
+        }
+    }
+
+    private void freeRoot() {
+        image.free(root, image.getInt(root + RootLayout.ROOT_BYTES_OFFSET));
+    }
+
+    private void setRoot(int newRoot) {
+        getSegment().setRoot(newRoot);
+        root = newRoot;
+        header.refresh();
+    }
+}

@@ -1,0 +1,237 @@
+package io.cinnabar.inventory.state;
+
+import io.cinnabar.engine.image.Image;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * A binary min-heap of slots by time. The root block has its earliest time and the offset of its block, which exists
+ * only while the queue is not empty. So a quiet departure borrows a line that another has just returned.
+ *
+ * <pre>
+ *  0  i32  entry count
+ *  4  i32  how many of them are stale: removed, but not found among the last entries
+ *  8  i32  the bytes of this block
+ * 16  u64  per entry: the low 38 bits of the time, above 26 bits of slot / 32
+ * </pre>
+ *
+ * Times are compared modulo 2^38 ms, so those of one queue must be within four years of each other.
+ */
+final class TimeQueue {
+    /** Tells a current entry from a stale one. */
+    @FunctionalInterface
+    interface EntryPredicate {
+        boolean isCurrent(int slot, long time);
+    }
+
+    private static final int BLOCK_FIELD_OFFSET = 8;
+    private static final int STALE_COUNT_OFFSET = 4;
+    private static final int BLOCK_BYTES_OFFSET = 8;
+    private static final int ENTRIES_OFFSET = 16;
+    private static final int TIME_SHIFT = Integer.SIZE - 1 - SlotPool.SLOT_SHIFT;
+
+    /** A hold is mostly purchased or released while it is among the latest few. */
+    private static final int MAX_SEARCHED_ENTRIES = 8;
+
+    private final StoredDeparture departure;
+    private final int fieldsOffset;
+    private final EntryPredicate predicate;
+
+    TimeQueue(StoredDeparture departure, int fieldsOffset, EntryPredicate predicate) {
+        this.departure = departure;
+        this.fieldsOffset = fieldsOffset;
+        this.predicate = predicate;
+    }
+
+    /** Returns whether the queue at {@code fields} has an entry up to {@code time}. */
+    static boolean isDue(Image image, int fields, long time) {
+        return getBlock(image, fields) != Image.NULL && image.getLong(fields) <= time;
+    }
+
+    static int getBlock(Image image, int fields) {
+        return image.getInt(fields + BLOCK_FIELD_OFFSET);
+    }
+
+    boolean isDue(long time) {
+        return isDue(departure.image, getFields(), time);
+    }
+
+    void add(int slot, long time) {
+        Image image = departure.image;
+        int block = getBlock();
+        int count = block == Image.NULL ? 0 : image.getInt(block);
+        if (count == 0 || locateEntry(0, count) == image.getInt(block + BLOCK_BYTES_OFFSET)) {
+            block = resize(count, count == 0 ? Image.LINE_BYTES : 2 * locateEntry(0, count));
+        }
+        image.putInt(block, count + 1);
+        siftUp(block, count, packEntry(slot, time));
+        if (count == 0 || time < image.getLong(getFields())) {
+            image.putLong(getFields(), time);
+        }
+    }
+
+    /** Removes an entry, which the predicate must already reject. */
+    void remove(int slot, long time) {
+        Image image = departure.image;
+        int block = getBlock();
+        int count = image.getInt(block);
+        long entry = packEntry(slot, time);
+        for (int index = count - 1; index >= Math.max(0, count - MAX_SEARCHED_ENTRIES); index--) {
+            if (image.getLong(locateEntry(block, index)) == entry) {
+                removeAt(block, index);
+                return;
+            }
+        }
+        image.addInt(block + STALE_COUNT_OFFSET, 1);
+        if (4 * image.getInt(block + STALE_COUNT_OFFSET) > 3 * count) {
+            removeStaleEntries(block, count);
+        }
+    }
+
+    /** Removes the entries up to the first current one that is due at {@code time}, and returns its slot or NULL. */
+    int poll(long time) {
+        while (isDue(time)) {
+            int block = getBlock();
+            long entry = departure.image.getLong(locateEntry(block, 0));
+            boolean isCurrent = isCurrent(entry);
+            if (!isCurrent) {
+                departure.image.addInt(block + STALE_COUNT_OFFSET, -1);
+            }
+            removeAt(block, 0);
+            if (isCurrent) {
+                return getSlot(entry);
+            }
+        }
+        return Image.NULL;
+    }
+
+    /** Passes the slot of each current entry up to {@code time}, possibly more than once, and changes nothing. */
+    void forEachDue(long time, IntConsumer consumer) {
+        if (isDue(time)) {
+            visitDue(getBlock(), 0, time, consumer);
+        }
+    }
+
+    void clear() {
+        int block = getBlock();
+        if (block != Image.NULL) {
+            departure.image.free(block, departure.image.getInt(block + BLOCK_BYTES_OFFSET));
+            departure.image.putInt(getFields() + BLOCK_FIELD_OFFSET, Image.NULL);
+        }
+    }
+
+    private void visitDue(int block, int index, long time, IntConsumer consumer) {
+        if (index >= departure.image.getInt(block)) {
+            return;
+        }
+        long entry = departure.image.getLong(locateEntry(block, index));
+        if (getTime(entry) <= time) {
+            if (isCurrent(entry)) {
+                consumer.accept(getSlot(entry));
+            }
+            visitDue(block, 2 * index + 1, time, consumer);
+            visitDue(block, 2 * index + 2, time, consumer);
+        }
+    }
+
+    private void removeAt(int block, int removedIndex) {
+        Image image = departure.image;
+        int count = image.getInt(block) - 1;
+        if (count == image.getInt(block + STALE_COUNT_OFFSET)) {
+            clear();
+            return;
+        }
+        image.putInt(block, count);
+        if (removedIndex == count) {
+            return;
+        }
+        // The last entry mostly belongs near the leaves, so the gap moves there first.
+        int index = removedIndex;
+        for (int child = 2 * index + 1; child < count; child = 2 * index + 1) {
+            long left = image.getLong(locateEntry(block, child));
+            long right = child + 1 < count ? image.getLong(locateEntry(block, child + 1)) : left;
+            boolean isRightEarlier = right - left < 0;
+            image.putLong(locateEntry(block, index), isRightEarlier ? right : left);
+            index = isRightEarlier ? child + 1 : child;
+        }
+        siftUp(block, index, image.getLong(locateEntry(block, count)));
+        image.putLong(getFields(), getTime(image.getLong(locateEntry(block, 0))));
+        int blockBytes = image.getInt(block + BLOCK_BYTES_OFFSET);
+        if (8 * locateEntry(0, count) <= blockBytes) {
+            resize(count, blockBytes / 4);
+        }
+    }
+
+    private void siftUp(int block, int startIndex, long entry) {
+        Image image = departure.image;
+        int index = startIndex;
+        for (; index > 0; index = (index - 1) / 2) {
+            long parent = image.getLong(locateEntry(block, (index - 1) / 2));
+            if (entry - parent >= 0) {
+                break;
+            }
+            image.putLong(locateEntry(block, index), parent);
+        }
+        image.putLong(locateEntry(block, index), entry);
+    }
+
+    /** A slot that was reused with the same time has equal entries, of which one stays. */
+    private void removeStaleEntries(int block, int count) {
+        long firstTime = departure.image.getLong(getFields());
+        long firstEntry = packEntry(0, firstTime);
+        long[] distances = IntStream.range(0, count)
+                .mapToLong(index -> departure.image.getLong(locateEntry(block, index)))
+                .filter(this::isCurrent)
+                .map(entry -> entry - firstEntry)
+                .toArray();
+        Arrays.sort(distances);
+        clear();
+        for (int index = 0; index < distances.length; index++) {
+            if (index == 0 || distances[index] != distances[index - 1]) {
+                add(getSlot(distances[index]), firstTime + (distances[index] >>> TIME_SHIFT));
+            }
+        }
+    }
+
+    private int resize(int count, int blockBytes) {
+        Image image = departure.image;
+        int block = image.allocate(blockBytes);
+        if (count > 0) {
+            image.moveBytes(getBlock(), block, locateEntry(0, count));
+            clear();
+        }
+        image.putInt(block + BLOCK_BYTES_OFFSET, blockBytes);
+        image.putInt(getFields() + BLOCK_FIELD_OFFSET, block);
+        return block;
+    }
+
+    private boolean isCurrent(long entry) {
+        return predicate.isCurrent(getSlot(entry), getTime(entry));
+    }
+
+    private long getTime(long entry) {
+        long firstTime = departure.image.getLong(getFields());
+        return firstTime + (entry - packEntry(0, firstTime) >>> TIME_SHIFT);
+    }
+
+    private int getBlock() {
+        return getBlock(departure.image, getFields());
+    }
+
+    private int getFields() {
+        return departure.root + fieldsOffset;
+    }
+
+    private static long packEntry(int slot, long time) {
+        return time << TIME_SHIFT | slot >>> SlotPool.SLOT_SHIFT;
+    }
+
+    private static int getSlot(long entry) {
+        return ((int) entry & ((1 << TIME_SHIFT) - 1)) << SlotPool.SLOT_SHIFT;
+    }
+
+    private static int locateEntry(int block, int index) {
+        return block + ENTRIES_OFFSET + index * Long.BYTES;
+    }
+}
