@@ -1,6 +1,5 @@
 package io.cinnabar.recovery;
 
-import io.cinnabar.storage.checkpoint.DetailsRun;
 import static io.cinnabar.recovery.RecoverySettings.MARKER_TIMEOUT_NANOS;
 
 import io.cinnabar.engine.image.DamagedStateException;
@@ -25,6 +24,7 @@ import io.cinnabar.recovery.replay.LogPuller;
 import io.cinnabar.recovery.transfer.Transfer;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.checkpoint.Checkpoint;
+import io.cinnabar.storage.checkpoint.DetailsRun;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -406,7 +406,10 @@ final class Rejoin {
 
     private long getStoredBytes() {
         try (Checkpoint checkpoint = context.store().acquire()) {
-            return checkpoint.getImageBytes() + checkpoint.getDetailsRuns().stream().mapToLong(DetailsRun::getDetailsBytes).sum();
+            return checkpoint.getImageBytes()
+                    + checkpoint.getDetailsRuns().stream()
+                            .mapToLong(DetailsRun::getDetailsBytes)
+                            .sum();
         }
     }
 }

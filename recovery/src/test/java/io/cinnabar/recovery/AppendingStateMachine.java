@@ -84,9 +84,12 @@ final class AppendingStateMachine implements StateMachine {
 
     @Override
     public void listDetails(Segment segment, DetailsConsumer consumer) {
-        for (int slot = segment.getRoot() + SLOTS_OFFSET; slot < segment.getRoot() + MIN_ROOT_BYTES; slot += SLOT_BYTES) {
+        for (int slot = segment.getRoot() + SLOTS_OFFSET;
+                slot < segment.getRoot() + MIN_ROOT_BYTES;
+                slot += SLOT_BYTES) {
             if (segment.getImage().getLong(slot) != 0) {
-                consumer.accept(segment.getImage().getLong(slot), segment.getImage().getInt(slot + Long.BYTES));
+                consumer.accept(
+                        segment.getImage().getLong(slot), segment.getImage().getInt(slot + Long.BYTES));
             }
         }
     }

@@ -148,7 +148,9 @@ final class TestCluster implements AutoCloseable {
     }
 
     /** The keys share 32 partitions, which keeps the state small. */
-    static long getKey(int rank) { return ((rank + 1) * 0x9E3779B97F4A7C15L) & ~0xE0L; }
+    static long getKey(int rank) {
+        return ((rank + 1) * 0x9E3779B97F4A7C15L) & ~0xE0L;
+    }
 
     byte[] readExpected(long key) {
         ByteWriter result = new ByteWriter();

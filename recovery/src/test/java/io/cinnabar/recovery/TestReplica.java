@@ -1,14 +1,14 @@
 package io.cinnabar.recovery;
 
-import io.cinnabar.engine.details.FileDetailsStore;
-import io.cinnabar.engine.PartitionSource;
-import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.EngineExecutors;
 import io.cinnabar.engine.EngineSettings;
+import io.cinnabar.engine.FormatVersion;
+import io.cinnabar.engine.PartitionSource;
 import io.cinnabar.engine.checkpoint.CheckpointLoader;
 import io.cinnabar.engine.checkpoint.CheckpointSettings;
 import io.cinnabar.engine.checkpoint.Checkpointer;
+import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.recovery.RecoveryEffect.AppendCommitted;
@@ -74,7 +74,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     private final ArrayDeque<LogEntry> queuedEntries = new ArrayDeque<>();
     private Origin origin;
     private CheckpointLoader loader;
- private FileDetailsStore details;
+    private FileDetailsStore details;
     private Executor core;
     private Log log;
     private CheckpointStore store;
@@ -113,7 +113,8 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
         syncedIndex = commitIndex;
         log.advanceCommitIndex(commitIndex);
         log.start(createSerialExecutor(), background, synced -> core.execute(() -> recordSync(synced)));
-        checkpointer = new Checkpointer(store, CheckpointSettings.TINY, AppendingStateMachine::new, core, background, this);
+        checkpointer =
+                new Checkpointer(store, CheckpointSettings.TINY, AppendingStateMachine::new, core, background, this);
         isCatchingUp = false;
         origin = Origin.NONE;
         recovery = new Recovery(new RecoveryContext(
@@ -121,7 +122,10 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
                 replicaCount,
                 cluster.settings,
                 this,
-                log, store, AppendingStateMachine::new, core,
+                log,
+                store,
+                AppendingStateMachine::new,
+                core,
                 background,
                 this::getNanos,
                 getNanos(),
@@ -131,7 +135,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     void crash() {
         disk.losePower();
         closeEngine();
- engine = null;
+        engine = null;
         recovery = null;
         queues.clear();
         backgroundQueue.clear();
@@ -237,7 +241,6 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
                 engine.getAppliedPoint().index(),
                 false,
                 engine.getPendingPartitionCount(),
-                
                 engine.getMemoryUsage());
     }
 
@@ -247,9 +250,11 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     }
 
     @Override
- public FileDetailsStore getDetails() { return details; }
+    public FileDetailsStore getDetails() {
+        return details;
+    }
 
- void reportDamage(RuntimeException damage) {
+    void reportDamage(RuntimeException damage) {
         damageCount++;
         isMarkedForRepair = true;
         origin = Origin.NONE;
@@ -297,9 +302,11 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
             }
             case LoadSnapshot snapshot -> {
                 replaceEngine(Origin.TRANSFER, snapshot.base());
-                PartitionSource source = (number, _) -> snapshot.demandListener().accept(number);
-                snapshot.startListener().accept(engine.start(snapshot.point(), FormatVersion.CURRENT, details, source), details);
-}
+                PartitionSource source =
+                        (number, _) -> snapshot.demandListener().accept(number);
+                snapshot.startListener()
+                        .accept(engine.start(snapshot.point(), FormatVersion.CURRENT, details, source), details);
+            }
             case InstallSnapshot install -> installSnapshot(install.point());
             case DiscardState _ -> origin = Origin.NONE;
             case Execute execute -> queuedEntries.addAll(execute.entries());
@@ -335,14 +342,21 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
         engine = new Engine(
                 AppendingStateMachine::new, EngineSettings.TINY, new EngineExecutors(core, workers, background));
         loader = new CheckpointLoader(checkpoint, CheckpointSettings.TINY, core, background, this::reportDamage);
- details = new FileDetailsStore(store, checkpoint, background, damage -> core.execute(() -> reportDamage(damage)));
+        details =
+                new FileDetailsStore(store, checkpoint, background, damage -> core.execute(() -> reportDamage(damage)));
         origin = newOrigin;
         queuedEntries.clear();
     }
 
-    private void closeEngine() { if (engine != null) { engine.close(); loader.close(); details.close(); } }
+    private void closeEngine() {
+        if (engine != null) {
+            engine.close();
+            loader.close();
+            details.close();
+        }
+    }
 
- private void dispatchEntries() {
+    private void dispatchEntries() {
         while (origin != Origin.NONE && engine.hasCapacity()) {
             long index = engine.getDispatchedPoint().index() + 1;
             if (queuedEntries.isEmpty() && (index > commitIndex || isMarkedForRepair)) {
@@ -368,7 +382,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
             appendEntries(cluster.entries.subList((int) commitIndex, cluster.entries.size()));
         }
         recovery.tick(latencyRatio);
-        
+
         checkpointer.tick(getNanos());
         log.discardBefore(getCheckpointIndex(), recovery.getRetainIndex());
     }

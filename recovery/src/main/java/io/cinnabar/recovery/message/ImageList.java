@@ -15,7 +15,7 @@ import java.util.List;
 public record ImageList(List<Entry> entries) {
     public static final ImageList EMPTY = new ImageList(List.of());
 
- public record Entry(int partitionNumber, int length, long hash) {}
+    public record Entry(int partitionNumber, int length, long hash) {}
 
     public static ImageList describeSnapshot(Snapshot snapshot) {
         List<Entry> entries = new ArrayList<>();

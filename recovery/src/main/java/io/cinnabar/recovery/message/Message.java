@@ -44,7 +44,8 @@ public sealed interface Message {
      * @param firstNeededPartition the images below this partition may be released
      * @param isOpenRequested whether a peer without a snapshot for the session should open one at its current point
      */
-    record LeaseRenewal(long sessionId, int firstNeededPartition, boolean isOpenRequested, boolean needsImageList) implements Message {}
+    record LeaseRenewal(long sessionId, int firstNeededPartition, boolean isOpenRequested, boolean needsImageList)
+            implements Message {}
 
     record LeaseRelease(long sessionId) implements Message {}
 

@@ -65,7 +65,8 @@ public final class MessageCodec {
                 Frame.begin(writer, Frame.Type.LEASE_RENEWAL)
                         .writeLong(renewal.sessionId())
                         .writeInt(renewal.firstNeededPartition())
-                        .writeBoolean(renewal.isOpenRequested()).writeBoolean(renewal.needsImageList());
+                        .writeBoolean(renewal.isOpenRequested())
+                        .writeBoolean(renewal.needsImageList());
             case LeaseRelease release ->
                 Frame.begin(writer, Frame.Type.LEASE_RELEASE).writeLong(release.sessionId());
             case LeaseOffer offer -> {
@@ -101,10 +102,19 @@ public final class MessageCodec {
             case FETCH_RESPONSE -> throw new MalformedMessageException("a response is not a small message");
             case FETCH_REFUSAL -> new FetchRefusal(reader.readLong());
             case LEASE_RENEWAL ->
-                new LeaseRenewal(reader.readLong(), readInt(reader, 0, Partition.COUNT), reader.readBoolean(), reader.readBoolean());
+                new LeaseRenewal(
+                        reader.readLong(),
+                        readInt(reader, 0, Partition.COUNT),
+                        reader.readBoolean(),
+                        reader.readBoolean());
             case LEASE_RELEASE -> new LeaseRelease(reader.readLong());
             case LEASE_OFFER ->
-                new LeaseOffer(reader.readLong(), readIndex(reader), LogPoint.decode(reader), reader.readLong(), ImageList.decode(reader));
+                new LeaseOffer(
+                        reader.readLong(),
+                        readIndex(reader),
+                        LogPoint.decode(reader),
+                        reader.readLong(),
+                        ImageList.decode(reader));
             case LEASE_DENIAL -> new LeaseDenial(reader.readLong());
         };
         reader.requireEnd();

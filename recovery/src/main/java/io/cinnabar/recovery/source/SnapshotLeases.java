@@ -161,7 +161,8 @@ public final class SnapshotLeases {
                         sessionId,
                         context.host().getLogView().term(),
                         snapshot.getPoint(),
-                        snapshot.getDigest(), includesImageList ? ImageList.describeSnapshot(snapshot) : ImageList.EMPTY);
+                        snapshot.getDigest(),
+                        includesImageList ? ImageList.describeSnapshot(snapshot) : ImageList.EMPTY);
                 context.sendMessage(peerId, offer);
             }
         }

@@ -104,8 +104,8 @@ final class LeaseClient {
         offerNanosByPeerId.put(peerId, lastHeldNanos);
         firstDigestNanos = digests.getReportCount() == 0 ? lastHeldNanos : firstDigestNanos;
         imagesByDigest.putIfAbsent(offer.images().computeDigest(), offer.images());
- digests.add(peerId, offer.digest());
-return true;
+        digests.add(peerId, offer.digest());
+        return true;
     }
 
     void handleDenial(int peerId, long deniedSessionId) {
@@ -140,7 +140,8 @@ return true;
         Source fallback = isMarkerOverdue ? findMostAdvancedSource() : null;
         for (Source source : sources.getAll()) {
             context.sendMessage(
-                    source.getPeerId(), new LeaseRenewal(sessionId, firstNeededPartition, source == fallback, findAgreedImages() == null));
+                    source.getPeerId(),
+                    new LeaseRenewal(sessionId, firstNeededPartition, source == fallback, findAgreedImages() == null));
         }
     }
 

@@ -1,13 +1,12 @@
 package io.cinnabar.recovery.message;
 
-import java.nio.LongBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.storage.LogPoint;
-import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -18,13 +17,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 class MessageCodecTests {
     static List<Message> listMessages() {
         var images = new ImageList(List.of(new ImageList.Entry(8, 64, 9), new ImageList.Entry(255, 128, -1)));
-return List.of(
+        return List.of(
                 new Message.StatusRequest(-1, 2, true),
                 new Message.StatusResponse(1, 2, 3, 4, 5, 6, 7, 8, true),
                 new Message.FetchRequest(1, 2, new Query.LogQuery(3, 4, 5)),
                 new Message.FetchRequest(1, 2, new Query.LinesQuery(3, 4, -1, 6, 7)),
- new Message.FetchRequest(1, 2, new Query.DetailsQuery(3, LongBuffer.wrap(new long[] {4, 5, 1L << 40}))),
-new Message.FetchRefusal(1),
+                new Message.FetchRequest(1, 2, new Query.DetailsQuery(3, LongBuffer.wrap(new long[] {4, 5, 1L << 40}))),
+                new Message.FetchRefusal(1),
                 new Message.LeaseRenewal(1, 2, true, false),
                 new Message.LeaseRelease(1),
                 new Message.LeaseOffer(1, 2, new LogPoint(3, 4, 5, 6), 7, images),

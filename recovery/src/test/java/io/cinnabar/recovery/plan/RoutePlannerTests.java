@@ -41,6 +41,4 @@ class RoutePlannerTests {
         assertThat(planner.chooseRoute(transfer, true, false)).isEqualTo(Route.REPLAY);
         assertThat(planner.chooseRoute(transfer, false, false)).isEqualTo(Route.NONE);
     }
-
-
 }
