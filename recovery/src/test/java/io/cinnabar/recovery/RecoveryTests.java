@@ -211,7 +211,7 @@ class RecoveryTests {
         subject.disk.erase();
         limitLinks(3);
         subject.start();
-        cluster.runUntil(() -> subject.disk.exists("checkpoint.progress") && getPendingCount() < 10);
+        cluster.runUntil(() -> subject.disk.exists("checkpoint.partial") && getPendingCount() < 10);
         subject.crash();
         subject.start();
         cluster.verifyConvergence();
@@ -283,8 +283,8 @@ class RecoveryTests {
 
     @Test
     void peersReportACatchUpOnlyWhileItRuns() {
-        missEntries(13, RouteChoice.TRANSFER, 300);
-        limitLinks(10);
+ missEntries(13, RouteChoice.TRANSFER, 300);
+ limitLinks(12);
         restartUnderLoad();
         cluster.runUntil(() -> subject.engine != null);
         Recovery source = cluster.get(2).recovery;
@@ -399,7 +399,7 @@ class RecoveryTests {
     void damagedCheckpointIsRepairedFromPeers() {
         missEntries(15, RouteChoice.REPLAY, 0);
         subject.disk.listFiles().stream()
-                .filter(name -> name.startsWith("checkpoint") && !name.contains("manifest"))
+                .filter(name -> name.endsWith(".lines"))
                 .forEach(name -> subject.disk.flipBit(name, 8 * 200));
         subject.start();
         cluster.runUntil(() -> subject.damageCount > 0);
