@@ -31,7 +31,7 @@ public final class BookingFlow {
 
     static void run(Path clientProperties, PrintStream out) throws IOException {
         try (CinnabarClient client = CinnabarClient.connect(ClientSettings.load(clientProperties))) {
-            DepartureId departure = new DepartureId("EXAMPLE", LocalDate.of(2030, 6, 1));
+            DepartureId departure = new DepartureId("EXAMPLE", LocalDate.of(2100, 6, 1));
             List<Stop> stops = List.of(new Stop("A", "Alder"), new Stop("B", "Birch"), new Stop("C", "Cedar"));
             List<Coach> coaches = List.of(Coach.createNumbered("1", "economy", 60));
             requireAccepted(client.submit(new Command.LoadDeparture(new DepartureDefinition(departure, stops, coaches)))

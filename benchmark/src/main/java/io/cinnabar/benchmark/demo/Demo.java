@@ -49,8 +49,9 @@ public final class Demo {
                 RouteChoice.AUTO,
                 size.commandRate() * OUTAGE.toSeconds(),
                 0,
+                Duration.ZERO,
                 RejoinSettings.SecondCrash.NONE,
-                false,
+                RejoinSettings.Quorum.NONE,
                 WINDOW,
                 ClusterObserver.RECOVERY_TIMEOUT);
         Report report =

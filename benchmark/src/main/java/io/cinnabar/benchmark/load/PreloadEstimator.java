@@ -4,6 +4,7 @@ import io.cinnabar.benchmark.system.InProcessInventory;
 import io.cinnabar.benchmark.workload.PlannedCommand;
 import io.cinnabar.benchmark.workload.Seller;
 import io.cinnabar.benchmark.workload.Workload;
+import io.cinnabar.benchmark.workload.WorkloadSettings;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 public final class PreloadEstimator {
     private static final int SAMPLE_DEPARTURE_COUNT = 400;
     private static final int STEP_COUNT = 50;
+    private static final int SAMPLE_ERROR_DIVISOR = 100;
 
     private PreloadEstimator() {}
 
@@ -31,8 +33,16 @@ public final class PreloadEstimator {
         double scale = (double) departures.size() / sampleCount;
         double targetBytes = stateBytes / scale / workload.getSettings().shardCount();
         Workload sampleWorkload = new Workload(sample, workload.getSettings().withoutShardsOrHotTrain(), 1);
-        long count = fillSample(sampleWorkload, targetBytes);
-        return Math.min(workload.getMaxPreloadCount(), (long) Math.ceil(count * scale));
+        long count = (long) Math.ceil(fillSample(sampleWorkload, targetBytes) * scale);
+        if (workload.getSettings().isStandardState(stateBytes)) {
+            // Neither a leaner format nor the error of the sample may make the standard test smaller.
+            count = Math.max(
+                    count + count / SAMPLE_ERROR_DIVISOR,
+                    Math.ceilDiv(
+                            WorkloadSettings.STANDARD_BOOKING_COUNT,
+                            workload.getSettings().shardCount()));
+        }
+        return Math.min(workload.getMaxPreloadCount(), count);
     }
 
     private static long fillSample(Workload workload, double targetBytes) {

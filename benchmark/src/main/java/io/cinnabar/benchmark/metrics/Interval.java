@@ -9,6 +9,7 @@ import org.HdrHistogram.IntCountsHistogram;
 
 /** The counts, latencies and longest gaps of a period. Not thread-safe. */
 public final class Interval {
+    private static final double FAILURE_LATENCY_MILLIS = 10_000;
     private static final int SIGNIFICANT_DIGITS = 2;
     private static final int NANOS_PER_MICRO = 1000;
 
@@ -63,12 +64,38 @@ public final class Interval {
         return getCount(Counter.NOT_APPLIED, Counter.UNKNOWN);
     }
 
-    /** Returns the commands that got a result or failed. */
-    public long getCompletedCount() {
-        return getThroughputCount() + getCount(Counter.REJECTED) + getFailedCount();
+    /** Returns the commands that got a result, and so are in the log. */
+    public long getResultCount() {
+        return getThroughputCount() + getCount(Counter.REJECTED);
     }
 
+    /** Returns the commands that got a result or failed. */
+    public long getCompletedCount() {
+        return getResultCount() + getFailedCount();
+    }
+
+    /**
+     * Returns a percentile of all requests. One that failed ranks above every result, and has the latency of the
+     * client's timeout or that of the slowest result, whichever is more.
+     */
     public double getPercentileMillis(Latency latency, double percentile) {
+        long resultCount = latencyMicros[latency.ordinal()].getTotalCount();
+        long failedCount = switch (latency) {
+            case COMMAND -> getFailedCount();
+            case READ -> getCount(Counter.FAILED_READS);
+            case FAILED_COMMAND -> 0;
+        };
+        if (failedCount == 0) {
+            return getRecordedPercentileMillis(latency, percentile);
+        }
+        double rank = percentile / 100 * (resultCount + failedCount);
+        return rank > resultCount
+                ? Math.max(FAILURE_LATENCY_MILLIS, getRecordedPercentileMillis(latency, 100))
+                : getRecordedPercentileMillis(latency, 100 * rank / resultCount);
+    }
+
+    /** Returns a percentile of the recorded latencies alone, which for commands and reads leaves out the failures. */
+    public double getRecordedPercentileMillis(Latency latency, double percentile) {
         return EpochClock.toMillis(latencyMicros[latency.ordinal()].getValueAtPercentile(percentile) * NANOS_PER_MICRO);
     }
 

@@ -55,6 +55,7 @@ public final class LoadSummary {
                 .put("peak_commands_per_second", Math.round(peakRate))
                 .put("peak_share", timeline.getThroughput(window) / Math.max(1, peakRate))
                 .put("completed_share", window.toRate(sum.getCompletedCount()) / window.offeredRate())
+                .put("result_p99_ms", sum.getRecordedPercentileMillis(Latency.COMMAND, 99))
                 .put("refusal_p99_ms", sum.getPercentileMillis(Latency.FAILED_COMMAND, 99));
     }
 

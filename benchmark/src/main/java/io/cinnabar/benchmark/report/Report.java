@@ -64,6 +64,17 @@ public final class Report {
         throw new IllegalArgumentException("name=%s is not a number in fields=%s".formatted(name, fields.keySet()));
     }
 
+    public Report getRow(String name, int index) {
+        if (fields.get(name) instanceof List<?> rows
+                && index < rows.size()
+                && rows.get(index) instanceof Map<?, ?> row) {
+            Report report = new Report();
+            row.forEach((key, value) -> report.putValue(key.toString(), value));
+            return report;
+        }
+        throw new IllegalArgumentException("name=%s has no row with index=%d".formatted(name, index));
+    }
+
     public boolean isTrue(String name) {
         return Boolean.TRUE.equals(fields.get(name));
     }

@@ -34,6 +34,12 @@ public record ShardResult(
     public static final String OVERLOAD_SCENARIO = "overload";
     public static final String VIOLATION_COUNT = "violation_count";
     public static final String VERIFIED_BOOKINGS = "verified_bookings";
+    public static final String PRELOADED_BOOKINGS = "preloaded_bookings";
+    public static final String CHANGED_BYTES = "changed_bytes";
+    public static final String MISSED_LOG_BYTES = "missed_log_bytes";
+    public static final String RUNS = "runs";
+    public static final String WORST_RUN = "worst_run";
+    public static final String RESTART_SCENARIO = "restart";
 
     public ShardResult {
         if (version != VERSION) {
@@ -86,8 +92,16 @@ public record ShardResult(
             report.putAll(RateStep.describeSearch(steps, best, timeline));
             window = best.window();
         }
-        return report.putAll(LoadSummary.describeWindow(timeline, window, isOverload))
-                .putAll(mergeSkew(shards))
+        if (first.fields.containsKey(WORST_RUN)) {
+            report.put(CHANGED_BYTES, sumOutageField(shards, CHANGED_BYTES))
+                    .put(MISSED_LOG_BYTES, sumOutageField(shards, MISSED_LOG_BYTES));
+        }
+        boolean areFailuresExpected = isOverload || RESTART_SCENARIO.equals(first.fields.get("scenario"));
+        report.putAll(LoadSummary.describeWindow(timeline, window, areFailuresExpected));
+        if (first.fields.containsKey(PRELOADED_BOOKINGS)) {
+            report.put(PRELOADED_BOOKINGS, sumField(shards, PRELOADED_BOOKINGS));
+        }
+        return report.putAll(mergeSkew(shards))
                 .putValue(
                         Report.VERIFIED,
                         shards.stream().allMatch(shard -> shard.getReport().isTrue(Report.VERIFIED)))
@@ -104,6 +118,18 @@ public record ShardResult(
         return shards.stream()
                 .mapToLong(shard -> (long) shard.getReport().getNumber(name))
                 .sum();
+    }
+
+    /** Adds a field of shard 0's worst rejoin, and the same field of the other shards' rows for that outage. */
+    private static long sumOutageField(List<ShardResult> shards, String name) {
+        Report first = shards.getFirst().getReport();
+        int runIndex = (int) first.getNumber(WORST_RUN);
+        return (long) first.getNumber(name)
+                + shards.stream()
+                        .skip(1)
+                        .mapToLong(shard ->
+                                (long) shard.getReport().getRow(RUNS, runIndex).getNumber(name))
+                        .sum();
     }
 
     private static Report mergeSkew(List<ShardResult> shards) {

@@ -51,6 +51,7 @@ public final class Benchmark {
         long commandCount = commandCounts.stream().mapToLong(Long::longValue).sum();
         Report report = describeSettings(run, scenario)
                 .put("state_bytes", leader.stateBytes())
+                .put(ShardResult.PRELOADED_BOOKINGS, run.getPreloadedBookingCount())
                 .putAll(LoadSummary.describeWindow(run.getTimeline(), measurement.window(), scenario.expectsFailures()))
                 .putAll(LoadSummary.describeSkew(commandCounts, commandCount))
                 .put("elections", leader.term() - firstTerm);
@@ -58,6 +59,10 @@ public final class Benchmark {
             report.put("resident_bytes", residentBytes);
         }
         report.putAll(measurement.fields()).putAll(verify(run));
+        if (isBelowStandardState(run, leader.stateBytes())) {
+            run.log("The state has fewer bytes or bookings than the standard one, so this run is invalid");
+            report.putValue(Report.VALID, false);
+        }
 
         Path resultFile = run.getSettings().resultFile();
         if (resultFile != null) {
@@ -78,6 +83,14 @@ public final class Benchmark {
                     .write(resultFile);
         }
         return report;
+    }
+
+    private static boolean isBelowStandardState(BenchmarkRun run, long stateBytes) {
+        WorkloadSettings workload = run.getSettings().workload();
+        return workload.isStandardState(run.getSettings().stateBytes())
+                && (stateBytes < WorkloadSettings.STANDARD_STATE_BYTES
+                        || run.getPreloadedBookingCount() * workload.shardCount()
+                                < WorkloadSettings.STANDARD_BOOKING_COUNT);
     }
 
     /** The series is written after a failure too, since it often shows the cause. */

@@ -10,6 +10,7 @@ import io.cinnabar.benchmark.system.BulkRequests;
 import io.cinnabar.benchmark.system.ClusterObserver;
 import io.cinnabar.benchmark.system.Session;
 import io.cinnabar.benchmark.system.SystemUnderTests;
+import io.cinnabar.benchmark.workload.LedgerSnapshot;
 import io.cinnabar.benchmark.workload.Workload;
 import io.cinnabar.localcluster.ReplicaProcess;
 import io.cinnabar.protocol.inventory.Command;
@@ -39,6 +40,7 @@ public final class BenchmarkRun implements AutoCloseable {
     private final LoadGenerator generator;
     private double commandRate;
     private long loadStartNanos;
+    private long preloadedBookingCount;
 
     /** Starts an idle generator. {@code progress} receives a line about each step. */
     public BenchmarkRun(
@@ -71,6 +73,7 @@ public final class BenchmarkRun implements AutoCloseable {
                 "Loaded %,d departures; preloading %,d bookings",
                 workload.getDepartures().size(), bookingCount);
         generator.preload(bookingCount);
+        preloadedBookingCount = new LedgerSnapshot(workload).countBookings();
         observer.requireNoCrash();
         log("Preloaded in %.1f s", EpochClock.toSeconds(EpochClock.getNanos() - startNanos));
     }
@@ -118,6 +121,10 @@ public final class BenchmarkRun implements AutoCloseable {
 
     LoadGenerator getGenerator() {
         return generator;
+    }
+
+    long getPreloadedBookingCount() {
+        return preloadedBookingCount;
     }
 
     long getLoadStartNanos() {

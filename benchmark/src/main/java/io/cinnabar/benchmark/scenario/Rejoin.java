@@ -2,6 +2,7 @@ package io.cinnabar.benchmark.scenario;
 
 import io.cinnabar.benchmark.report.LoadSummary;
 import io.cinnabar.benchmark.report.Report;
+import io.cinnabar.benchmark.report.ShardResult;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -30,7 +31,7 @@ public record Rejoin(RejoinSettings settings) implements Scenario {
         Measurement worst = cycles.stream()
                 .max(Comparator.comparingDouble(cycle -> cycle.fields().getNumber(RejoinObservation.REJOIN_SECONDS)))
                 .orElseThrow();
-        Report fields = new Report().putAll(worst.fields());
+        Report fields = new Report().putAll(worst.fields()).put(ShardResult.WORST_RUN, cycles.indexOf(worst));
         if (cycles.size() > 1) {
             double[] seconds =
                     streamField(cycles, RejoinObservation.REJOIN_SECONDS).toArray();

@@ -1,10 +1,10 @@
 package io.cinnabar.benchmark.scenario;
 
 import io.cinnabar.benchmark.metrics.EpochClock;
-import io.cinnabar.benchmark.metrics.Window;
 import io.cinnabar.benchmark.rejoin.RejoinMeter;
 import io.cinnabar.benchmark.report.Report;
 import io.cinnabar.benchmark.scenario.RejoinSettings.Disk;
+import io.cinnabar.benchmark.scenario.RejoinSettings.Quorum;
 import io.cinnabar.benchmark.scenario.RejoinSettings.SecondCrash;
 import io.cinnabar.benchmark.system.ClusterObserver;
 import io.cinnabar.localcluster.PageCache;
@@ -28,8 +28,6 @@ final class RejoinCycle {
     private static final Duration SETTLE_DURATION = Duration.ofSeconds(4);
 
     private static final Duration FAULT_POLL_INTERVAL = Duration.ofMillis(1);
-    private static final Duration QUORUM_CHECK_DELAY = Duration.ofMillis(200);
-    private static final Duration QUORUM_CHECK_DURATION = Duration.ofSeconds(1);
     private static final int OLD_DISK_CHECKPOINT_COUNT = 2;
     private static final int ESTIMATED_BYTES_PER_COMMAND = 100;
 
@@ -78,7 +76,7 @@ final class RejoinCycle {
         long killNanos = EpochClock.getNanos();
         replica.kill();
         companions.forEach(ReplicaProcess::kill);
-        observation.beginOutage(killNanos);
+        Outage outage = observation.beginOutage(killNanos);
         prepareDisk(replica);
         companions.forEach(this::prepareDisk);
 
@@ -94,21 +92,34 @@ final class RejoinCycle {
         }
         waitUnderLoad(() -> observation.fetchBacklogCommandCount() >= settings.backlogCommandCount());
 
-        long changedBytes = observation.measureChangedBytes();
+        EpochClock.sleepUntil(killNanos + settings.outage().toNanos());
+        long changedBytes = outage.measureChangedBookings();
         run.getSystem().prepareRestart(disk == Disk.EMPTY);
         observation.getMeter().startProbing();
         run.log("Restarting replica %d with disk=%s", replicaId, disk.name().toLowerCase(Locale.ROOT));
         long backlogCommandCount = observation.fetchBacklogCommandCount();
+        ReplicaStatus leader = observer.fetchLeaderStatus();
         long startNanos = EpochClock.getNanos();
         startReplica(replica);
         companions.forEach(this::startReplica);
         if (settings.secondCrash() != SecondCrash.NONE) {
-            crashMidway(replicaId, observation.getMeter(), startNanos, estimateRecoveryBytes(changedBytes));
+            crashMidway(
+                    replicaId,
+                    observation.getMeter(),
+                    startNanos,
+                    estimateRecoveryBytes(changedBytes, backlogCommandCount));
         }
-        if (settings.provesQuorum()) {
-            proveQuorum(replicaId, observation.getMeter(), startNanos);
+        if (settings.quorum() != Quorum.NONE) {
+            List<Integer> minority = chooseMinority(replicaId, leader.replicaId());
+            fields.putAll(QuorumProof.prove(
+                    run,
+                    observation.getMeter(),
+                    startNanos,
+                    leader.term(),
+                    settings.timeout(),
+                    () -> minority.parallelStream().forEach(this::killPeer)));
         }
-        return observation.finish(survivorStartNanos, startNanos, backlogCommandCount, settings.timeout());
+        return observation.finish(outage, survivorStartNanos, startNanos, backlogCommandCount, settings.timeout());
     }
 
     /** Gives a system that takes no checkpoints by itself the best case: a recent one, whose cost is not measured. */
@@ -206,11 +217,11 @@ final class RejoinCycle {
     }
 
     /** Returns a low estimate, so that the second crash comes early rather than not at all. */
-    private long estimateRecoveryBytes(long changedBytes) {
+    private long estimateRecoveryBytes(long changedBytes, long backlogCommandCount) {
         if (disk == Disk.EMPTY) {
             return observer.fetchLeaderStatus().stateBytes();
         }
-        long backlogBytes = settings.backlogCommandCount() * ESTIMATED_BYTES_PER_COMMAND;
+        long backlogBytes = backlogCommandCount * ESTIMATED_BYTES_PER_COMMAND;
         return settings.route() == RouteChoice.REPLAY ? backlogBytes : Math.min(backlogBytes, changedBytes);
     }
 
@@ -239,29 +250,16 @@ final class RejoinCycle {
         }
     }
 
-    /** Leaves a bare majority, which commits only if the replica's acknowledgements count. */
-    private void proveQuorum(int replicaId, RejoinMeter meter, long startNanos) {
-        int leaderId = observer.fetchLeaderStatus().replicaId();
+    /** Returns a minority of the other replicas, with or without the leader. */
+    private List<Integer> chooseMinority(int replicaId, int leaderId) {
         int replicaCount = run.getSystem().getReplicaCount();
-        waitForInstant("the replica reports that it votes", () -> meter.isVotingSince(startNanos));
-        run.getSeries().recordEvent(EpochClock.getNanos(), "minority_killed");
-        IntStream.rangeClosed(1, replicaCount)
-                .filter(id -> id != replicaId && id != leaderId)
+        IntStream followerIds = IntStream.rangeClosed(1, replicaCount).filter(id -> id != replicaId && id != leaderId);
+        return (settings.quorum() == Quorum.LEADER
+                        ? IntStream.concat(IntStream.of(leaderId), followerIds)
+                        : followerIds)
                 .limit(replicaCount / 2)
-                .parallel()
-                .forEach(this::killPeer);
-
-        // The delay excludes replies to commands that the killed replicas had acknowledged.
-        long checkNanos = EpochClock.getNanos() + QUORUM_CHECK_DELAY.toNanos();
-        Window window = run.waitForWindow(checkNanos, checkNanos + QUORUM_CHECK_DURATION.toNanos());
-        long count = run.getTimeline().summarize(window).getThroughputCount();
-        fields.putValue("quorum_commits_continued", count > 0)
-                .put("quorum_second_share", window.toRate(count) / window.offeredRate());
-        if (count == 0) {
-            run.getWorkload()
-                    .getViolations()
-                    .add("commits stopped when they needed replicaId=%d, which claimed to vote".formatted(replicaId));
-        }
+                .boxed()
+                .toList();
     }
 
     private void killPeer(int replicaId) {

@@ -6,13 +6,11 @@ import io.cinnabar.benchmark.metrics.Window;
 import io.cinnabar.benchmark.rejoin.RejoinMeter;
 import io.cinnabar.benchmark.rejoin.RejoinTimes;
 import io.cinnabar.benchmark.report.Report;
-import io.cinnabar.benchmark.workload.LedgerSnapshot;
 import io.cinnabar.protocol.admin.RecoveryStatus;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The measurements of one outage and rejoin, whoever kills and restarts the replica. Call its methods in order. */
 final class RejoinObservation implements AutoCloseable {
@@ -26,8 +24,6 @@ final class RejoinObservation implements AutoCloseable {
     private long normalStartNanos;
     private long normalEndNanos;
     private long outagePosition;
-    private @Nullable LedgerSnapshot outageStartBookings;
-    private long changedBytes;
 
     RejoinObservation(BenchmarkRun run, int replicaId, Duration window) {
         this.run = run;
@@ -47,26 +43,15 @@ final class RejoinObservation implements AutoCloseable {
     }
 
     /** Call it just after the replica went down. It has at most the commands that the leader has now. */
-    void beginOutage(long downNanos) {
+    Outage beginOutage(long downNanos) {
         run.getSeries().recordEvent(downNanos, "kill");
-        outageStartBookings = new LedgerSnapshot(run.getWorkload());
+        Outage outage = new Outage(run, downNanos);
         outagePosition = run.getObserver().fetchLeaderStatus().position();
+        return outage;
     }
 
     long fetchBacklogCommandCount() {
         return run.getObserver().fetchLeaderStatus().position() - outagePosition;
-    }
-
-    /** Estimates the changed bytes as the bookings added or removed, times the state's bytes for each booking. */
-    long measureChangedBytes() {
-        if (outageStartBookings != null) {
-            LedgerSnapshot bookings = new LedgerSnapshot(run.getWorkload());
-            double changedShare =
-                    (double) bookings.countChangesSince(outageStartBookings) / Math.max(1, bookings.countBookings());
-            changedBytes = (long) (Math.min(1, changedShare)
-                    * run.getObserver().fetchLeaderStatus().stateBytes());
-        }
-        return changedBytes;
     }
 
     /**
@@ -74,7 +59,8 @@ final class RejoinObservation implements AutoCloseable {
      *
      * @param survivorStartNanos from when the survivors' throughput and latency are judged
      */
-    Scenario.Measurement finish(long survivorStartNanos, long startNanos, long backlogCommandCount, Duration timeout) {
+    Scenario.Measurement finish(
+            Outage outage, long survivorStartNanos, long startNanos, long backlogCommandCount, Duration timeout) {
         run.getSeries().recordEvent(startNanos, "restart");
         RejoinTimes times = meter.waitForRejoin(startNanos, timeout, line -> run.log("%s", line));
         run.getSeries().recordEvent(times.servingNanos(), "serving");
@@ -93,7 +79,7 @@ final class RejoinObservation implements AutoCloseable {
                 .put("recovery_p99_ms", getP99Millis(new Window(startNanos, times.rejoinNanos(), 0)))
                 .put("probe_p99_ms", EpochClock.toMillis(times.probeP99Nanos()))
                 .put("normal_probe_p99_ms", EpochClock.toMillis(meter.getNormalProbeP99Nanos()))
-                .put("changed_bytes", changedBytes)
+                .putAll(outage.describe(startNanos))
                 .putAll(describeRecovery(
                         meter.getLatestStatus().map(ReplicaStatus::recovery).orElseThrow()));
         run.log(

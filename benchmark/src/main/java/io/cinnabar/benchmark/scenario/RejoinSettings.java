@@ -12,7 +12,7 @@ import java.util.List;
  * @param backlogRate the rate during most of the outage, or 0 for the normal rate. A higher one shortens a run from
  *     minutes to seconds. It is off by default because the outage then differs from the standard one: fewer holds and
  *     results expire in it. Use it to iterate, not for a published figure; see journal/benchmark-method.md.
- * @param provesQuorum whether to kill a minority of the other replicas at the instant of rejoin
+ * @param outage the least time from the kill to the restart; the replica also misses {@code backlogCommandCount}
  * @param window for how long the criteria must hold
  */
 public record RejoinSettings(
@@ -23,8 +23,9 @@ public record RejoinSettings(
         RouteChoice route,
         long backlogCommandCount,
         double backlogRate,
+        Duration outage,
         SecondCrash secondCrash,
-        boolean provesQuorum,
+        Quorum quorum,
         Duration window,
         Duration timeout) {
     /** What the replica restarts with. */
@@ -44,17 +45,25 @@ public record RejoinSettings(
         SELF
     }
 
+    /** Which minority is killed at the instant at which the replica reports that it votes. */
+    public enum Quorum {
+        NONE,
+        FOLLOWERS,
+        /** The leader, and followers for the rest of the minority. */
+        LEADER
+    }
+
     public RejoinSettings {
         disks = List.copyOf(disks);
         if (disks.isEmpty() || repeatCount < 1) {
             throw new IllegalArgumentException(
                     "disks=%s and repeatCount=%d give no cycle".formatted(disks, repeatCount));
         }
-        if (killsPair && (provesQuorum || secondCrash != SecondCrash.NONE || disks.contains(Disk.OLD))) {
-            throw new IllegalArgumentException("killsPair excludes provesQuorum, a secondCrash and an old disk");
+        if (killsPair && (quorum != Quorum.NONE || secondCrash != SecondCrash.NONE || disks.contains(Disk.OLD))) {
+            throw new IllegalArgumentException("killsPair excludes a quorum, a secondCrash and an old disk");
         }
-        if (provesQuorum && secondCrash == SecondCrash.SOURCE) {
-            throw new IllegalArgumentException("provesQuorum with secondCrash=SOURCE would leave no majority");
+        if (quorum != Quorum.NONE && secondCrash == SecondCrash.SOURCE) {
+            throw new IllegalArgumentException("a quorum with secondCrash=SOURCE would leave no majority");
         }
     }
 }

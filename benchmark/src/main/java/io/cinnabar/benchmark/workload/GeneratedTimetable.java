@@ -14,7 +14,10 @@ import java.util.stream.IntStream;
 public final class GeneratedTimetable {
     private static final int STANDARD_TRAIN_COUNT = 9000;
     private static final int MIN_TRAIN_COUNT = 200;
-    private static final LocalDate FIRST_DATE = LocalDate.of(2030, 1, 1);
+
+    /** Fixed, so that a seed gives the same segment keys on every day, and late enough to stay on sale. */
+    private static final LocalDate FIRST_DATE = LocalDate.of(2100, 1, 1);
+
     private static final int DATE_COUNT = 8;
     private static final int MIN_STOP_COUNT = 4;
     private static final int MAX_STOP_COUNT = 32;

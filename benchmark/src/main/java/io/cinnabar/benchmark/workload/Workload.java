@@ -6,6 +6,7 @@ import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Result;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -95,12 +96,18 @@ public final class Workload {
 
     /** Returns the commands sent so far for each home departure, busiest first. Exact once the sellers have stopped. */
     public List<Long> listCommandCountsByDeparture() {
-        return IntStream.range(0, catalog.getDepartureCount())
-                .mapToObj(departure -> sellers.stream()
-                        .mapToLong(seller -> seller.getCommandCount(departure))
-                        .sum())
+        return Arrays.stream(countCommandsByDeparture())
+                .boxed()
                 .sorted(Comparator.reverseOrder())
                 .toList();
+    }
+
+    long[] countCommandsByDeparture() {
+        long[] counts = new long[catalog.getDepartureCount()];
+        for (Seller seller : sellers) {
+            Arrays.setAll(counts, departure -> counts[departure] + seller.getCommandCount(departure));
+        }
+        return counts;
     }
 
     DepartureCatalog getCatalog() {

@@ -23,6 +23,7 @@ public record WorkloadSettings(
         int shardIndex,
         int shardCount) {
     public static final long STANDARD_STATE_BYTES = 2_000_000_000L;
+    public static final long STANDARD_BOOKING_COUNT = 9_800_000;
     public static final int STANDARD_DETAILS_BYTES_PER_TICKET = 48;
     public static final double STANDARD_SKEW = 0.99;
     public static final double STANDARD_MULTI_TRAIN_SHARE = 0.1;
@@ -58,6 +59,11 @@ public record WorkloadSettings(
         return stateBytes <= STANDARD_STATE_BYTES
                 ? STANDARD_DETAILS_BYTES_PER_TICKET
                 : (int) Math.min(Limits.MAX_DETAILS_BYTES, stateBytes / LARGE_STATE_TICKET_COUNT);
+    }
+
+    /** Returns whether {@code stateBytes} with these details is the standard state, which has a minimum of bookings. */
+    public boolean isStandardState(long stateBytes) {
+        return stateBytes == STANDARD_STATE_BYTES && detailsBytesPerTicket == STANDARD_DETAILS_BYTES_PER_TICKET;
     }
 
     public WorkloadSettings withoutShardsOrHotTrain() {

@@ -44,6 +44,33 @@ class ReportTests {
     }
 
     @Test
+    void percentilesCountRefusedAndFailedCommandsAsSlow() {
+        Timeline timeline = createTimeline(_ -> 100, 1);
+        Interval failures = new Interval();
+        failures.add(Counter.NOT_APPLIED, 20);
+        failures.add(Counter.UNKNOWN, 20);
+        timeline.add(0, failures);
+
+        Report report = LoadSummary.describeWindow(timeline, WINDOW, true);
+        assertThat(report.getNumber("p50_ms")).isCloseTo(1, within(0.1));
+        assertThat(report.getNumber("p99_ms")).isEqualTo(10_000);
+    }
+
+    @Test
+    void mergeAddsTheMissingBytesOfTheWorstOutage() {
+        Report first = describeOutage(100, 1000).put(ShardResult.WORST_RUN, 1);
+        Report second = new Report().putRows(ShardResult.RUNS, List.of(describeOutage(1, 1), describeOutage(20, 200)));
+        Timeline timeline = createTimeline(_ -> 100, 1);
+
+        Report merged = ShardResult.merge(List.of(
+                writeAndRead(0, timeline, new Violations(), first),
+                writeAndRead(1, timeline, new Violations(), second)));
+
+        assertThat(merged.getNumber("changed_bytes")).isEqualTo(120);
+        assertThat(merged.getNumber("missed_log_bytes")).isEqualTo(1200);
+    }
+
+    @Test
     void aRateIsNotSustainedIfRequestsAreSlowOrMissing() {
         RateStep step = new RateStep(WINDOW, 0, 50 * NANOS_PER_MILLI);
         assertThat(step.isSustained(createTimeline(_ -> 100, 49))).isTrue();
@@ -68,8 +95,20 @@ class ReportTests {
         assertThatThrownBy(() -> ShardResult.merge(List.of(fast))).hasMessageContaining("shardIndexes=[0]");
     }
 
+    private static Report describeOutage(long changedBytes, long missedLogBytes) {
+        return new Report()
+                .put(ShardResult.CHANGED_BYTES, changedBytes)
+                .put(ShardResult.MISSED_LOG_BYTES, missedLogBytes);
+    }
+
     private ShardResult writeAndRead(int shardIndex, Timeline timeline, Violations violations) {
-        Report report = LoadSummary.describeVerification(7, violations).put("connections", 5);
+        return writeAndRead(shardIndex, timeline, violations, new Report());
+    }
+
+    private ShardResult writeAndRead(int shardIndex, Timeline timeline, Violations violations, Report fields) {
+        Report report = LoadSummary.describeVerification(7, violations)
+                .put("connections", 5)
+                .putAll(fields);
         Path file = directory.resolve(shardIndex + ".json");
         List<RateStep> steps = List.of(new RateStep(WINDOW, 0, 50 * NANOS_PER_MILLI));
         new ShardResult(

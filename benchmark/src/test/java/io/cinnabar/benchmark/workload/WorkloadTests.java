@@ -9,6 +9,7 @@ import io.cinnabar.benchmark.verify.StateVerifier;
 import io.cinnabar.benchmark.workload.PlannedCommand.Kind;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.inventory.Coach;
+import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Stop;
@@ -93,7 +94,7 @@ class WorkloadTests {
                 .toList();
         List<DepartureDefinition> timetable = IntStream.range(0, 10)
                 .mapToObj(index ->
-                        new DepartureDefinition(new DepartureId("T" + index, LocalDate.of(2030, 1, 1)), stops, coaches))
+                        new DepartureDefinition(new DepartureId("T" + index, LocalDate.of(2100, 1, 1)), stops, coaches))
                 .toList();
         try (SimulatedSales sales = new SimulatedSales(timetable, STANDARD)) {
             sales.runCommands(5000);
@@ -143,16 +144,35 @@ class WorkloadTests {
     }
 
     @Test
-    void snapshotsCountBookingsAddedAndRemoved() {
-        try (SimulatedSales sales = new SimulatedSales(STANDARD)) {
-            PlannedCommand purchase = sales.runUntil(Kind.PURCHASE);
-            LedgerSnapshot before = new LedgerSnapshot(sales.getWorkload());
-            sales.complete(purchase);
-            sales.complete(sales.runUntil(Kind.CANCELLATION));
+    void changedBytesCountALiveBookingWithItsDetailsAndSeatMatrix() {
+        try (SimulatedSales sales = new SimulatedSales(new WorkloadSettings(1, 48, 0.99, 0, 0, Duration.ZERO, 0, 1))) {
+            PlannedCommand planned = sales.runUntil(Kind.PURCHASE);
+            LedgerSnapshot snapshot = new LedgerSnapshot(sales.getWorkload());
+            assertThat(snapshot.measureChangedBytes()).isZero();
 
-            LedgerSnapshot after = new LedgerSnapshot(sales.getWorkload());
-            assertThat(after.countChangesSince(before)).isEqualTo(2);
-            assertThat(after.countBookings()).isEqualTo(before.countBookings());
+            sales.complete(planned);
+
+            Command.Purchase purchase = (Command.Purchase) planned.command();
+            DepartureDefinition definition = sales.getWorkload()
+                    .getDepartures()
+                    .get(sales.getWorkload().getLedger(0).getDeparture(planned.slot(), 0));
+            int seatCount = definition.coaches().stream()
+                    .mapToInt(coach -> coach.seatLabels().size())
+                    .sum();
+            int matrixBytes = Math.ceilDiv(seatCount * (definition.stops().size() - 1), Byte.SIZE);
+            assertThat(snapshot.measureChangedBytes())
+                    .isEqualTo(LedgerSnapshot.LINE_BYTES + purchase.details().length + matrixBytes);
+            assertThat(new LedgerSnapshot(sales.getWorkload()).countBookings()).isEqualTo(snapshot.countBookings() + 1);
+        }
+    }
+
+    @Test
+    void changedBytesLeaveOutACancelledBooking() {
+        try (SimulatedSales sales = new SimulatedSales(STANDARD)) {
+            PlannedCommand cancellation = sales.runUntil(Kind.CANCELLATION);
+            LedgerSnapshot snapshot = new LedgerSnapshot(sales.getWorkload());
+            sales.complete(cancellation);
+            assertThat(snapshot.measureChangedBytes()).isZero();
         }
     }
 }

@@ -3,6 +3,7 @@ package io.cinnabar.cli.bench;
 import io.cinnabar.benchmark.report.ShardResult;
 import io.cinnabar.benchmark.scenario.CheckpointUnderLoad;
 import io.cinnabar.benchmark.scenario.Failover;
+import io.cinnabar.benchmark.scenario.Restart;
 import io.cinnabar.benchmark.scenario.Scenario;
 import io.cinnabar.benchmark.scenario.SteadyLoad;
 import java.nio.file.Path;
@@ -26,6 +27,7 @@ import picocli.CommandLine.Spec;
             SearchCommand.Throughput.class,
             BenchCommand.Latency.class,
             BenchCommand.LeaderLoss.class,
+            BenchCommand.FullRestart.class,
             BenchCommand.Checkpoint.class,
             SearchCommand.HotTrain.class,
             SearchCommand.Reads.class,
@@ -33,6 +35,7 @@ import picocli.CommandLine.Spec;
             OperationsCommand.class,
             SearchCommand.Overloaded.class,
             BenchCommand.Soak.class,
+            KillAtVotingCommand.class,
             BenchCommand.Merge.class
         })
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
@@ -78,6 +81,21 @@ public final class BenchCommand {
         @Override
         Scenario createScenario() {
             return new Failover(fault, repeatCount);
+        }
+    }
+
+    @Command(name = "restart", description = "Kills and restarts all replicas under load, and reports the longest gap.")
+    static final class FullRestart extends ScenarioCommand {
+        @Option(
+                names = "--duration",
+                converter = Quantities.Time.class,
+                defaultValue = "60s",
+                description = "With --cluster: the load after the warm-up, during which you restart all replicas.")
+        Duration duration;
+
+        @Override
+        Scenario createScenario() {
+            return new Restart(duration);
         }
     }
 

@@ -3,6 +3,7 @@ package io.cinnabar.cli.bench;
 import io.cinnabar.benchmark.scenario.Rejoin;
 import io.cinnabar.benchmark.scenario.RejoinSettings;
 import io.cinnabar.benchmark.scenario.RejoinSettings.Disk;
+import io.cinnabar.benchmark.scenario.RejoinSettings.Quorum;
 import io.cinnabar.benchmark.scenario.RejoinSettings.SecondCrash;
 import io.cinnabar.benchmark.scenario.RemoteRejoin;
 import io.cinnabar.benchmark.scenario.Scenario;
@@ -33,6 +34,13 @@ final class RejoinCommand extends ScenarioCommand {
     long backlogCommandCount = 24_000_000;
 
     @Option(
+            names = "--outage",
+            converter = Quantities.Time.class,
+            defaultValue = "0",
+            description = "Restart the replica this long after the kill, instead of after --backlog; such as 3s.")
+    Duration outage;
+
+    @Option(
             names = "--backlog-rate",
             converter = Quantities.Count.class,
             description = "Build the backlog at this rate, for quick iteration; 0 for the normal rate.")
@@ -47,8 +55,11 @@ final class RejoinCommand extends ScenarioCommand {
 
     @Option(
             names = "--quorum",
-            description = "At the instant of rejoin, kill a minority and check that commits continue.")
-    boolean provesQuorum;
+            arity = "0..1",
+            fallbackValue = "followers",
+            description = "When the replica votes, kill a minority of followers (if no value is given) or one with "
+                    + "the leader (leader), and check that sales continue. With --cluster, see kill-at-voting.")
+    Quorum quorum = Quorum.NONE;
 
     @Option(names = "--pair", description = "Kill and restart a second follower with the measured replica.")
     boolean killsPair;
@@ -83,7 +94,7 @@ final class RejoinCommand extends ScenarioCommand {
     @Override
     Scenario createScenario() {
         if (clientPropertiesFile != null) {
-            return new RemoteRejoin(replicaId, repeatCount, duration, window);
+            return new RemoteRejoin(replicaId, repeatCount, quorum != Quorum.NONE, duration, window);
         }
         return new Rejoin(new RejoinSettings(
                 disks,
@@ -91,10 +102,11 @@ final class RejoinCommand extends ScenarioCommand {
                 killsLeader,
                 killsPair,
                 route,
-                backlogCommandCount,
+                outage.isZero() ? backlogCommandCount : 0,
                 backlogRate,
+                outage,
                 secondCrash,
-                provesQuorum,
+                quorum,
                 window,
                 timeout));
     }
