@@ -53,7 +53,7 @@ final class SoldSeats {
     }
 
     static DepartureId getDeparture(int number) {
-        return new DepartureId("T" + number % TRAIN_COUNT, LocalDate.of(2030, 6, 1));
+        return new DepartureId("T" + number % TRAIN_COUNT, LocalDate.of(2100, 6, 1));
     }
 
     private static byte[] getDetails(int number) {
