@@ -135,9 +135,10 @@ class CapacityLimitTests {
         String firstBody =
                 api.send("POST", "/v1/bookings", body, "order-1").response().body();
         cluster.getServer(3).getReplica().setMemoryLimit(new MemoryLimit(4 << 20, 1000));
-        catchThrowable(() -> IntStream.range(0, 256)
-                .forEach(
-                        _ -> client.submit(createPurchase(TRAIN, LARGE_DETAILS)).join()));
+        assertThat(catchThrowable(() -> IntStream.range(0, 256)
+                        .forEach(_ -> client.submit(createPurchase(TRAIN, LARGE_DETAILS))
+                                .join())))
+                .hasMessageContaining("MEMORY_FULL");
         waitForPressure(MemoryPressure.FULL);
 
         CompletableFuture<Result<Receipt>> retry = client.submit(purchase, requestId, CinnabarClient.MAX_RETENTION);
