@@ -3,6 +3,7 @@ package io.cinnabar.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -61,6 +62,9 @@ final class RandomFaultRun {
             } else {
                 injectRollbackOrCrash(target);
             }
+        }
+        if (isSkipEnabled && unrepaired.isEmpty()) {
+            checkProgressOfAMajority();
         }
         checkProgress();
         return cluster;
@@ -159,11 +163,29 @@ final class RandomFaultRun {
         }
     }
 
-    private void checkProgress() {
-        repairAll();
+    /** After a power loss, any majority must commit and close its gaps by itself. */
+    private void checkProgressOfAMajority() {
+        cluster.replicas.forEach(cluster::kill);
+        endNetworkFaults();
+        cluster.run(3_000);
+        List<TestReplica> survivors = new ArrayList<>(cluster.replicas);
+        Collections.shuffle(survivors, random);
+        survivors.subList(0, minoritySize + 1).forEach(cluster::restart);
+        cluster.waitUntilStable();
+        cluster.run(1_000); // The entries of earlier terms may fill the new leader's window.
+        cluster.commit(cluster.waitUntilStable());
+    }
+
+    private void endNetworkFaults() {
+        cluster.heal();
         cluster.gapCloseRate = 0.05;
         cluster.lossRate = 0;
         cluster.longDelayRate = 0;
+    }
+
+    private void checkProgress() {
+        repairAll();
+        endNetworkFaults();
         cluster.run(3_000);
         long index = cluster.commit(cluster.waitUntilStable());
         cluster.runUntil(() -> cluster.replicas.stream().allMatch(replica -> replica.appliedIndex >= index));

@@ -159,6 +159,19 @@ class SkipTests {
         assertThat(first.raft.getRole()).isEqualTo(Role.LEADER);
     }
 
+    @Test
+    void electionDoesNotConfirmACopyWithAGap() {
+        createGap(first);
+        cluster.restart(first, first.disk.createCopy());
+        cluster.run(100);
+
+        assertThat(leader.raft.transferLeadership(first.id)).isTrue();
+        cluster.runUntil(() -> cluster.getLeader() == first);
+        cluster.commit(first);
+
+        assertThat(first.raft.getVotingState()).isEqualTo(VotingState.UNCONFIRMED_COPY);
+    }
+
     /** Only the two replicas with gaps hold the last entry, and the third has not heard of a skip point. */
     @Test
     void twoGapsAndOneCompleteCopyRecoverFromAPowerLoss() {

@@ -61,6 +61,7 @@ final class TestHistory {
         if (raft.hasGap()) {
             leaderWithGapCount++;
             assertThat(raft.getVotingState()).isIn(VotingState.UNCONFIRMED, VotingState.UNCONFIRMED_COPY);
+            assertThat(raft.getSkipPoint().index()).isGreaterThanOrEqualTo(raft.getGapIndex());
         } else if (raft.getSyncedIndex() >= raft.getLastIndex() - 1) {
             assertThat(raft.getVotingState()).isEqualTo(VotingState.CONFIRMED);
         }
@@ -93,11 +94,13 @@ final class TestHistory {
         concurrentGapCount += replicas.stream().anyMatch(peer -> peer != replica && peer.disk.hasGap()) ? 1 : 0;
     }
 
-    /** Checks that a skip point is a committed entry. */
-    void checkSkipPoint(SkipPoint point) {
+    /** Checks that a new skip point is a committed entry of the term of the leader that sets it. */
+    void checkSkipPoint(Raft raft) {
+        SkipPoint point = raft.getSkipPoint();
         if (point.index() > highestSkipPoint.index()) {
             LogEntry entry = getEntry(point.index());
             assertThat(point).isEqualTo(new SkipPoint(entry.index(), entry.term(), entry.logTime()));
+            assertThat(point.term()).isEqualTo(raft.getTerm());
             highestSkipPoint = point;
         }
     }

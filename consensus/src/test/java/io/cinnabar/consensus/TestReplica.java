@@ -92,13 +92,14 @@ final class TestReplica implements RaftOutput {
             cluster.history.recordSkip(this, cluster.replicas);
             appliedIndex = raft.getGapIndex();
         }
+        raft.onCheckpointSynced(disk.checkpoint.index());
         raft.flush();
         cluster.history.checkLeader(this);
         for (; appliedIndex < raft.getCommitIndex(); appliedIndex++) {
             LogEntry cached = raft.getEntry(appliedIndex + 1);
             cluster.history.checkCommitted(cached != null ? cached : disk.getEntry(appliedIndex + 1), raft.getTerm());
         }
-        cluster.history.checkSkipPoint(raft.getSkipPoint());
+        cluster.history.checkSkipPoint(raft);
         raft.releaseEntries(appliedIndex);
     }
 
