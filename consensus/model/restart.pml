@@ -314,7 +314,12 @@ inline commit(l) {
     for (i : term[l] + 1 .. MAX_TERM) { assert(electedLog[i] == 0 || CONTAINS(electedLog[i], committedLog[term[l]])) }
 }
 
-#define MAY_REPLICATE(l, p) (role[l] == LEADER && term[p] <= term[l] && CONTAINS(log[p], gap[l]))
+/*
+ * A follower ignores a leader that contradicts its gap. That can happen only after a loss of data: otherwise the term of
+ * the skip shuts such a leader out, which replicate() asserts.
+ */
+#define MAY_REPLICATE(l, p) (role[l] == LEADER && term[p] <= term[l] && CONTAINS(log[p], gap[l]) \
+    && (CONTAINS(log[l], gap[p]) || !HAS(lostData, p)))
 inline replicate(l, p) {
     printf("%d replicates log=%d to %d\n", l, sentLog, p);
     observeTerm(p, term[l]);
