@@ -12,6 +12,7 @@ import io.cinnabar.recovery.Recovery;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.SkipPoint;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -225,6 +226,16 @@ public final class Replica implements RequestHandler, AutoCloseable {
     /** Returns whether a recovering peer is using this replica, whose other disk work should then wait. */
     public boolean isPeerRecovering() {
         return isPeerRecovering;
+    }
+
+    /** Core thread only; see {@link Raft#getGapIndex}. */
+    public long getGapIndex() {
+        return raft.getGapIndex();
+    }
+
+    /** Core thread only; see {@link Raft#getSkipPoint}. */
+    public SkipPoint getSkipPoint() {
+        return raft.getSkipPoint();
     }
 
     public MemoryForecast getMemoryForecast() {

@@ -24,7 +24,7 @@ final class TestProfile {
     private long maxBacklogEntries = 5000;
     private long checkpointMillis = 1000;
     private long purgeMillis = MaintenanceSettings.DEFAULT.purgeMillis();
-    private SchedulerKind scheduler = SchedulerKind.EARLY;
+    private SchedulerKind scheduler = EngineSettings.DEFAULT.scheduler();
     private int workerCount = 3;
     private long workerNanos = 20_000;
     private long backgroundNanos = 500_000;

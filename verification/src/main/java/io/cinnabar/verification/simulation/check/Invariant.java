@@ -9,6 +9,8 @@ public enum Invariant {
     ONE_COMMITTED_LOG,
     /** An entry is executed, and so acknowledged, only after a majority has synced it. */
     COMMITTED_IS_DURABLE,
+    /** Every majority of intact replicas has one without a gap that has synced all through the highest skip point. */
+    SKIPPED_PREFIX_IS_STORED,
     /** A reply is the oracle's result of an entry that was committed while the attempt was open. */
     REPLY_MATCHES_ORACLE,
     /** A read is the oracle's result at a position that was the latest at some time while the read was open. */

@@ -13,6 +13,7 @@ import io.cinnabar.verification.simulation.check.Invariant;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** Passes one replica's decisions to the oracle, and counts its checkpoints, recoveries and repairs. */
 public final class ReplicaChecker implements ReplicaObserver {
@@ -26,6 +27,7 @@ public final class ReplicaChecker implements ReplicaObserver {
     private final int replicaId;
     private final MemoryFileSystem disk;
     private final Runnable repairListener;
+    private final BooleanSupplier hasGap;
     private long matchingDigestIndex;
     private boolean wasCorrupted;
     private boolean mayBeDiverged;
@@ -35,7 +37,13 @@ public final class ReplicaChecker implements ReplicaObserver {
     private int repairCount;
     private Set<String> eventNames = Set.of();
 
-    ReplicaChecker(SimulationContext context, int replicaId, MemoryFileSystem disk, Runnable repairListener) {
+    ReplicaChecker(
+            SimulationContext context,
+            int replicaId,
+            MemoryFileSystem disk,
+            Runnable repairListener,
+            BooleanSupplier hasGap) {
+        this.hasGap = hasGap;
         this.disk = disk;
         this.repairListener = repairListener;
         this.context = context;
@@ -61,6 +69,9 @@ public final class ReplicaChecker implements ReplicaObserver {
     public void onLeaderKnown(long term, int leaderId) {
         context.trace("replica %d: term=%d leaderId=%d", replicaId, term, leaderId);
         context.oracle().checkLeader(term, leaderId);
+        if (leaderId == replicaId && hasGap.getAsBoolean()) {
+            context.counters().increment(Counter.LEADERS_WITH_GAP);
+        }
     }
 
     @Override

@@ -17,15 +17,17 @@ public final class SimulatedCluster implements AutoCloseable {
     private final SimulationContext context;
     private final List<SimulatedMachine> machines = new ArrayList<>();
     private final SimulatedNetwork network;
+    private final GapChecker gaps;
 
     public SimulatedCluster(SimulationContext context, int replicaCount, Supplier<MachineProfile> profiles) {
         this.context = context;
         network = new SimulatedNetwork(context, machines, replicaCount);
-        context.oracle().setCommitListener(entry -> DurabilityChecker.checkEntry(machines, entry));
+        gaps = new GapChecker(context, machines, replicaCount);
+        context.oracle().setCommitListener(entry -> DurabilityChecker.checkEntry(machines, gaps, entry));
         UUID clusterId = new UUID(context.random().nextLong(), context.random().nextLong());
         for (int replicaId = 1; replicaId <= replicaCount; replicaId++) {
             DirectoryIdentity identity = new DirectoryIdentity(clusterId, replicaId, replicaCount);
-            machines.add(new SimulatedMachine(context, network, identity, profiles.get()));
+            machines.add(new SimulatedMachine(context, network, gaps, identity, profiles.get()));
         }
     }
 
@@ -35,6 +37,10 @@ public final class SimulatedCluster implements AutoCloseable {
 
     public SimulatedNetwork getNetwork() {
         return network;
+    }
+
+    public GapChecker getGaps() {
+        return gaps;
     }
 
     public List<SimulatedMachine> getMachines() {

@@ -29,6 +29,7 @@ public final class SimulatedMachine {
 
     private final SimulationContext context;
     private final SimulatedNetwork network;
+    private final GapChecker gaps;
     private final DirectoryIdentity identity;
     private final MemoryFileSystem disk;
     private final ReplicaChecker checker;
@@ -44,14 +45,19 @@ public final class SimulatedMachine {
     private boolean isDraining;
 
     SimulatedMachine(
-            SimulationContext context, SimulatedNetwork network, DirectoryIdentity identity, MachineProfile profile) {
+            SimulationContext context,
+            SimulatedNetwork network,
+            GapChecker gaps,
+            DirectoryIdentity identity,
+            MachineProfile profile) {
         this.context = context;
         this.network = network;
+        this.gaps = gaps;
         this.identity = identity;
         this.profile = profile;
         disk = new MemoryFileSystem(
                 "replica-" + identity.replicaId(), context.random().nextLong());
-        checker = new ReplicaChecker(context, identity.replicaId(), disk, this::handleRepair);
+        checker = new ReplicaChecker(context, identity.replicaId(), disk, this::handleRepair, this::hasGap);
         ReplicaStorage.format(disk, identity);
     }
 
@@ -119,6 +125,11 @@ public final class SimulatedMachine {
 
     public boolean isServing() {
         return process != null && process.replica().isServing();
+    }
+
+    /** Returns whether the replica has a gap, or had one when its process ended. */
+    public boolean hasGap() {
+        return gaps.hasGap(this);
     }
 
     public ReplicaStatus getStatus() {
@@ -238,6 +249,7 @@ public final class SimulatedMachine {
                 context.random().nextLong());
         Replica replica = Replica.open(environment, profile.settings(), checker);
         process = new RunningReplica(replica, threads, replica.getPeerListener());
+        gaps.observeStart(this, replica.getGapIndex());
         scheduleTick(process, profile.tickNanos());
         network.onProcessStarted(getId());
     }
@@ -279,6 +291,9 @@ public final class SimulatedMachine {
         if (disk.isCrashed()) {
             context.counters().increment(Counter.CRASHES_IN_WRITE);
             exit();
+        } else if (process != null) {
+            gaps.observeStep(
+                    this, process.replica().getGapIndex(), process.replica().getSkipPoint());
         }
     }
 

@@ -47,6 +47,7 @@ public final class SimulatedNetwork {
     private final long latencyNanos;
     private long bulkBytesPerSecond = Long.MAX_VALUE;
     private long detailsDelayNanos;
+    private boolean isBulkBlocked;
     private Noise noise = Noise.NONE;
 
     /** @param machines by replica id minus 1; the caller may fill the list afterwards */
@@ -69,6 +70,11 @@ public final class SimulatedNetwork {
     /** Limits the recovery data that each replica receives. */
     public void setBulkBytesPerSecond(long bytesPerSecond) {
         bulkBytesPerSecond = bytesPerSecond;
+    }
+
+    /** Drops all recovery data, so that gaps stay open while Raft works as usual. */
+    public void setBulkBlocked(boolean isBlocked) {
+        isBulkBlocked = isBlocked;
     }
 
     /** Delays each request for details, so that a small state's heads-first transfer lasts long enough for clients. */
@@ -139,6 +145,9 @@ public final class SimulatedNetwork {
 
             @Override
             public void sendBulk(int peerId, int streamIndex, byte[] message) {
+                if (isBulkBlocked) {
+                    return;
+                }
                 long nowNanos = context.events().getNanos();
                 bulkFreeNanos[peerId] = Math.max(nowNanos, bulkFreeNanos[peerId])
                         + message.length * EventQueue.SECOND / bulkBytesPerSecond;

@@ -41,6 +41,7 @@ final class DataFaults {
     DataFaults(SimulatedCluster cluster) {
         this.cluster = cluster;
         context = cluster.getContext();
+        cluster.getGaps().setDataLossFilter(this::isVictim);
     }
 
     boolean isVictim(SimulatedMachine machine) {
@@ -74,6 +75,7 @@ final class DataFaults {
                 if (!victim.hasLatentDamage) {
                     context.trace("replica %d: no longer counts as faulty", machine.getId());
                     victimsById.remove(machine.getId());
+                    cluster.getGaps().checkPrefixHolders();
                 }
             }
         }
@@ -94,6 +96,7 @@ final class DataFaults {
         machine.kill();
         context.trace("replica %d: erase the disk", machine.getId());
         context.counters().increment(Counter.ERASURES);
+        countBesideGap(machine, Counter.DATA_LOSSES_BESIDE_GAP);
         machine.getDisk().erase();
         getVictim(machine).hasLatentDamage = false;
     }
@@ -126,6 +129,7 @@ final class DataFaults {
                             case OVERWRITE_IN_PLACE -> Counter.IN_PLACE_RESTORES;
                             case ROLL_BACK_BLOCKS -> Counter.BLOCK_ROLLBACKS;
                         });
+        countBesideGap(machine, isHidden ? Counter.ROLLBACKS_BESIDE_GAP : Counter.DATA_LOSSES_BESIDE_GAP);
         machine.getDisk().restore(image, mode);
         getVictim(machine).isRollbackHidden |= isHidden;
     }
@@ -155,6 +159,10 @@ final class DataFaults {
     void corruptState(SimulatedMachine machine) {
         getVictim(machine).mayStoreWrongState = true;
         Divergence.inject(cluster, machine);
+    }
+
+    private void countBesideGap(SimulatedMachine machine, Counter counter) {
+        context.counters().add(counter, cluster.getGaps().hasGapBeside(machine) ? 1 : 0);
     }
 
     private Victim getVictim(SimulatedMachine machine) {

@@ -79,6 +79,9 @@ public final class FaultInjector {
             machine.setExitListener(() -> handleExit(machine));
             machine.setRepairListener(() -> interruptRepair(machine));
         }
+        if (random.nextBoolean()) {
+            cluster.getGaps().setSkipListener(this::interruptGap);
+        }
         scheduleFault();
     }
 
@@ -151,11 +154,37 @@ public final class FaultInjector {
         });
     }
 
+    /** So are a skip and its gap. The delay ranges from before the marker's write to the end of a transfer. */
+    private void interruptGap(SimulatedMachine machine) {
+        context.events().schedule(context.drawLogUniform(20_000, 500 * MILLISECOND), () -> {
+            if (canInjectFault() && machine.hasGap()) {
+                injectFaultAtGap(machine, context.drawElement(cluster.listMachines(other -> !other.equals(machine))));
+                interruptGap(machine);
+            }
+        });
+    }
+
+    private void injectFaultAtGap(SimulatedMachine machine, SimulatedMachine peer) {
+        SimulatedMachine leader = cluster.findLeader();
+        switch (random.nextInt(10)) {
+            case 0, 1 -> injectFault(Fault.POWER_LOSS, machine);
+            case 2 -> machine.getDisk().crashAfter(random.nextInt(8));
+            case 3 -> injectFault(context.drawElement(List.of(Fault.PAUSE, Fault.CLUSTER_POWER_LOSS)), machine);
+            case 4 -> injectFault(Fault.POWER_LOSS, leader == null ? peer : leader);
+            case 5 -> peer.administer(new AdminRequest(AdminRequest.Action.TRANSFER_LEADERSHIP, machine.getId()));
+            case 6 -> injectFault(Fault.ERASURE, peer);
+            case 7, 8 -> injectFault(Fault.RESTORE, peer);
+            default -> injectFault(Fault.CRASH, peer);
+        }
+    }
+
     /** Prefers the leader and recovering replicas, where a fault interrupts the most. */
     private SimulatedMachine drawTarget() {
         SimulatedMachine leader = cluster.findLeader();
         List<SimulatedMachine> recovering = cluster.listMachines(machine -> machine.isRunning()
-                && (!machine.isServing() || machine.getChecker().isFetchingDetails()));
+                && (!machine.isServing()
+                        || machine.hasGap()
+                        || machine.getChecker().isFetchingDetails()));
         int choice = random.nextInt(4);
         if (choice == 0 && leader != null) {
             return leader;
