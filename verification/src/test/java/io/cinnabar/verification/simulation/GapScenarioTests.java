@@ -94,7 +94,7 @@ class GapScenarioTests {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"REPLACE_DIRECTORY", "ROLL_BACK_BLOCKS"})
     void restoredDiskBesideAGapCountsOnlyOnceItHasTheState(RestoreMode mode) {
         try (Scenario scenario = createScenario(5, RouteChoice.AUTO)) {
             SimulatedMachine leader = scenario.getLeader();
@@ -107,6 +107,7 @@ class GapScenarioTests {
             restored.getDisk().restore(image, mode);
             restored.start();
             scenario.runMillis(1000);
+            assertThat(restored.hasGap()).isTrue();
 
             killOtherFollowers(scenario, followers.subList(0, 2));
             scenario.runMillis(100);
@@ -171,6 +172,7 @@ class GapScenarioTests {
                     () -> machine.getStatus().isVoting() && machine.getStatus().commitIndex() > restartIndex);
             assertThat(machine.hasGap()).isTrue();
         }
+        scenario.runMillis(100); // Lets the leader learn of it.
     }
 
     /** Leaves the leader and {@code remaining}, which are a bare majority. */

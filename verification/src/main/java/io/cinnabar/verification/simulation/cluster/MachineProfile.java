@@ -48,7 +48,7 @@ public record MachineProfile(
                 new RecoverySettings(
                         route,
                         (int) context.drawLogUniform(256, 8 * KIB),
-                        context.drawLogUniform(KIB, 1024 * KIB),
+                        context.drawLogUniform(16, 1024 * KIB),
                         context.drawLogUniform(10, 500),
                         context.drawLogUniform(EventQueue.MILLISECOND, EventQueue.SECOND),
                         context.drawLogUniform(64 * KIB, 4096 * KIB)),

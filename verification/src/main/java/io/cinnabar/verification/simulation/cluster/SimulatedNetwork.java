@@ -74,6 +74,7 @@ public final class SimulatedNetwork {
 
     /** Drops all recovery data, so that gaps stay open while Raft works as usual. */
     public void setBulkBlocked(boolean isBlocked) {
+        context.trace("network: isBulkBlocked=%b", isBlocked);
         isBulkBlocked = isBlocked;
     }
 

@@ -80,7 +80,8 @@ public final class FaultInjector {
             machine.setRepairListener(() -> interruptRepair(machine));
         }
         if (random.nextBoolean()) {
-            cluster.getGaps().setSkipListener(this::interruptGap);
+            cluster.getGaps().setSkipListener(this::handleSkip);
+            cluster.getMachines().forEach(dataFaults::copyDisk);
         }
         scheduleFault();
     }
@@ -91,6 +92,7 @@ public final class FaultInjector {
         isStopped = true;
         network.heal();
         network.setNoise(Noise.NONE);
+        network.setBulkBlocked(false);
         for (SimulatedMachine machine : cluster.getMachines()) {
             cancelDiskFaults(machine);
             machine.resume();
@@ -154,7 +156,16 @@ public final class FaultInjector {
         });
     }
 
-    /** So are a skip and its gap. The delay ranges from before the marker's write to the end of a transfer. */
+    /** So are a skip and its gap, which is therefore often prolonged. */
+    private void handleSkip(SimulatedMachine machine) {
+        if (canInjectFault() && random.nextBoolean()) {
+            network.setBulkBlocked(true);
+            scheduleEnd(() -> network.setBulkBlocked(false));
+        }
+        interruptGap(machine);
+    }
+
+    /** The delay ranges from before the marker's write to the end of a transfer. */
     private void interruptGap(SimulatedMachine machine) {
         context.events().schedule(context.drawLogUniform(20_000, 500 * MILLISECOND), () -> {
             if (canInjectFault() && machine.hasGap()) {
@@ -166,14 +177,16 @@ public final class FaultInjector {
 
     private void injectFaultAtGap(SimulatedMachine machine, SimulatedMachine peer) {
         SimulatedMachine leader = cluster.findLeader();
-        switch (random.nextInt(10)) {
+        switch (random.nextInt(13)) {
             case 0, 1 -> injectFault(Fault.POWER_LOSS, machine);
             case 2 -> machine.getDisk().crashAfter(random.nextInt(8));
-            case 3 -> injectFault(context.drawElement(List.of(Fault.PAUSE, Fault.CLUSTER_POWER_LOSS)), machine);
+            case 3 -> injectFault(Fault.CLUSTER_POWER_LOSS, machine);
             case 4 -> injectFault(Fault.POWER_LOSS, leader == null ? peer : leader);
             case 5 -> peer.administer(new AdminRequest(AdminRequest.Action.TRANSFER_LEADERSHIP, machine.getId()));
             case 6 -> injectFault(Fault.ERASURE, peer);
-            case 7, 8 -> injectFault(Fault.RESTORE, peer);
+            case 7 -> injectFault(Fault.RESTORE, peer);
+            case 8, 9 -> rollBackDisk(peer);
+            case 10, 11 -> injectFault(Fault.PAUSE, machine);
             default -> injectFault(Fault.CRASH, peer);
         }
     }
@@ -266,7 +279,7 @@ public final class FaultInjector {
             }
             case UNREADABLE_SECTOR -> dataFaults.failRead(machine, true);
             case ERASURE -> dataFaults.eraseDisk(machine);
-            case RESTORE -> restoreDisk(machine);
+            case RESTORE -> restoreDisk(machine, context.drawElement(List.of(RestoreMode.values())));
             default -> {
                 if (networkFaultCount == 0 && cluster.getMachines().stream().allMatch(FaultInjector::isHealthy)) {
                     cluster.getMachines().forEach(FaultInjector::cancelDiskFaults);
@@ -279,12 +292,19 @@ public final class FaultInjector {
         }
     }
 
-    private void restoreDisk(SimulatedMachine machine) {
+    private void rollBackDisk(SimulatedMachine machine) {
+        if (dataFaults.canAffect(machine)) {
+            restoreDisk(machine, RestoreMode.ROLL_BACK_BLOCKS);
+            scheduleStart(machine);
+        }
+    }
+
+    private void restoreDisk(SimulatedMachine machine, RestoreMode mode) {
         int faultyCount = cluster.listMachines(
                         other -> other.equals(machine) || !isHealthy(other) || dataFaults.isVictim(other))
                 .size();
         boolean isHiddenAllowed = networkFaultCount == 0 && faultyCount <= cluster.getToleratedFaultCount();
-        dataFaults.restoreDisk(machine, context.drawElement(List.of(RestoreMode.values())), isHiddenAllowed);
+        dataFaults.restoreDisk(machine, mode, isHiddenAllowed);
         if (dataFaults.hasHiddenRollback()) {
             cluster.getMachines().forEach(FaultInjector::cancelDiskFaults);
         }
