@@ -14,7 +14,12 @@ import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.server.backup.BackupReader;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.ReplicaAddress;
+import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.SkipPoint;
 import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.storage.file.DiskFileSystem;
+import io.cinnabar.storage.log.Log;
+import io.cinnabar.storage.log.LogSettings;
 import io.cinnabar.verification.faults.workload.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -198,6 +203,32 @@ class DisasterRecoveryTests {
         assertThat(execute("force-vote", directory.resolve("replica-2"))).isEqualTo(2);
         assertThat(execute("force-vote", directory.resolve("replica-2"), "--accept-data-loss"))
                 .isZero();
+        cluster.startAll();
+
+        SoldSeats.assertSoldExactly(client, 20);
+        SoldSeats.sell(client, 20, 22);
+    }
+
+    @Test
+    void discardedGapResumesSalesFromTheCheckpointOfTheOnlyRemainingDisk() throws IOException {
+        assertThat(execute("checkpoint", "--client", cluster.getClientPropertiesFile()))
+                .isZero();
+        cluster.close();
+        DiskFileSystem remainingDisk = new DiskFileSystem(directory.resolve("replica-1/data"));
+        try (Log log =
+                Log.open(remainingDisk, LogSettings.DEFAULT, LogPoint.ORIGIN).log()) {
+            log.skip(1, new SkipPoint(1_000_000, 100, System.currentTimeMillis()));
+            log.start(Runnable::run, Runnable::run, _ -> {});
+        }
+        Directories.delete(directory.resolve("replica-2/data"));
+        Directories.delete(directory.resolve("replica-3/data"));
+
+        assertThat(execute("force-vote", directory.resolve("replica-2"), "--accept-data-loss"))
+                .isZero();
+        for (String name : List.of("replica-1", "replica-2", "replica-3")) {
+            assertThat(execute("force-vote", directory.resolve(name), "--accept-data-loss", "--discard-gap"))
+                    .isZero();
+        }
         cluster.startAll();
 
         SoldSeats.assertSoldExactly(client, 20);

@@ -36,8 +36,8 @@ public final class ForceVoteCommand implements Callable<Integer> {
 
     @Option(
             names = "--discard-gap",
-            description = "If the replica has a gap, returns it to its checkpoint and loses every later command on it."
-                    + " Needed when no remaining disk can close the gap.")
+            description = "Instead of forcing a vote, returns a replica with a gap to its checkpoint, which loses every"
+                    + " later command on it. Needed when no remaining disk can close the gap.")
     boolean discardsGap;
 
     @Override
@@ -48,14 +48,15 @@ public final class ForceVoteCommand implements Callable<Integer> {
         requireReplicaUser();
         DiskFileSystem fileSystem = new DiskFileSystem(replica.resolveDataDirectory());
         DirectoryIdentity identity = replica.getCluster().getIdentity(replica.replicaId);
-        ReplicaStorage.forceVoting(fileSystem, identity);
-        if (discardsGap) {
-            String outcome = ReplicaStorage.discardGap(fileSystem, identity)
-                    ? "is back at its checkpoint"
-                    : "has no gap and keeps its log";
-            spec.commandLine().getOut().printf("Replica %d %s.%n", replica.replicaId, outcome);
+        String outcome = "will vote when it starts";
+        if (!discardsGap) {
+            ReplicaStorage.forceVoting(fileSystem, identity);
+        } else if (ReplicaStorage.discardGap(fileSystem, identity)) {
+            outcome = "is back at its checkpoint";
+        } else {
+            outcome = "has no gap, and is unchanged";
         }
-        spec.commandLine().getOut().printf("Replica %d will vote when it starts.%n", replica.replicaId);
+        spec.commandLine().getOut().printf("Replica %d %s.%n", replica.replicaId, outcome);
         return ExitCode.OK;
     }
 
