@@ -3,6 +3,7 @@ package io.cinnabar.verification.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.engine.SchedulerKind;
+import io.cinnabar.protocol.admin.RecoveryStatus;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.recovery.RouteChoice;
@@ -198,6 +199,45 @@ class RecoveryScenarioTests {
         }
     }
 
+    @ForEachClusterSize
+    void shortOutageMovesOnlyTheMissedLogAndLeavesNoGap(int replicaCount) {
+        try (Scenario scenario = new Scenario(
+                replicaCount, new TestProfile().setShortLogKib(1024).setCheckpointMillis(60_000))) {
+            scenario.startLoad();
+            scenario.runMillis(5000);
+            SimulatedMachine follower = scenario.listFollowers().getFirst();
+            long killIndex = follower.getStatus().commitIndex();
+            follower.kill();
+            scenario.runMillis(2000);
+            follower.start();
+            scenario.waitUntil(() -> follower.getStatus().isFullMember());
+
+            assertThat(Scenario.hasReached(follower, "log_skipped")).isFalse();
+            assertThat(follower.getStatus().recovery().getBytesReceived())
+                    .isBetween(1L, countLogBytes(scenario, killIndex) * 13 / 10);
+            scenario.checkProgress();
+        }
+    }
+
+    @ForEachClusterSize
+    void emptyDiskTakesNewEntriesFromTheLeaderAndVotesOnlyWhenComplete(int replicaCount) {
+        try (Scenario scenario = new Scenario(replicaCount, new TestProfile().setRoute(RouteChoice.TRANSFER))) {
+            SimulatedMachine follower = stopFollowerUnderLoad(scenario, 6000);
+            follower.getDisk().erase();
+            scenario.network.setBulkBytesPerSecond(20_000);
+            follower.start();
+            scenario.waitUntil(() -> Scenario.hasReached(follower, "engine_started"));
+            long startIndex = scenario.getLastIndex();
+            scenario.waitUntil(() -> follower.getStatus().isVoting());
+
+            RecoveryStatus recovery = follower.getStatus().recovery();
+            assertThat(Scenario.hasReached(follower, "checkpoint_committed")).isTrue();
+            assertThat(recovery.getBytesReceived() - recovery.changedBytes())
+                    .isLessThan(countLogBytes(scenario, startIndex) / 2);
+            scenario.checkProgress();
+        }
+    }
+
     @Test
     void replicaThatStaysBehindStillStoresCheckpoints() {
         try (Scenario scenario = new Scenario(3, new TestProfile().setRoute(RouteChoice.REPLAY))) {
@@ -281,6 +321,12 @@ class RecoveryScenarioTests {
         follower.kill();
         scenario.runMillis(outageMillis);
         return follower;
+    }
+
+    private static long countLogBytes(Scenario scenario, long afterIndex) {
+        return listEntries(scenario, afterIndex, EntryType.COMMANDS)
+                .mapToLong(LogEntry::getEncodedLength)
+                .sum();
     }
 
     private static Stream<LogEntry> listEntries(Scenario scenario, long afterIndex, EntryType type) {
