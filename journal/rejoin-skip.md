@@ -1,0 +1,33 @@
+# When a rejoin skips
+
+## Problem
+
+A replica counted toward the majority only when it had stored the whole state: 10 to 33 s on separate machines. The skip point
+(`docs/consensus.md`) makes it safe to vote earlier, but a skip discards the local log. A replay must then pull everything since
+the local checkpoint, which is up to 42 s of log, instead of the outage.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Always skip | By arithmetic, an outage of 3 s would move up to 840 MB instead of 60, and cost a complete copy meanwhile. |
+| Skip when the plan is a transfer | Voting would wait for the plan, and a long replay would not vote at all. |
+| Pull for a fixed time, then skip | Delays every long outage by that time. |
+| Keep the old log readable after the skip | The best for bytes, but the log would have two ranges, on disk and after a crash. Not built. |
+| **Skip when the missed log exceeds 112 MiB**, or when a transfer runs | Chosen. One peer's status decides, a round trip after the connection. 112 MiB is the pull buffer, and 0.3 to 0.6 s at the measured 190 to 400 MB/s. |
+
+The rule has no state, so it also covers a replica that falls behind while it pulls, and one that already has a gap.
+
+Stale replicas skip too, and still count in no quorum. An empty disk thus takes the live log from the leader during its transfer,
+instead of pulling it afterwards.
+
+## What failed
+
+- The checkpoint that closes a gap after a replay is not at a marker. Its digest was published like any other, and the simulator's
+  oracle, which like the peers has digests only at markers, rejected it. Such a checkpoint now publishes none.
+- `isVoting` had meant "needs nothing from its peers", and the benchmark, the fault harness and the simulator all waited for it. Left
+  alone, the benchmark would have ended a rejoin at stage 2. They now wait for a complete copy, and `--quorum` strikes at stage 1.
+
+## Open
+
+With a gap no log is discarded, so a replica whose transfer cannot finish fills its disk.
