@@ -3,6 +3,7 @@ package io.cinnabar.cli.bench;
 import io.cinnabar.benchmark.scenario.Rejoin;
 import io.cinnabar.benchmark.scenario.RejoinSettings;
 import io.cinnabar.benchmark.scenario.RejoinSettings.Disk;
+import io.cinnabar.benchmark.scenario.RejoinSettings.Quorum;
 import io.cinnabar.benchmark.scenario.RejoinSettings.SecondCrash;
 import io.cinnabar.benchmark.scenario.RemoteRejoin;
 import io.cinnabar.benchmark.scenario.Scenario;
@@ -23,7 +24,7 @@ final class RejoinCommand extends ScenarioCommand {
             description = "What the replica restarts with: intact, old or empty. A list runs one cycle for each.")
     List<Disk> disks;
 
-    @Option(names = "--route", description = "auto, replay, transfer or heads_first.")
+    @Option(names = "--route", description = "auto, replay or transfer.")
     RouteChoice route = RouteChoice.AUTO;
 
     @Option(names = "--leader", description = "Kill the leader, not a follower.")
@@ -31,6 +32,13 @@ final class RejoinCommand extends ScenarioCommand {
 
     @Option(names = "--backlog", converter = Quantities.Count.class, description = "Commands that the replica misses.")
     long backlogCommandCount = 24_000_000;
+
+    @Option(
+            names = "--outage",
+            converter = Quantities.Time.class,
+            defaultValue = "0",
+            description = "Restart the replica this long after the kill, instead of after --backlog; such as 3s.")
+    Duration outage;
 
     @Option(
             names = "--backlog-rate",
@@ -47,8 +55,11 @@ final class RejoinCommand extends ScenarioCommand {
 
     @Option(
             names = "--quorum",
-            description = "At the instant of rejoin, kill a minority and check that commits continue.")
-    boolean provesQuorum;
+            arity = "0..1",
+            fallbackValue = "followers",
+            description = "When the replica votes, kill a minority of followers (if no value is given) or one with "
+                    + "the leader (leader), and check that sales continue. With --cluster, see kill-at-voting.")
+    Quorum quorum = Quorum.NONE;
 
     @Option(names = "--pair", description = "Kill and restart a second follower with the measured replica.")
     boolean killsPair;
@@ -83,7 +94,7 @@ final class RejoinCommand extends ScenarioCommand {
     @Override
     Scenario createScenario() {
         if (clientPropertiesFile != null) {
-            return new RemoteRejoin(replicaId, repeatCount, duration, window);
+            return new RemoteRejoin(replicaId, repeatCount, quorum != Quorum.NONE, duration, window);
         }
         return new Rejoin(new RejoinSettings(
                 disks,
@@ -91,10 +102,11 @@ final class RejoinCommand extends ScenarioCommand {
                 killsLeader,
                 killsPair,
                 route,
-                backlogCommandCount,
+                outage.isZero() ? backlogCommandCount : 0,
                 backlogRate,
+                outage,
                 secondCrash,
-                provesQuorum,
+                quorum,
                 window,
                 timeout));
     }

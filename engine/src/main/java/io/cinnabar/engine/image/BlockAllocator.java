@@ -32,9 +32,7 @@ final class BlockAllocator {
     }
 
     static int allocate(Image image, int byteCount) {
-        if (image.getLength() == 0) {
-            image.extend(FIRST_BLOCK_OFFSET);
-        }
+        image.createHeader();
         int sizeClass = getSizeClass(getLineCount(byteCount));
         int blockBytes = getClassBytes(sizeClass);
         for (int source = sizeClass; source < CLASS_COUNT && getFreeBytes(image) >= getClassBytes(source); source++) {

@@ -60,6 +60,14 @@ public final class Image {
         return offset;
     }
 
+    /** Gives an empty image its header, as the first allocation does. */
+    public void createHeader() {
+        if (length == 0) {
+            extend(BlockAllocator.FIRST_BLOCK_OFFSET);
+            updateUsedBytes();
+        }
+    }
+
     /** Frees a block that was allocated with {@code byteCount}. */
     public void free(int offset, int byteCount) {
         BlockAllocator.free(this, offset, byteCount);

@@ -11,7 +11,8 @@ import java.util.function.Consumer;
  * One thread at a time owns it.
  *
  * <pre>
- * header  i32 offset of the table, i32 its capacity in rows, i32 segment count, i32 root of the shared segment
+ * header  i32 offset of the table, i32 its capacity in rows, i32 segment count, i32 root of the shared segment,
+ *         i64 sum of the hashes of the details that commands have stored
  * row     i64 key, i32 root, 4 bytes of padding
  * </pre>
  */
@@ -22,7 +23,8 @@ public final class Partition implements AutoCloseable {
     private static final int CAPACITY_OFFSET = 4;
     private static final int COUNT_OFFSET = 8;
     private static final int SHARED_ROOT_OFFSET = 12;
-    private static final int ROW_BYTES = 16;
+    private static final int DETAILS_HASH_OFFSET = 16;
+ private static final int ROW_BYTES = 16;
     private static final int ROW_ROOT_OFFSET = 8;
 
     private final Image image = new Image();
@@ -106,6 +108,12 @@ public final class Partition implements AutoCloseable {
 
     SegmentMap getMap() {
         return map;
+    }
+
+    /** Makes the digest depend on the content of details, which are outside the image. */
+    void addDetailsHash(long id, int checksum) {
+        image.createHeader();
+        image.putLong(DETAILS_HASH_OFFSET, image.getLong(DETAILS_HASH_OFFSET) + Hashes.hashId(id, checksum));
     }
 
     void setSharedRoot(int root) {

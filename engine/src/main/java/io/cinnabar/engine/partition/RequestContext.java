@@ -97,7 +97,8 @@ final class RequestContext implements ExecutionContext {
         canStoreDetails = false;
         checksum.reset();
         checksum.update(array, offset, length);
-        details.store(position, array, offset, length, (int) checksum.getValue());
+        state.getPartition(sharedSegment.getPartitionNumber()).addDetailsHash(position, (int) checksum.getValue());
+ details.store(position, array, offset, length, (int) checksum.getValue());
         return position;
     }
 

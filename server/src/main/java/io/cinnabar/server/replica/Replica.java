@@ -12,6 +12,7 @@ import io.cinnabar.recovery.Recovery;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.SkipPoint;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -221,6 +222,16 @@ public final class Replica implements RequestHandler, AutoCloseable {
     /** Touches the memory that the state will grow into next. It may block for milliseconds. */
     public void prefaultState() {
         state.getEngine().prefault();
+    }
+
+    /** Core thread only; see {@link Raft#getGapIndex}. */
+    public long getGapIndex() {
+        return raft.getGapIndex();
+    }
+
+    /** Core thread only; see {@link Raft#getSkipPoint}. */
+    public SkipPoint getSkipPoint() {
+        return raft.getSkipPoint();
     }
 
     /** Refuses new requests, and runs {@code listener} once the others are answered and another replica leads. */

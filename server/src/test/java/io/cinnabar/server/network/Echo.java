@@ -1,7 +1,7 @@
 package io.cinnabar.server.network;
 
 import io.cinnabar.engine.ExecutionContext;
-import io.cinnabar.engine.StubStateMachine;
+import io.cinnabar.engine.StateMachine;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
@@ -53,10 +53,7 @@ record Echo(boolean isCommand, long value, int paddingBytes) implements Operatio
     }
 
     /** Only validates; the listener must never execute. */
-    static final class Validator extends StubStateMachine {
-        Validator() {
-            super(1, 0);
-        }
+    static final class Validator implements StateMachine {
 
         @Override
         public void validate(byte[] array, int offset, boolean isCommand) {

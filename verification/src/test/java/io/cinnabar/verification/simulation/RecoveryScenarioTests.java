@@ -3,6 +3,7 @@ package io.cinnabar.verification.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.engine.SchedulerKind;
+import io.cinnabar.protocol.admin.RecoveryStatus;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.recovery.RouteChoice;
@@ -36,12 +37,12 @@ class RecoveryScenarioTests {
             "plan",
             "engine_started",
             "first_byte",
-            "heads_loaded",
+            "images_loaded",
             "log_pulled",
             "execution_done",
             "sync_done");
     private static final List<String> TRANSFER_PHASES = Stream.concat(
-                    REPLAY_PHASES.stream(), Stream.of("snapshot_leased", "segments_received", "checkpoint_committed"))
+                    REPLAY_PHASES.stream(), Stream.of("snapshot_leased", "details_received", "checkpoint_committed"))
             .toList();
 
     enum Victim {
@@ -52,7 +53,7 @@ class RecoveryScenarioTests {
 
     static Stream<Arguments> listCrashCases() {
         return Stream.of(3, 5)
-                .flatMap(replicaCount -> Stream.of(RouteChoice.REPLAY, RouteChoice.TRANSFER, RouteChoice.HEADS_FIRST)
+                .flatMap(replicaCount -> Stream.of(RouteChoice.REPLAY, RouteChoice.TRANSFER)
                         .flatMap(route ->
                                 Stream.of(Victim.values()).map(victim -> Arguments.of(replicaCount, route, victim))));
     }
@@ -178,7 +179,7 @@ class RecoveryScenarioTests {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, REPLAY", "3, TRANSFER", "3, HEADS_FIRST", "5, REPLAY", "5, TRANSFER", "5, HEADS_FIRST"})
+    @CsvSource({"3, REPLAY", "3, TRANSFER", "5, REPLAY", "5, TRANSFER"})
     void salesResumeWhenTheMajorityNeedsAReplicaThatIsFarBehind(int replicaCount, RouteChoice route) {
         for (String phase : List.of("recovery_started", "first_byte")) {
             try (Scenario scenario = new Scenario(replicaCount, new TestProfile().setRoute(route))) {
@@ -195,6 +196,45 @@ class RecoveryScenarioTests {
 
                 scenario.checkPurchased(purchase);
             }
+        }
+    }
+
+    @ForEachClusterSize
+    void shortOutageMovesOnlyTheMissedLogAndLeavesNoGap(int replicaCount) {
+        try (Scenario scenario = new Scenario(
+                replicaCount, new TestProfile().setShortLogKib(1024).setCheckpointMillis(60_000))) {
+            scenario.startLoad();
+            scenario.runMillis(5000);
+            SimulatedMachine follower = scenario.listFollowers().getFirst();
+            long killIndex = follower.getStatus().commitIndex();
+            follower.kill();
+            scenario.runMillis(2000);
+            follower.start();
+            scenario.waitUntil(() -> follower.getStatus().isFullMember());
+
+            assertThat(Scenario.hasReached(follower, "log_skipped")).isFalse();
+            assertThat(follower.getStatus().recovery().getBytesReceived())
+                    .isBetween(1L, countLogBytes(scenario, killIndex) * 13 / 10);
+            scenario.checkProgress();
+        }
+    }
+
+    @ForEachClusterSize
+    void emptyDiskTakesNewEntriesFromTheLeaderAndVotesOnlyWhenComplete(int replicaCount) {
+        try (Scenario scenario = new Scenario(replicaCount, new TestProfile().setRoute(RouteChoice.TRANSFER))) {
+            SimulatedMachine follower = stopFollowerUnderLoad(scenario, 6000);
+            follower.getDisk().erase();
+            scenario.network.setBulkBytesPerSecond(20_000);
+            follower.start();
+            scenario.waitUntil(() -> Scenario.hasReached(follower, "engine_started"));
+            long startIndex = scenario.getLastIndex();
+            scenario.waitUntil(() -> follower.getStatus().isVoting());
+
+            RecoveryStatus recovery = follower.getStatus().recovery();
+            assertThat(Scenario.hasReached(follower, "checkpoint_committed")).isTrue();
+            assertThat(recovery.getBytesReceived() - recovery.changedBytes())
+                    .isLessThan(countLogBytes(scenario, startIndex) / 2);
+            scenario.checkProgress();
         }
     }
 
@@ -281,6 +321,12 @@ class RecoveryScenarioTests {
         follower.kill();
         scenario.runMillis(outageMillis);
         return follower;
+    }
+
+    private static long countLogBytes(Scenario scenario, long afterIndex) {
+        return listEntries(scenario, afterIndex, EntryType.COMMANDS)
+                .mapToLong(LogEntry::getEncodedLength)
+                .sum();
     }
 
     private static Stream<LogEntry> listEntries(Scenario scenario, long afterIndex, EntryType type) {

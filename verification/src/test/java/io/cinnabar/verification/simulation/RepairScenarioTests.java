@@ -70,7 +70,7 @@ class RepairScenarioTests {
                 scenario.network.setLinkState(correct.getId(), recovering.getId(), SimulatedNetwork.LinkState.DROPPING);
             }
             recovering.start();
-            scenario.waitUntil(() -> Scenario.hasReached(recovering, "segments_received"));
+            scenario.waitUntil(() -> Scenario.hasReached(recovering, "details_received"));
             scenario.runMillis(100);
             scenario.network.heal();
 

@@ -206,7 +206,7 @@ public final class FaultSchedule {
         Polling.sleepMillis(2000);
         int replicaId = victims.getFirst();
         cluster.getNetwork().limitBandwidth(replicaId, SLOW_RECOVERY_BYTES_PER_SECOND / 4);
-        cluster.startReplicas(victims, "--route", "heads_first");
+        cluster.startReplicas(victims, "--route", "transfer");
         waitForStart(replicaId);
         for (int pollCount = 0; pollCount < MAX_SERVING_POLL_COUNT; pollCount++) {
             Optional<ReplicaStatus> serving = monitor.fetchStatus(replicaId).filter(ReplicaStatus::isServing);

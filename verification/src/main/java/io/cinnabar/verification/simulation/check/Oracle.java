@@ -124,7 +124,7 @@ public final class Oracle implements AutoCloseable {
         counters.increment(Counter.COMMITS);
         switch (entry.type()) {
             case COMMANDS -> executeCommands(entry);
-            case SWEEP -> engine.sweep(SweepEntry.getBucket(entry.payload()), entry.logTime(), entry.index());
+            case SWEEP -> engine.sweep(SweepEntry.getPartitionNumber(entry.payload()), entry.logTime());
             case CHECKPOINT, DIGEST ->
                 digestsByIndex.put(entry.index(), new StateDigest(entry.index(), position, engine.computeDigest()));
             default -> {}
@@ -137,7 +137,7 @@ public final class Oracle implements AutoCloseable {
         int offset = CommandBatch.HEADER_BYTES;
         for (int commandIndex = 0; commandIndex < CommandBatch.getCount(payload); commandIndex++) {
             result.truncate(0);
-            engine.executeCommand(payload, offset, entry.logTime(), entry.index(), commandIndex, result);
+            engine.executeCommand(payload, offset, entry.logTime(), result);
             recordResult(commands.get((int) Envelope.getRequestIdLow(payload, offset)), entry, result.toByteArray());
             offset += Envelope.getLength(payload, offset);
             position++;

@@ -1,6 +1,6 @@
 package io.cinnabar.verification.simulation.client;
 
-import io.cinnabar.engine.segment.SegmentTable;
+import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.BookingStatus;
@@ -29,8 +29,8 @@ public final class Workload {
     public static final int STOP_COUNT = 5;
     public static final int SEATS_PER_COACH = 12;
 
-    /** Sweeps reach only the first buckets in the few seconds of a simulation. */
-    private static final int SWEPT_BUCKET_COUNT = 48;
+    /** Sweeps reach only the first partitions in the few seconds of a simulation. */
+    private static final int SWEPT_PARTITION_COUNT = 48;
 
     private static final LocalDate SERVICE_DATE = LocalDate.of(2027, 3, 1);
     private static final List<Stop> STOPS = IntStream.range(0, STOP_COUNT)
@@ -56,7 +56,7 @@ public final class Workload {
 
         departures = Stream.iterate(random.nextInt(1_000_000), number -> number + 1)
                 .map(number -> createDepartureId("T" + number))
-                .filter(departure -> SegmentTable.getSweepBucket(departure.getSegmentKey()) < SWEPT_BUCKET_COUNT)
+                .filter(departure -> Partition.getNumber(departure.getSegmentKey()) < SWEPT_PARTITION_COUNT)
                 .limit(departureCount)
                 .toList();
         lastRetiredDeparture = departures.getFirst();

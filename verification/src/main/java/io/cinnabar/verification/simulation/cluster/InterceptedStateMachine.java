@@ -21,6 +21,9 @@ final class InterceptedStateMachine extends ForwardingStateMachine {
     public void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
         byte[] envelope = Arrays.copyOfRange(array, offset, offset + Envelope.getLength(array, offset));
         interceptor.accept(envelope);
-        delegate.executeCommand(envelope, 0, context, result);
+        // Details are stored by their offset, so the copy keeps it.
+        byte[] copy = new byte[offset + envelope.length];
+        System.arraycopy(envelope, 0, copy, offset, envelope.length);
+        delegate.executeCommand(copy, offset, context, result);
     }
 }

@@ -13,19 +13,15 @@ import io.cinnabar.verification.simulation.check.Invariant;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** Passes one replica's decisions to the oracle, and counts its checkpoints, recoveries and repairs. */
 public final class ReplicaChecker implements ReplicaObserver {
-    private static final Map<String, Counter> COUNTERS_BY_EVENT = Map.of(
-            "read_demanded_details",
-            Counter.READS_WAITING_FOR_DETAILS,
-            "command_demanded_details",
-            Counter.COPIES_WAITING_FOR_DETAILS);
-
     private final SimulationContext context;
     private final int replicaId;
     private final MemoryFileSystem disk;
     private final Runnable repairListener;
+    private final BooleanSupplier hasGap;
     private long matchingDigestIndex;
     private boolean wasCorrupted;
     private boolean mayBeDiverged;
@@ -35,7 +31,13 @@ public final class ReplicaChecker implements ReplicaObserver {
     private int repairCount;
     private Set<String> eventNames = Set.of();
 
-    ReplicaChecker(SimulationContext context, int replicaId, MemoryFileSystem disk, Runnable repairListener) {
+    ReplicaChecker(
+            SimulationContext context,
+            int replicaId,
+            MemoryFileSystem disk,
+            Runnable repairListener,
+            BooleanSupplier hasGap) {
+        this.hasGap = hasGap;
         this.disk = disk;
         this.repairListener = repairListener;
         this.context = context;
@@ -52,15 +54,18 @@ public final class ReplicaChecker implements ReplicaObserver {
         return mayBeDiverged;
     }
 
-    /** Returns whether the latest status showed a heads-first transfer that lacks only details. */
+    /** Returns whether the latest status showed a transfer that lacks only details. */
     public boolean isFetchingDetails() {
-        return eventNames.contains("heads_verified") && !eventNames.contains("segments_received");
+        return eventNames.contains("images_verified") && !eventNames.contains("details_received");
     }
 
     @Override
     public void onLeaderKnown(long term, int leaderId) {
         context.trace("replica %d: term=%d leaderId=%d", replicaId, term, leaderId);
         context.oracle().checkLeader(term, leaderId);
+        if (leaderId == replicaId && hasGap.getAsBoolean()) {
+            context.counters().increment(Counter.LEADERS_WITH_GAP);
+        }
     }
 
     @Override
@@ -125,11 +130,10 @@ public final class ReplicaChecker implements ReplicaObserver {
         eventNames = new HashSet<>();
         for (RecoveryStatus.Event event : status.recovery().timeline()) {
             eventNames.add(event.name());
-            Counter counter = COUNTERS_BY_EVENT.get(event.name());
-            if (counter != null && !previousNames.contains(event.name())) {
-                counters.increment(counter);
-            }
-            if (event.name().equals("log_pulled") && event.millis() != countedRecoveryMillis) {
+            if (event.name().equals("read_demanded_details") && !previousNames.contains(event.name())) {
+ counters.increment(Counter.READS_WAITING_FOR_DETAILS);
+ }
+if (event.name().equals("log_pulled") && event.millis() != countedRecoveryMillis) {
                 countedRecoveryMillis = event.millis();
                 boolean isTransfer = status.recovery().route().equals("transfer");
                 counters.increment(isTransfer ? Counter.TRANSFER_RECOVERIES : Counter.REPLAY_RECOVERIES);

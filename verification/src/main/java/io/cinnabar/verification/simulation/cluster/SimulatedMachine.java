@@ -1,5 +1,6 @@
 package io.cinnabar.verification.simulation.cluster;
 
+import io.cinnabar.protocol.Envelope;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
@@ -29,6 +30,7 @@ public final class SimulatedMachine {
 
     private final SimulationContext context;
     private final SimulatedNetwork network;
+    private final GapChecker gaps;
     private final DirectoryIdentity identity;
     private final MemoryFileSystem disk;
     private final ReplicaChecker checker;
@@ -44,14 +46,19 @@ public final class SimulatedMachine {
     private boolean isDraining;
 
     SimulatedMachine(
-            SimulationContext context, SimulatedNetwork network, DirectoryIdentity identity, MachineProfile profile) {
+            SimulationContext context,
+            SimulatedNetwork network,
+            GapChecker gaps,
+            DirectoryIdentity identity,
+            MachineProfile profile) {
         this.context = context;
         this.network = network;
+        this.gaps = gaps;
         this.identity = identity;
         this.profile = profile;
         disk = new MemoryFileSystem(
                 "replica-" + identity.replicaId(), context.random().nextLong());
-        checker = new ReplicaChecker(context, identity.replicaId(), disk, this::handleRepair);
+        checker = new ReplicaChecker(context, identity.replicaId(), disk, this::handleRepair, this::hasGap);
         ReplicaStorage.format(disk, identity);
     }
 
@@ -121,6 +128,11 @@ public final class SimulatedMachine {
         return process != null && process.replica().isServing();
     }
 
+    /** Returns whether the replica has a gap, or had one when its process ended. */
+    public boolean hasGap() {
+        return gaps.hasGap(this);
+    }
+
     public ReplicaStatus getStatus() {
         return requireProcess().replica().getStatus();
     }
@@ -187,7 +199,7 @@ public final class SimulatedMachine {
         draining.replica().drain(() -> draining.threads().schedule(ExecutorKind.CORE, 0, this::exit));
     }
 
-    /** Makes the process execute the command wrongly, if it does within a second. It must end with details. */
+    /** Makes the process execute the command with a wrong booking id, if it does within a second. */
     public void corruptExecution(TrackedCommand command) {
         corruptedEnvelope = command.getEnvelope();
         context.events().schedule(EventQueue.SECOND, () -> corruptedEnvelope = null);
@@ -238,6 +250,7 @@ public final class SimulatedMachine {
                 context.random().nextLong());
         Replica replica = Replica.open(environment, profile.settings(), checker);
         process = new RunningReplica(replica, threads, replica.getPeerListener());
+        gaps.observeStart(this, replica.getGapIndex());
         scheduleTick(process, profile.tickNanos());
         network.onProcessStarted(getId());
     }
@@ -253,7 +266,7 @@ public final class SimulatedMachine {
         executionListener.accept(envelope);
         if (Arrays.equals(envelope, corruptedEnvelope)) {
             context.trace("replica %d: wrong execution", getId());
-            envelope[envelope.length - 1] ^= 1;
+            envelope[Envelope.getCommandBodyOffset(envelope, 0) + 1] ^= 1;
             corruptedEnvelope = null;
             checker.onStateCorrupted();
         }
@@ -279,6 +292,9 @@ public final class SimulatedMachine {
         if (disk.isCrashed()) {
             context.counters().increment(Counter.CRASHES_IN_WRITE);
             exit();
+        } else if (process != null) {
+            gaps.observeStep(
+                    this, process.replica().getGapIndex(), process.replica().getSkipPoint());
         }
     }
 

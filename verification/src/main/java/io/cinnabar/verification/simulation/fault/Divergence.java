@@ -19,7 +19,7 @@ public final class Divergence {
 
     private Divergence() {}
 
-    /** Makes {@code machine} store wrong details for a booking that no client reads, so that only digests can tell. */
+    /** Makes {@code machine} store a wrong id for a booking that no client reads, so that only digests can tell. */
     public static void inject(SimulatedCluster cluster, SimulatedMachine machine) {
         SimulationContext context = cluster.getContext();
         Command.Buy purchase = new Command.Buy(

@@ -19,15 +19,15 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 
-/** A minority serves from its heads, while details that take several seconds are still arriving. */
-class HeadsFirstScenarioTests {
+/** A minority serves from its images, while details that take several seconds are still arriving. */
+class MissingDetailsScenarioTests {
     private static final int BOOKINGS_PER_DEPARTURE = 3;
     private static final int DETAILS_BYTES = 12_000;
 
-    /** In the order in which their details arrive. */
+    
     private static final List<DepartureId> DEPARTURES = IntStream.range(0, 48)
             .mapToObj(index -> Workload.createDepartureId("H" + index))
-            .sorted(Comparator.comparingLong(DepartureId::getSegmentKey))
+            
             .toList();
 
     private record Sale(BookingReference reference, byte[] details) {}
@@ -43,7 +43,7 @@ class HeadsFirstScenarioTests {
 
     @ForEachClusterSize
     void readFetchesItsDetailsAheadOfTheOthers(int replicaCount) {
-        serveFromHeads(replicaCount);
+        serveFromImages(replicaCount);
 
         checkDetails(sales.getLast());
         assertThat(Scenario.hasReached(subject, "read_demanded_details")).isTrue();
@@ -53,7 +53,7 @@ class HeadsFirstScenarioTests {
 
     @ForEachClusterSize
     void newEntriesReachTheLogWithoutABreakInServing(int replicaCount) {
-        serveFromHeads(replicaCount);
+        serveFromImages(replicaCount);
 
         for (DepartureId departure : DEPARTURES) {
             buySeat(subject, departure, BOOKINGS_PER_DEPARTURE);
@@ -68,8 +68,8 @@ class HeadsFirstScenarioTests {
     }
 
     @ForEachClusterSize
-    void commandsCopyAndCompactDetailsThatHaveNotArrived(int replicaCount) {
-        serveFromHeads(replicaCount);
+    void commandsMoveABookingWhoseDetailsHaveNotArrived(int replicaCount) {
+        serveFromImages(replicaCount);
 
         Sale sale = sales.removeLast();
         for (int index = 2; index <= 4; index++) {
@@ -82,14 +82,14 @@ class HeadsFirstScenarioTests {
         sales.add(sale);
         checkDetails(sale);
 
-        assertThat(Scenario.hasReached(subject, "command_demanded_details")).isTrue();
+        assertThat(Scenario.hasReached(subject, "read_demanded_details")).isTrue();
         checkDetailsAreIncomplete();
         checkAllDetails();
     }
 
     @ForEachClusterSize
     void readIsRefusedIfItsDetailsNeverArrive(int replicaCount) {
-        serveFromHeads(replicaCount);
+        serveFromImages(replicaCount);
 
         scenario.network.setDetailsDelayNanos(3600 * EventQueue.SECOND);
         Attempt read = sendRead(sales.getLast());
@@ -103,7 +103,7 @@ class HeadsFirstScenarioTests {
 
     @ForEachClusterSize
     void lossOfAllSourcesEndsServing(int replicaCount) {
-        serveFromHeads(replicaCount);
+        serveFromImages(replicaCount);
 
         Attempt read = sendRead(sales.getLast());
         scenario.waitUntil(() -> Scenario.hasReached(subject, "read_demanded_details"));
@@ -119,7 +119,7 @@ class HeadsFirstScenarioTests {
 
     @ForEachClusterSize
     void saleOfTheServingReplicaSurvivesAPowerLossOfAll(int replicaCount) {
-        serveFromHeads(replicaCount);
+        serveFromImages(replicaCount);
 
         buySeat(subject, DEPARTURES.getLast(), BOOKINGS_PER_DEPARTURE);
         checkDetailsAreIncomplete();
@@ -131,7 +131,7 @@ class HeadsFirstScenarioTests {
 
     @ForEachClusterSize
     void secondCrashKeepsTheSavedDetails(int replicaCount) {
-        serveFromHeads(replicaCount);
+        serveFromImages(replicaCount);
         long detailsBytes = (long) sales.size() * DETAILS_BYTES;
 
         scenario.waitUntil(() -> subject.getStatus().recovery().changedBytes() > 2 * detailsBytes / 3);
@@ -145,7 +145,7 @@ class HeadsFirstScenarioTests {
 
     @ForEachClusterSize
     void fullDiskEndsServingUntilThereIsRoom(int replicaCount) {
-        serveFromHeads(replicaCount);
+        serveFromImages(replicaCount);
 
         subject.getDisk().setCapacityBytes(subject.getDisk().getUsedBytes() + 200_000);
         scenario.waitUntil(() -> !subject.isServing());
@@ -157,7 +157,7 @@ class HeadsFirstScenarioTests {
 
     @ForEachClusterSize
     void erasedReplicaDoesNotServeBeforeItsStateIsDurable(int replicaCount) {
-        serveFromHeads(replicaCount);
+        serveFromImages(replicaCount);
 
         subject.kill();
         subject.getDisk().erase();
@@ -168,8 +168,8 @@ class HeadsFirstScenarioTests {
         checkAllDetails();
     }
 
-    private void serveFromHeads(int replicaCount) {
-        scenario = new Scenario(replicaCount, new TestProfile().setRoute(RouteChoice.HEADS_FIRST));
+    private void serveFromImages(int replicaCount) {
+        scenario = new Scenario(replicaCount, new TestProfile().setRoute(RouteChoice.TRANSFER));
         List<SimulatedMachine> minority = scenario.listMinority();
         subject = minority.getFirst();
         minority.forEach(SimulatedMachine::kill);
@@ -201,7 +201,7 @@ class HeadsFirstScenarioTests {
     }
 
     private void checkDetailsAreIncomplete() {
-        assertThat(Scenario.hasReached(subject, "segments_received")).isFalse();
+        assertThat(Scenario.hasReached(subject, "details_received")).isFalse();
         assertThat(subject.getStatus().isVoting()).isTrue();
         assertThat(subject.getStatus().health().isComplete()).isFalse();
     }
