@@ -1,5 +1,8 @@
 package io.cinnabar.server.fuzz;
 
+import io.cinnabar.engine.partition.Partition;
+import io.cinnabar.engine.image.ImageVersion;
+import io.cinnabar.engine.image.DamagedStateException;
 import static io.cinnabar.server.fuzz.Fuzzer.fuzzParser;
 import static io.cinnabar.server.fuzz.Samples.encodeValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -12,8 +15,6 @@ import io.cinnabar.engine.EngineExecutors;
 import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.engine.SchedulerKind;
 import io.cinnabar.engine.SynchronousEngine;
-import io.cinnabar.engine.segment.DamagedSegmentException;
-import io.cinnabar.engine.segment.DetailsLoader;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.ByteReader;
@@ -146,30 +147,24 @@ class FormatFuzzTests {
     }
 
     @Test
-    void mutatedHeadIsInstalledOrRefusedWithoutALeak() {
-        long key = Samples.DEFINITION.id().getSegmentKey();
+    void mutatedImageIsLoadedOrRefused() {
+        int partitionNumber = Partition.getNumber(Samples.DEFINITION.id().getSegmentKey());
         try (SynchronousEngine source = Samples.createInventory();
-                Snapshot snapshot = source.openSnapshot()) {
+                Snapshot snapshot = source.openSnapshot();
+                Partition target = new Partition(0)) {
+            ImageVersion version = snapshot.getVersion(partitionNumber);
             fuzzParser(
-                    encodeValue(writer -> snapshot.copyHead(key, writer)),
-                    head -> installHead(key, head),
-                    DamagedSegmentException.class);
+                    encodeValue(writer -> version.copyLines(ImageVersion.NO_BASE, 0, 1 << 20, writer)),
+                    chunk -> {
+                        target.beginLoad(version.getLength());
+                        target.getImage().loadLines(1, chunk, 0, chunk.length);
+                        target.endLoad(1, version.getHash());
+                    },
+                    DamagedStateException.class);
         }
     }
 
-    private static void installHead(long key, byte[] head) {
-        Executor idle = task -> {};
-        Engine engine = new Engine(
-                InventoryStateMachine::create,
-                EngineSettings.TINY.withScheduler(SchedulerKind.SEQUENTIAL, 1),
-                new EngineExecutors(idle, List.of(idle), idle));
-        try (engine) {
-            engine.start(LogPoint.ORIGIN, new long[] {key}, (demandedKey, isRead) -> {}, DetailsLoader.NONE)
-                    .install(key, head, 0, head.length);
-        } finally {
-            assertThat(engine.getMemoryUsage().allocatedBytes()).isZero();
-        }
-    }
+
 
     private static Format createFormat(String name, Consumer<ByteWriter> encoder, Consumer<ByteReader> decoder) {
         return new Format(name, encodeValue(encoder), bytes -> decoder.accept(new ByteReader(bytes)));

@@ -1,12 +1,19 @@
 package io.cinnabar.server.replica;
 
+import io.cinnabar.storage.checkpoint.DetailsRecords;
+import io.cinnabar.storage.checkpoint.Checkpoint;
+import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.EntryType;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.engine.checkpoint.CheckpointSettings;
+import io.cinnabar.engine.checkpoint.CheckpointLoader;
+import io.cinnabar.engine.CommandBatch;
 import static io.cinnabar.server.fuzz.Samples.encodeValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.engine.BatchResults;
 import io.cinnabar.engine.SchedulerKind;
 import io.cinnabar.engine.SynchronousEngine;
-import io.cinnabar.engine.segment.DetailsLoader;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.inventory.Query;
@@ -29,34 +36,41 @@ class StateHolderTests {
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final List<String> damageReports = new ArrayList<>();
 
-    /** The bytes pass the store's checksums, so only the engine can find them wrong, on the worker that needs them. */
     @Test
-    void wrongDetailsUnderAReadRequestARepairInsteadOfStoppingTheProcess() {
-        long key = Samples.DEFINITION.id().getSegmentKey();
-        byte[] head;
-        try (SynchronousEngine source = Samples.createInventory();
-                Snapshot snapshot = source.openSnapshot()) {
-            head = encodeValue(writer -> snapshot.copyHead(key, writer));
-        }
+    void damagedDetailsUnderAReadRequestARepairInsteadOfStoppingTheProcess() {
         byte[] read = Samples.encodeOperation(new Query.GetManifest(Samples.DEFINITION.id(), null, 1, true));
         List<BatchResults> replies = new ArrayList<>();
-        FileSystem fileSystem = new MemoryFileSystem(1);
-
+        MemoryFileSystem fileSystem = new MemoryFileSystem(1);
         try (CheckpointStore store = CheckpointStore.open(fileSystem, StoreSettings.DEFAULT, tasks::add);
-                StateHolder state = createStateHolder(fileSystem, store)) {
-            DetailsLoader wrongLoader =
-                    (segmentKey, prefix, sink) -> sink.write(0, new byte[prefix.length()], 0, prefix.length());
-            state.getEngine()
-                    .start(LogPoint.ORIGIN, new long[] {key}, (demandedKey, isRead) -> {}, wrongLoader)
-                    .install(key, head, 0, head.length);
-            state.getEngine().dispatchReads(read, 0, 1, replies::add);
-            while (!tasks.isEmpty()) {
-                tasks.remove().run();
+                StateHolder state = createStateHolder(fileSystem, store);
+                Checkpoint empty = store.acquire()) {
+            new CheckpointLoader(empty, CheckpointSettings.TINY, tasks::add, tasks::add, _ -> {})
+                    .start(state.restartEngine(LogPoint.ORIGIN, empty, (_, _) -> {}));
+            CommandBatch.Builder batch = new CommandBatch.Builder();
+            for (Command<?> command : List.of(new Command.LoadDeparture(Samples.DEFINITION), Samples.BUY)) {
+                byte[] envelope = encodeValue(writer -> command.encode(writer, 1, batch.getCount(), 1000));
+                batch.add(envelope, 0, envelope.length, 1);
             }
+            state.getEngine().dispatch(new LogEntry(1, 1, 1, EntryType.COMMANDS, batch.build(1, 1)), null);
+            state.storeCheckpointNow();
+            runTasks();
+            assertThat(store.getPoint().index()).isEqualTo(1);
+
+            fileSystem.listFiles().stream()
+                    .filter(name -> name.endsWith(".details"))
+                    .forEach(name -> fileSystem.flipBit(name, Byte.SIZE * DetailsRecords.HEADER_BYTES));
+            state.getEngine().dispatchReads(read, 0, 1, replies::add);
+            runTasks();
         }
 
-        assertThat(damageReports).singleElement().asString().contains("DamagedSegmentException");
-        assertThat(replies).isEmpty();
+        assertThat(damageReports).singleElement().asString().contains("DamagedFileException");
+        assertThat(replies).allSatisfy(reply -> assertThat(reply.getResult(0)).isEmpty());
+    }
+
+    private void runTasks() {
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+        }
     }
 
     private StateHolder createStateHolder(FileSystem fileSystem, CheckpointStore store) {

@@ -1,5 +1,6 @@
 package io.cinnabar.verification.simulation;
 
+import io.cinnabar.engine.EngineSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.engine.SchedulerKind;
@@ -21,9 +22,7 @@ class ExecutionScenarioTests {
     @ForEachClusterSize
     void checkpointBehindABlockedWorkerIsTheStateAtItsIndex(int replicaCount) {
         for (int seed = 0; seed < 18; seed++) {
-            SchedulerKind scheduler =
-                    seed >= 12 ? SchedulerKind.CHAIN : seed % 2 == 0 ? SchedulerKind.EARLY : SchedulerKind.LATE;
-            TestProfile profile = new TestProfile().setScheduler(scheduler, 3).setCheckpointMillis(60_000);
+            TestProfile profile = new TestProfile().setScheduler(EngineSettings.DEFAULT.scheduler(), 3).setCheckpointMillis(60_000);
             try (Scenario scenario = new Scenario(replicaCount, profile, seed)) {
                 SimulatedMachine follower = scenario.listFollowers().getFirst();
                 scenario.startLoad();

@@ -91,7 +91,7 @@ public final class FaultSchedule {
             case ROLLBACK_BY_REPLACING -> rollBackData(minority, RestoreMethod.REPLACING_DIRECTORY);
             case ROLLBACK_IN_PLACE -> rollBackData(minority, RestoreMethod.OVERWRITING_FILES);
             case KILL_DURING_RECOVERY -> interruptRecovery(minority);
-            case KILL_BEFORE_DETAILS -> interruptHeadsFirstTransfer(minority);
+            case KILL_BEFORE_DETAILS -> interruptDetailsTransfer(minority);
             case KILL_DURING_CHECKPOINT -> killDuringCheckpoint(minority);
         }
         cluster.recoverAll();
@@ -201,7 +201,7 @@ public final class FaultSchedule {
     }
 
     /** Lets a replica serve while its details arrive, and then kills it or another one. */
-    private void interruptHeadsFirstTransfer(List<Integer> victims) {
+    private void interruptDetailsTransfer(List<Integer> victims) {
         requireProgressAfter(() -> cluster.killReplicas(victims));
         Polling.sleepMillis(2000);
         int replicaId = victims.getFirst();

@@ -78,7 +78,7 @@ public final class SimulatedNetwork {
         isBulkBlocked = isBlocked;
     }
 
-    /** Delays each request for details, so that a small state's heads-first transfer lasts long enough for clients. */
+    /** Delays each request for details, so that a small state's transfer lasts long enough for clients. */
     public void setDetailsDelayNanos(long delayNanos) {
         detailsDelayNanos = delayNanos;
     }
