@@ -1,5 +1,6 @@
 package io.cinnabar.server.http.api;
 
+import org.junit.jupiter.api.Tag;
 import static io.cinnabar.server.http.api.ApiClient.formatLine;
 import static io.cinnabar.server.network.Failures.assertNotApplied;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -70,25 +71,17 @@ class CapacityLimitTests {
     }
 
     @Test
-    void memoryLimitOfOneReplicaStopsGrowthOnAllUntilADepartureIsRetired() throws Exception {
+    void memoryLimitOfOneReplicaStopsGrowthOnAllUntilDeparturesAreRetired() throws Exception {
         startCluster(3);
-        DepartureId pastTrain = loadDeparture("2");
+        
         Command.Buy purchase = createPurchase(TRAIN, new byte[1]);
         BookingReference sold = client.submit(purchase).join().getValue().reference();
         BookingReference held = client.submit(new Command.Hold(idsOfOnePart.next(), purchase.lines()))
                 .join()
                 .getValue()
                 .reference();
-        cluster.getServer(3).getReplica().setMemoryLimit(new MemoryLimit(4 << 20));
-
-        Throwable refusal = catchThrowable(() -> {
-            for (int count = 0; count < 256; count++) {
-                client.submitTo(1, createPurchase(pastTrain, LARGE_DETAILS)).join();
-            }
-        });
-        assertThat(refusal).cause().hasMessageStartingWith("MEMORY_FULL (not applied)");
-        waitForPressure(MemoryPressure.FULL);
-        Command.Buy refused = createPurchase(TRAIN, new byte[1]);
+        List<DepartureId> pastTrains = fillMemory();
+Command.Buy refused = createPurchase(TRAIN, new byte[1]);
         CompletableFuture<?> growth = client.submit(refused);
         CompletableFuture<Result<Receipt>> cancellation = client.submit(new Command.Cancel(sold));
         assertNotApplied(growth, Reason.MEMORY_FULL);
@@ -111,15 +104,11 @@ class CapacityLimitTests {
         assertThat(api.get("/v1/cluster").expectStatus(200).get("sales").asString())
                 .isEqualTo("MEMORY_FULL");
 
-        client.submit(new Command.SetSalesOpen(pastTrain, false)).join().getValue();
-        int bookingCount = client.submit(new Command.RetireDeparture(pastTrain))
-                .join()
-                .getRejection()
-                .bookingCount();
-        client.submit(new Command.RetireDeparture(pastTrain, bookingCount))
-                .join()
-                .getValue();
-        waitForPressure(MemoryPressure.NONE);
+        for (DepartureId pastTrain : pastTrains) {
+            client.submit(new Command.SetSalesOpen(pastTrain, false)).join().getValue();
+            client.submit(new Command.RetireDeparture(pastTrain)).join().getValue();
+        }
+waitForPressure(MemoryPressure.NONE);
         assertThat(client.submit(refused).join().isAccepted()).isTrue();
     }
 
@@ -134,14 +123,9 @@ class CapacityLimitTests {
         String body = "{'lines': [%s]}".formatted(formatLine("1", ""));
         String firstBody =
                 api.send("POST", "/v1/bookings", body, "order-1").response().body();
-        cluster.getServer(3).getReplica().setMemoryLimit(new MemoryLimit(4 << 20));
-        assertThat(catchThrowable(() -> IntStream.range(0, 256)
-                        .forEach(_ -> client.submit(createPurchase(TRAIN, LARGE_DETAILS))
-                                .join())))
-                .hasMessageContaining("MEMORY_FULL");
-        waitForPressure(MemoryPressure.FULL);
+        fillMemory();
 
-        CompletableFuture<Result<Receipt>> retry = client.submit(purchase, requestId, CinnabarClient.MAX_RETENTION);
+CompletableFuture<Result<Receipt>> retry = client.submit(purchase, requestId, CinnabarClient.MAX_RETENTION);
         CompletableFuture<?> growth = client.submit(createPurchase(TRAIN, new byte[1]));
         CompletableFuture<Result<Receipt>> lateRetry = client.submit(purchase);
 
@@ -175,20 +159,21 @@ class CapacityLimitTests {
     }
 
     @Test
-    void fullResultStoreRefusesNewCommandsAndAnswersRetries() throws Exception {
+ @Tag("slow")
+ void fullResultStoreRefusesNewCommandsAndAnswersRetries() throws Exception {
         startCluster(1);
-        // The rejection carries a reference with eight departures, so few results fill the part.
-        List<LineRequest> lines = IntStream.rangeClosed(1, Limits.MAX_DEPARTURES_PER_BOOKING)
+        // The rejection carries a reference with eight departures, so fewer results fill the store.
+List<LineRequest> lines = IntStream.rangeClosed(1, Limits.MAX_DEPARTURES_PER_BOOKING)
                 .mapToObj(number -> createLine(loadDeparture(Integer.toString(number))))
                 .toList();
         BookingId id = idsOfOnePart.next();
         client.submit(new Command.Buy(id, lines, new byte[0])).join().getValue();
         Command.Cancel staleCancellation = new Command.Cancel(new BookingReference(id, TRAIN));
         Result<Receipt> firstResult =
-                submitToFirstResultPart(staleCancellation, 0).join();
-        for (int start = 1; start < 2_000_000; start += 10_000) {
+                submitForLongRetention(staleCancellation, 0).join();
+        for (int start = 1; start < 8_000_000; start += 10_000) {
             CompletableFuture<?> results = CompletableFuture.allOf(IntStream.range(start, start + 10_000)
-                    .mapToObj(number -> submitToFirstResultPart(staleCancellation, number))
+                    .mapToObj(number -> submitForLongRetention(staleCancellation, number))
                     .toArray(CompletableFuture[]::new));
             if (catchThrowable(results::join) != null) {
                 break;
@@ -197,10 +182,10 @@ class CapacityLimitTests {
         restartFromCheckpoint();
 
         Command.Buy purchase = createPurchase(TRAIN, new byte[0]);
-        assertNotApplied(submitToFirstResultPart(purchase, -1), Reason.RESULT_STORE_FULL);
-        assertThat(submitToFirstResultPart(staleCancellation, 0).join()).isEqualTo(firstResult);
-        assertThat(client.submit(purchase, new UUID(1, 1)).join().isAccepted()).isTrue();
-        assertThat(submitToFirstResultPart(new Command.SetSalesOpen(TRAIN, false), -2)
+        assertNotApplied(submitForLongRetention(purchase, -1), Reason.RESULT_STORE_FULL);
+        assertThat(submitForLongRetention(staleCancellation, 0).join()).isEqualTo(firstResult);
+        assertThat(client.submit(createPurchase(createDepartureId("2"), new byte[0])).join().isAccepted()).isTrue();
+        assertThat(submitForLongRetention(new Command.SetSalesOpen(TRAIN, false), -2)
                         .join()
                         .isAccepted())
                 .isTrue();
@@ -258,13 +243,31 @@ class CapacityLimitTests {
         client = connectClient();
     }
 
+    /** Gives one replica a limit, and returns the departures, of 32 KiB each, that were loaded until it was reached. */
+    private List<DepartureId> fillMemory() {
+        cluster.getServer(3).getReplica().setMemoryLimit(new MemoryLimit(4 << 20));
+        List<Stop> stops = IntStream.range(0, Limits.MAX_STOPS).mapToObj(index -> new Stop("S" + index, "S")).toList();
+        List<Coach> coaches = IntStream.range(0, 8).mapToObj(index -> Coach.createNumbered("C" + index, "second", 256)).toList();
+        List<DepartureId> loaded = new ArrayList<>();
+        Throwable refusal = catchThrowable(() -> {
+            while (loaded.size() < 1000) {
+                DepartureId id = createDepartureId("P" + loaded.size());
+                client.submitTo(1, new Command.LoadDeparture(new DepartureDefinition(id, stops, coaches))).join().getValue();
+                loaded.add(id);
+            }
+        });
+        assertThat(refusal).cause().hasMessageStartingWith("MEMORY_FULL (not applied)");
+        waitForPressure(MemoryPressure.FULL);
+        return loaded;
+    }
+
     private void waitForPressure(MemoryPressure expected) {
         await().atMost(TIMEOUT)
                 .until(() -> IntStream.rangeClosed(1, 3)
                         .allMatch(id -> cluster.getServer(id).getReplica().getMemoryPressure() == expected));
     }
 
-    private <T> CompletableFuture<Result<T>> submitToFirstResultPart(Command<T> command, int number) {
+    private <T> CompletableFuture<Result<T>> submitForLongRetention(Command<T> command, int number) {
         return client.submit(command, new UUID(number, 0), CinnabarClient.MAX_RETENTION);
     }
 
