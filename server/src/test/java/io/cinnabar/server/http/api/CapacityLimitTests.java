@@ -159,7 +159,7 @@ CompletableFuture<Result<Receipt>> retry = client.submit(purchase, requestId, Ci
     }
 
     @Test
- @Tag("slow")
+ @Tag("full")
  void fullResultStoreRefusesNewCommandsAndAnswersRetries() throws Exception {
         startCluster(1);
         // The rejection carries a reference with eight departures, so fewer results fill the store.
