@@ -8,12 +8,13 @@ import java.util.UUID;
 import java.util.zip.CRC32C;
 
 /**
- * The start of a backup file. Each segment follows, by ascending key, as {@code i64 key, i32 head length, head} and
- * then the details that the head names. The digest covers the heads, and each head covers its details.
+ * The start of a backup file. Frames follow, each an {@code i32 length, i32 CRC-32C} and its bytes. For each partition
+ * there is one with the image's {@code i32 length, i64 hash}, one for each chunk of its lines, and an empty one. Then
+ * come frames with the records of exactly the details that the images refer to, by ascending id, and an empty one.
  *
  * @param clusterId the cluster that the backup was taken from
  * @param isUnauthenticated whether that cluster is known to have run without TLS and tokens; false before version 3
- * @param stateBytes the bytes of all heads and details
+ * @param stateBytes the bytes of all images and details
  */
 public record BackupHeader(
         UUID clusterId, boolean isUnauthenticated, LogPoint point, long digest, int segmentCount, long stateBytes) {
@@ -22,7 +23,7 @@ public record BackupHeader(
     /** "CNBACKUP" in ASCII. */
     private static final long MAGIC = 0x50554B4341424E43L;
 
-    /** Heads may have any format version up to this one. From 3, the upper half of its four bytes holds flags. */
+    /** From version 3, the upper half of its four bytes holds flags. */
     private static final int VERSION = 3;
 
     private static final int UNAUTHENTICATED_FLAG = 1;

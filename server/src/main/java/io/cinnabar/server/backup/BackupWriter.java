@@ -1,12 +1,20 @@
 package io.cinnabar.server.backup;
 
+import io.cinnabar.engine.StateMachine;
+import io.cinnabar.engine.checkpoint.CheckpointLoader;
+import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.details.ReferencedIds;
+import io.cinnabar.engine.image.ImageVersion;
+import io.cinnabar.engine.partition.Partition;
+import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.checkpoint.Checkpoint;
-import io.cinnabar.storage.checkpoint.CheckpointReader;
-import io.cinnabar.storage.checkpoint.CheckpointReader.DetailsRange;
-import io.cinnabar.storage.checkpoint.DetailsVersion;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.checkpoint.DetailsRecords;
+import io.cinnabar.storage.checkpoint.DetailsRun;
+import io.cinnabar.storage.checkpoint.Extent;
+import io.cinnabar.storage.checkpoint.StoredImage;
 import io.cinnabar.storage.file.DiskFileSystem;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -15,22 +23,39 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.stream.IntStream;
 
-/** Writes a stored checkpoint as one backup file. */
+/**
+ * Writes a stored checkpoint as one backup file. It omits the details that no image refers to, such as those of
+ * cancelled bookings: a replica reclaims them only later, and a backup outlives any later erasure.
+ */
 final class BackupWriter {
-    /** Neighbouring segments are neighbours on disk, so reading them together makes the reads large. */
-    private static final int BATCH_BYTES = 16 * 1024 * 1024;
+    private static final int FRAME_BYTES = 4 << 20;
+    private static final int ID_BATCH_COUNT = 1 << 16;
 
-    private BackupWriter() {}
+    private final Checkpoint checkpoint;
+    private final OutputStream output;
+    private final BackupProgress progress;
+    private final ReferencedIds ids = new ReferencedIds();
+    private final ByteWriter frame = new ByteWriter();
+    private final long expectedBytes;
+    private long stateBytes;
+    private int segmentCount;
+
+    private BackupWriter(Checkpoint checkpoint, OutputStream output, BackupProgress progress) {
+        this.checkpoint = checkpoint;
+        this.output = output;
+        this.progress = progress;
+        expectedBytes = checkpoint.getImageBytes()
+                + checkpoint.getDetailsRuns().stream()
+                        .mapToLong(DetailsRun::getDetailsBytes)
+                        .sum();
+    }
 
     /** Creates {@code file}, readable only by its owner. It appears only when it is complete, verified and durable. */
     static BackupHeader write(
-            Checkpoint checkpoint, UUID clusterId, boolean isUnauthenticated, Path file, BackupProgress progress)
+            CheckpointStore store, UUID clusterId, boolean isUnauthenticated, Path file, BackupProgress progress)
             throws IOException {
         if (Files.exists(file)) {
             throw new FileAlreadyExistsException(file.toString(), null, "a backup never overwrites a file");
@@ -39,10 +64,22 @@ final class BackupWriter {
         Path partialFile = Files.createTempFile(directory, file.getFileName() + ".", ".partial");
         try {
             BackupHeader header;
-            try (FileChannel channel = FileChannel.open(partialFile, StandardOpenOption.WRITE);
+            try (Checkpoint checkpoint = store.acquire();
+                    FileDetailsStore details = new FileDetailsStore(store, checkpoint, Runnable::run, _ -> {});
+                    FileChannel channel = FileChannel.open(partialFile, StandardOpenOption.WRITE);
                     OutputStream output = Channels.newOutputStream(channel)) {
                 channel.position(BackupHeader.LENGTH);
-                header = writeSegments(checkpoint, clusterId, isUnauthenticated, output, progress);
+                BackupWriter writer = new BackupWriter(checkpoint, output, progress);
+                writer.writeImages();
+                writer.writeDetails(details);
+                progress.onProgress(writer.expectedBytes, writer.expectedBytes);
+                header = new BackupHeader(
+                        clusterId,
+                        isUnauthenticated,
+                        checkpoint.getPoint(),
+                        checkpoint.getDigest(),
+                        writer.segmentCount,
+                        writer.stateBytes);
                 channel.position(0);
                 output.write(header.encode());
                 channel.force(true);
@@ -56,52 +93,56 @@ final class BackupWriter {
         }
     }
 
-    private static BackupHeader writeSegments(
-            Checkpoint checkpoint,
-            UUID clusterId,
-            boolean isUnauthenticated,
-            OutputStream output,
-            BackupProgress progress)
-            throws IOException {
-        CheckpointReader reader = new CheckpointReader(checkpoint);
-        BufferedOutputStream bufferedOutput = new BufferedOutputStream(output, BATCH_BYTES);
-        PurgedSegmentWriter writer = new PurgedSegmentWriter(checkpoint.getPoint(), bufferedOutput);
-        ByteWriter batch = new ByteWriter();
-        long doneBytes = 0;
-        for (int start = 0, end = 0; start < checkpoint.getSegmentCount(); start = end) {
-            batch.truncate(0);
-            List<Integer> headOffsets = new ArrayList<>();
-            List<DetailsRange> ranges = new ArrayList<>();
-            for (; end < checkpoint.getSegmentCount() && batch.getLength() < BATCH_BYTES; end++) {
-                int headLength = checkpoint.getHeadLength(end);
-                headOffsets.add(batch.writeInt(Integer.reverseBytes(headLength)).reserve(headLength));
-                for (DetailsVersion details : checkpoint.listDetails(end)) {
-                    ranges.add(new DetailsRange(
-                            end, details.part(), 0, details.length(), batch.reserve(details.length())));
+    private void writeImages() throws IOException {
+        StateMachine stateMachine = InventoryStateMachine.create();
+        try (Partition partition = new Partition(0)) {
+            for (int partitionNumber = 0; partitionNumber < Partition.COUNT; partitionNumber++) {
+                StoredImage image = checkpoint.getImage(partitionNumber);
+                CheckpointLoader.loadPartition(image, partition, frame);
+                ids.addPartition(partition, stateMachine);
+                segmentCount += partition.getSegmentCount();
+                frame.truncate(0);
+                frame.writeInt(image.length()).writeLong(image.hash());
+                writeFrame();
+                try (ImageVersion version =
+                        partition.getImage().capture(checkpoint.getPoint().index())) {
+                    for (int line = 0; line != ImageVersion.END && image.length() > 0; ) {
+                        line = version.copyLines(ImageVersion.NO_BASE, line, FRAME_BYTES, frame);
+                        writeFrame();
+                    }
                 }
+                writeFrame();
+                addStateBytes(image.length());
             }
-            int firstIndex = start;
-            reader.readHeads(
-                    IntStream.range(start, end).toArray(),
-                    (index, bytes, offset, length) -> System.arraycopy(
-                            bytes, offset, batch.getArray(), headOffsets.get(index - firstIndex), length));
-            reader.readDetails(ranges, batch.getArray());
-            writer.writeSegments(
-                    IntStream.range(start, end).mapToLong(checkpoint::getKey).toArray(), batch);
-            doneBytes += batch.getLength() - (long) headOffsets.size() * Integer.BYTES;
-            progress.onProgress(doneBytes, checkpoint.getStateBytes());
         }
-        bufferedOutput.flush();
-        if (writer.getSourceDigest() != checkpoint.getDigest()) {
-            throw new IOException("the checkpoint's segments have digest=%016x, expected %016x"
-                    .formatted(writer.getSourceDigest(), checkpoint.getDigest()));
+    }
+
+    private void writeDetails(FileDetailsStore details) throws IOException {
+        long[] batch = new long[ID_BATCH_COUNT];
+        for (int count = ids.takeIds(batch); count > 0; count = ids.takeIds(batch)) {
+            for (int start = 0, end; start < count; start = end) {
+                end = details.readRecords(batch, start, count, FRAME_BYTES, frame);
+                if (end == start) {
+                    throw new IOException("the checkpoint lacks the details with id=%d".formatted(batch[start]));
+                }
+                addStateBytes(frame.getLength() - (long) (end - start) * DetailsRecords.HEADER_BYTES);
+                writeFrame();
+            }
         }
-        return new BackupHeader(
-                clusterId,
-                isUnauthenticated,
-                checkpoint.getPoint(),
-                writer.getDigest(),
-                checkpoint.getSegmentCount(),
-                writer.getStateBytes());
+        writeFrame();
+    }
+
+    /** Leaves {@link #frame} empty. */
+    private void writeFrame() throws IOException {
+        int checksum = Extent.computeChecksum(frame.getArray(), 0, frame.getLength());
+        output.write(
+                new ByteWriter().writeInt(frame.getLength()).writeInt(checksum).finish());
+        output.write(frame.getArray(), 0, frame.getLength());
+        frame.truncate(0);
+    }
+
+    private void addStateBytes(long byteCount) {
+        stateBytes += byteCount;
+        progress.onProgress(stateBytes, expectedBytes);
     }
 }

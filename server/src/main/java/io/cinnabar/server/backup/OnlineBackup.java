@@ -20,14 +20,14 @@ public record OnlineBackup(UUID clusterId, boolean isUnauthenticated, int replic
         }
         try (PinnedCheckpoint pinned = new PinnedCheckpoint(dataDirectory)) {
             requireAgreement(pinned.getCheckpoint(), administrator.getStatuses());
-            return BackupWriter.write(pinned.getCheckpoint(), clusterId, isUnauthenticated, file, progress);
+            return BackupWriter.write(pinned.getStore(), clusterId, isUnauthenticated, file, progress);
         }
     }
 
     /** Backs up the last checkpoint, without the commands in the log after it. */
     public BackupHeader copyStoredCheckpoint(Path file, BackupProgress progress) throws IOException {
         try (PinnedCheckpoint pinned = new PinnedCheckpoint(dataDirectory)) {
-            return BackupWriter.write(pinned.getCheckpoint(), clusterId, isUnauthenticated, file, progress);
+            return BackupWriter.write(pinned.getStore(), clusterId, isUnauthenticated, file, progress);
         }
     }
 

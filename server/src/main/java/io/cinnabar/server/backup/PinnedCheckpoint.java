@@ -11,7 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /**
- * The stored checkpoint of a replica that may be running. Its files never change, so holding them open keeps them for
+ * The stored checkpoint of a replica that may be running. The bytes that it lists never change, so holding its files open keeps them for
  * as long as a backup takes, at no cost to the replica's memory or latency.
  */
 final class PinnedCheckpoint implements AutoCloseable {
@@ -30,6 +30,10 @@ final class PinnedCheckpoint implements AutoCloseable {
             throw e;
         }
         checkpoint = store.acquire();
+    }
+
+    CheckpointStore getStore() {
+        return store;
     }
 
     Checkpoint getCheckpoint() {

@@ -1,19 +1,26 @@
 package io.cinnabar.server.backup;
 
 import static io.cinnabar.server.fuzz.Fuzzer.fuzzParser;
-import static io.cinnabar.server.fuzz.Samples.encodeValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.engine.SynchronousEngine;
-import io.cinnabar.engine.segment.DetailsDescriptor;
-import io.cinnabar.engine.segment.SegmentHead;
+import io.cinnabar.engine.checkpoint.ImageWriter;
+import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.snapshot.Snapshot;
-import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.server.fuzz.Samples;
-import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.checkpoint.Checkpoint;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.checkpoint.Extent;
+import io.cinnabar.storage.checkpoint.StoreSettings;
 import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.storage.file.MemoryFileSystem;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,8 +29,8 @@ class BackupFuzzTests {
     private static final BackupProgress NO_PROGRESS = (doneBytes, totalBytes) -> {};
 
     @Test
-    void onlyTheOriginalBytesAreAValidBackup(@TempDir Path directory) {
-        byte[] backup = encodeBackup();
+    void onlyTheOriginalBytesAreAValidBackup(@TempDir Path directory) throws IOException {
+        byte[] backup = writeBackup(directory.resolve("original"));
         Path file = directory.resolve("backup");
         fuzzParser(
                 backup,
@@ -34,24 +41,27 @@ class BackupFuzzTests {
                 DamagedFileException.class);
     }
 
-    private static byte[] encodeBackup() {
-        long key = Samples.DEFINITION.id().getSegmentKey();
+    private static byte[] writeBackup(Path file) throws IOException {
         try (SynchronousEngine engine = Samples.createInventory();
-                Snapshot snapshot = engine.openSnapshot()) {
-            byte[] head = encodeValue(writer -> snapshot.copyHead(key, writer));
-            BackupHeader header = new BackupHeader(
-                    new UUID(1, 2),
-                    false,
-                    LogPoint.ORIGIN,
-                    engine.computeDigest(),
-                    1,
-                    engine.getMemoryUsage().getStateBytes());
-            ByteWriter backup =
-                    new ByteWriter().writeBytes(header.encode()).writeLong(key).writeSizedBytes(head);
-            for (DetailsDescriptor details : SegmentHead.parseDescriptors(head, 0, head.length)) {
-                snapshot.copyDetails(key, details.part(), 0, details.length(), backup);
+                Snapshot snapshot = engine.openSnapshot();
+                CheckpointStore store =
+                        CheckpointStore.open(new MemoryFileSystem(1), StoreSettings.TINY, Runnable::run);
+                FileDetailsStore details =
+                        new FileDetailsStore(store, Checkpoint.createEmpty(), Runnable::run, _ -> {});
+                Partition scratch = new Partition(0)) {
+            SortedMap<Long, Integer> lengthsById = new TreeMap<>();
+            for (int number = 0; number < Partition.COUNT; number++) {
+                snapshot.listDetails(number, InventoryStateMachine.create(), scratch, lengthsById::put);
             }
-            return backup.finish();
+            assertThat(lengthsById).isNotEmpty();
+            lengthsById.forEach((id, length) -> {
+                byte[] bytes = new byte[length];
+                engine.getDetails().read(id, bytes, 0, length).join();
+                details.append(id, bytes, 0, length, Extent.computeChecksum(bytes, 0, length));
+            });
+            ImageWriter.writeCheckpoint(store, snapshot.getPoint(), snapshot, details);
+            BackupWriter.write(store, new UUID(1, 2), false, file, NO_PROGRESS);
+            return Files.readAllBytes(file);
         }
     }
 }

@@ -104,7 +104,7 @@ public final class DataFile {
         return id;
     }
 
-    String getName() {
+    public String getName() {
         return name;
     }
 
