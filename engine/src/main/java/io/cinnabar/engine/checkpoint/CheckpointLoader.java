@@ -3,6 +3,7 @@ package io.cinnabar.engine.checkpoint;
 import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.partition.PartitionInstaller;
+import io.cinnabar.engine.snapshot.Digests;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
@@ -95,6 +96,15 @@ public final class CheckpointLoader implements AutoCloseable {
     }
 
     public void start(PartitionInstaller installer) {
+        long digest = 0;
+        for (int partitionNumber = 0; partitionNumber < Partition.COUNT; partitionNumber++) {
+            StoredImage image = checkpoint.getImage(partitionNumber);
+            digest = Digests.addImage(digest, partitionNumber, image.length(), image.hash());
+        }
+        if (digest != checkpoint.getDigest()) {
+            String reason = "the images have digest=%x, expected %x".formatted(digest, checkpoint.getDigest());
+            reportDamage(new DamagedFileException(CheckpointStore.MANIFEST_NAME, 0, reason));
+        }
         for (int task = 0; task < settings.loadTaskCount(); task++) {
             background.execute(() -> loadNext(installer, new ByteWriter()));
         }

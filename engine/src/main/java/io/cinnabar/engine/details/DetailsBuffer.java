@@ -4,6 +4,7 @@ import io.cinnabar.engine.memory.NativeHeap;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.checkpoint.DetailsRecords;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import org.agrona.BufferUtil;
 import org.agrona.UnsafeApi;
@@ -12,6 +13,7 @@ import org.agrona.UnsafeApi;
 final class DetailsBuffer {
     private final int capacity;
     private final long address;
+    private final BitSet writtenSlots = new BitSet();
     private long[] ids = new long[64];
     private int[] endOffsets = new int[ids.length];
     private int[] checksums = new int[ids.length];
@@ -36,10 +38,6 @@ final class DetailsBuffer {
 
     int getPurgeEpoch() {
         return purgeEpoch;
-    }
-
-    int getCount() {
-        return count;
     }
 
     long getFirstId() {
@@ -84,20 +82,24 @@ final class DetailsBuffer {
         }
     }
 
-    /** Returns whether nothing at or after {@code position} refers to the details. */
-    boolean isReleased(int slot, long position) {
-        return releasePositions[slot] <= position;
-    }
-
-    /** Returns the garbage among the details that are not released at {@code position}. */
-    long sumGarbageBytes(long position) {
-        long byteCount = 0;
+    /**
+     * Replaces the content of {@code target} by the records, without those that nothing at or after {@code position}
+     * refers to. It may run beside {@link #release}, since missing a release only keeps a record.
+     */
+    void writeRecords(long position, ByteWriter target) {
+        target.truncate(0);
+        writtenSlots.clear();
         for (int slot = 0; slot < count; slot++) {
-            if (!isReleased(slot, position)) {
-                byteCount += garbageBytes[slot];
+            if (releasePositions[slot] > position) {
+                writtenSlots.set(slot);
+                writeRecord(slot, target);
             }
         }
-        return byteCount;
+    }
+
+    /** Returns the garbage among the details that {@link #writeRecords} wrote. */
+    long sumWrittenGarbage() {
+        return writtenSlots.stream().mapToLong(slot -> garbageBytes[slot]).sum();
     }
 
     void copyDetails(int slot, byte[] target, int targetOffset) {

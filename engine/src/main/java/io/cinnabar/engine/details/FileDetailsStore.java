@@ -450,16 +450,17 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
                 }
                 isFlushing = true;
             }
-            long droppedPosition = retainedPosition;
+
             Map<DetailsBuffer, DetailsRun> newRuns = new LinkedHashMap<>();
             try {
                 for (DetailsBuffer buffer : flushedBuffers) {
-                    if (encodeRecords(buffer, droppedPosition)) {
+                    buffer.writeRecords(retainedPosition, flushedRecords);
+                    if (flushedRecords.getLength() > 0) {
                         newRuns.put(buffer, DetailsRun.write(getFlushAppender(buffer), flushedRecords));
                     }
                 }
                 newRuns.values().forEach(run -> run.getExtent().sync());
-                replaceBuffers(flushedBuffers, newRuns, droppedPosition);
+                replaceBuffers(flushedBuffers, newRuns);
             } catch (StorageException e) {
                 closeFlushFile();
                 newRuns.values().forEach(run -> run.getFile().release());
@@ -473,20 +474,6 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         }
     }
 
-    /**
-     * Needs no monitor: a full buffer changes only by releases, and those up to a retained position happened before it
-     * was set. Returns whether any record remains.
-     */
-    private boolean encodeRecords(DetailsBuffer buffer, long droppedPosition) {
-        flushedRecords.truncate(0);
-        for (int slot = 0; slot < buffer.getCount(); slot++) {
-            if (!buffer.isReleased(slot, droppedPosition)) {
-                buffer.writeRecord(slot, flushedRecords);
-            }
-        }
-        return flushedRecords.getLength() > 0;
-    }
-
     private synchronized FileAppender getFlushAppender(DetailsBuffer buffer) {
         FileAppender appender = flushAppender;
         if (appender == null || appender.getPurgeEpoch() != buffer.getPurgeEpoch()) {
@@ -498,12 +485,12 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
     }
 
     private synchronized void replaceBuffers(
-            List<DetailsBuffer> flushedBuffers, Map<DetailsBuffer, DetailsRun> newRuns, long droppedPosition) {
+            List<DetailsBuffer> flushedBuffers, Map<DetailsBuffer, DetailsRun> newRuns) {
         for (DetailsBuffer buffer : flushedBuffers) {
             buffers.remove(buffer.getFirstId());
             DetailsRun run = newRuns.get(buffer);
             if (run != null) {
-                run.addGarbage(buffer.sumGarbageBytes(droppedPosition));
+                run.addGarbage(buffer.sumWrittenGarbage());
                 liveBytes.addAndGet(run.getGarbageBytes() - run.getDetailsBytes());
                 replaceRuns(List.of(), run);
             }

@@ -242,8 +242,15 @@ public final class CheckpointStore implements AutoCloseable {
     /** Saved progress only saves time, so its damage is not reported. */
     private synchronized boolean tryLoadProgress(List<DataFile> files) {
         try {
-            setReusable(readCheckpoint(PROGRESS_NAME, files, new ArrayList<>()));
-            return true;
+            Checkpoint progress = readCheckpoint(PROGRESS_NAME, files, new ArrayList<>());
+            // A power loss can undo the deletion of progress that a commit has superseded.
+            boolean isNewer = progress.getPoint().index() > getPoint().index();
+            if (isNewer) {
+                setReusable(progress);
+            } else {
+                progress.close();
+            }
+            return isNewer;
         } catch (StorageException e) {
             return false;
         }
