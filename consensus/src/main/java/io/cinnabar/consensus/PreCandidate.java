@@ -20,10 +20,12 @@ final class PreCandidate extends Campaigner {
     @Override
     void countVotes() {
         int answerCount = 1;
+        int pendingCount = 0;
         int grantCount = 1;
         int copyGrantCount = context.guard.getVotingState() == VotingState.UNCONFIRMED_COPY ? 1 : 0;
         for (int peerId : context.peerIds) {
             answerCount += getResponse(peerId) != null ? 1 : 0;
+            pendingCount += getResponse(peerId) == null && !context.isDisconnected(peerId) ? 1 : 0;
             VoteResponse grant = getGrant(peerId);
             if (grant != null) {
                 grantCount++;
@@ -33,9 +35,10 @@ final class PreCandidate extends Campaigner {
         if (grantCount - (answerCount == context.replicaCount ? 0 : copyGrantCount) < context.quorumSize) {
             return;
         }
-        // Only those that answered count in the election. Waiting briefly for more keeps one slow disk from delaying
-        // it.
-        if (answerCount >= context.replicaCount - 1 || getMillisSinceQuorum() >= context.getStaggerMillis(1) / 2) {
+        // Only those that answered count in the election. With one to spare, a slow disk cannot delay it.
+        if (answerCount > context.quorumSize
+                || pendingCount == 0
+                || getMillisSinceQuorum() >= context.getStaggerMillis(1) / 2) {
             context.becomeCandidate(this);
         }
     }

@@ -166,6 +166,10 @@ final class RaftContext {
         drainDeadlinesMillis[peerId] = isConnected ? 0 : getNowMillis() + settings.heartbeatMillis();
     }
 
+    boolean isDisconnected(int peerId) {
+        return drainDeadlinesMillis[peerId] != 0;
+    }
+
     long getLeaderCommitIndex() {
         return leaderCommitIndex;
     }

@@ -151,6 +151,27 @@ class ElectionTests {
         cluster.commit(cluster.getLeader());
     }
 
+    /** Only replicas that answered the pre-vote count, and the old leader answers first but cannot sync its vote. */
+    @Test
+    void transferFromAStalledDiskTakesOneTermIfTheOtherFollowerAnswersLater() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica leader = cluster.waitUntilStable();
+        TestReplica target = cluster.getOthers(List.of(leader)).getFirst();
+        TestReplica voter = cluster.getOthers(List.of(leader)).getLast();
+        long term = leader.raft.getTerm();
+        leader.syncMillis = Integer.MAX_VALUE;
+        cluster.hold(packet -> packet.from() == voter.id && packet.message() instanceof RaftMessage.VoteResponse);
+
+        assertThat(leader.raft.transferLeadership(target.id)).isTrue();
+        cluster.runUntil(() -> cluster.isHeld(_ -> true));
+        cluster.run(2);
+        cluster.hold(_ -> false);
+        cluster.deliverHeld(_ -> true);
+
+        assertThat(cluster.runUntil(() -> cluster.getLeader() != null)).isLessThan(30);
+        assertThat(target.raft.getTerm()).isEqualTo(term + 1);
+    }
+
     @Test
     void transferMovesLeadershipWithoutLosingEntries() {
         TestCluster cluster = new TestCluster(5);
