@@ -79,6 +79,7 @@ final class RandomFaultRun {
                     case 6, 7 -> replica.requestRead();
                     case 8 -> images.get(replica.id - 1).add(replica.disk.createImage());
                     case 9 -> writeCheckpoint(replica);
+                    case 10 -> transferLeadershipToGap(replica);
                     default -> {}
                 }
             }
@@ -87,6 +88,14 @@ final class RandomFaultRun {
                 unrepaired.removeIf(TestReplica::isConfirmed);
                 cluster.history.checkPrefixHolders(cluster.getOthers(unrepaired));
             }
+        }
+    }
+
+    /** An election alone rarely chooses a replica with a gap. */
+    private void transferLeadershipToGap(TestReplica replica) {
+        TestReplica leader = cluster.getLeader();
+        if (replica.raft.hasGap() && leader != null && random.nextInt(4) == 0) {
+            leader.raft.transferLeadership(replica.id);
         }
     }
 

@@ -93,7 +93,13 @@ final class TestReplica implements RaftOutput {
             appliedIndex = raft.getGapIndex();
         }
         raft.onCheckpointSynced(disk.checkpoint.index());
+        VotingState previousState = raft.getVotingState();
         raft.flush();
+        if (raft.hasGap()) {
+            assertThat(raft.getVotingState())
+                    .as("no replica is released while it has a gap")
+                    .isEqualTo(previousState);
+        }
         cluster.history.checkLeader(this);
         for (; appliedIndex < raft.getCommitIndex(); appliedIndex++) {
             LogEntry cached = raft.getEntry(appliedIndex + 1);
