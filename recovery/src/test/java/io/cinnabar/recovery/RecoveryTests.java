@@ -283,8 +283,8 @@ class RecoveryTests {
 
     @Test
     void peersReportACatchUpOnlyWhileItRuns() {
- missEntries(13, RouteChoice.TRANSFER, 300);
- limitLinks(12);
+        missEntries(13, RouteChoice.TRANSFER, 300);
+        limitLinks(12);
         restartUnderLoad();
         cluster.runUntil(() -> subject.engine != null);
         Recovery source = cluster.get(2).recovery;

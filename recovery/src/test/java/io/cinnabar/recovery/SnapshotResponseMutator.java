@@ -48,11 +48,13 @@ final class SnapshotResponseMutator implements UnaryOperator<byte[]> {
         if (remainingCount == 0 || !snapshotRequestIds.remove(response.getRequestId()) || random.nextInt(4) > 0) {
             return message;
         }
-        
+
         ByteReader reader = response.openBody();
         byte[] body = reader.readBytes(reader.getRemaining());
- if (body.length == 0) { return message; }
- remainingCount--;
+        if (body.length == 0) {
+            return message;
+        }
+        remainingCount--;
         // Most fields are at the start; the rest is mostly content.
         int offset = random.nextInt(random.nextBoolean() ? body.length : Math.min(body.length, 32));
         body[offset] = (byte) (random.nextBoolean() ? random.nextInt(4) : random.nextInt());

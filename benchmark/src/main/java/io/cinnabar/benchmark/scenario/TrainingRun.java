@@ -84,7 +84,7 @@ public final class TrainingRun implements AutoCloseable {
                 restartReplica(run, followerId, RouteChoice.AUTO, true);
                 if (sizeDivisor == 1) {
                     restartReplica(run, followerId, RouteChoice.TRANSFER, false);
-                    
+
                     restartReplica(run, followerId, RouteChoice.REPLAY, false);
                 }
             }

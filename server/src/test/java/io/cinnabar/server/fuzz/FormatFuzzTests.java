@@ -1,22 +1,16 @@
 package io.cinnabar.server.fuzz;
 
-import io.cinnabar.engine.partition.Partition;
-import io.cinnabar.engine.image.ImageVersion;
-import io.cinnabar.engine.image.DamagedStateException;
 import static io.cinnabar.server.fuzz.Fuzzer.fuzzParser;
 import static io.cinnabar.server.fuzz.Samples.encodeValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.consensus.RaftMetadata;
 import io.cinnabar.engine.CommandBatch;
-import io.cinnabar.engine.Engine;
-import io.cinnabar.engine.EngineExecutors;
-import io.cinnabar.engine.EngineSettings;
-import io.cinnabar.engine.SchedulerKind;
 import io.cinnabar.engine.SynchronousEngine;
+import io.cinnabar.engine.image.DamagedStateException;
+import io.cinnabar.engine.image.ImageVersion;
+import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.snapshot.Snapshot;
-import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
@@ -43,11 +37,9 @@ import io.cinnabar.protocol.wire.Welcome;
 import io.cinnabar.recovery.message.SnapshotMarker;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
-import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.log.EncodedEntries;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
@@ -163,8 +155,6 @@ class FormatFuzzTests {
                     DamagedStateException.class);
         }
     }
-
-
 
     private static Format createFormat(String name, Consumer<ByteWriter> encoder, Consumer<ByteReader> decoder) {
         return new Format(name, encodeValue(encoder), bytes -> decoder.accept(new ByteReader(bytes)));

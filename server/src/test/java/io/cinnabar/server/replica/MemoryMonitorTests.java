@@ -2,7 +2,7 @@ package io.cinnabar.server.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cinnabar.engine.segment.MemoryUsage;
+import io.cinnabar.engine.partition.MemoryUsage;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,26 +1,24 @@
 package io.cinnabar.server.replica;
 
-import io.cinnabar.storage.checkpoint.DetailsRecords;
-import io.cinnabar.storage.checkpoint.Checkpoint;
-import io.cinnabar.storage.LogEntry;
-import io.cinnabar.storage.EntryType;
-import io.cinnabar.protocol.inventory.Command;
-import io.cinnabar.engine.checkpoint.CheckpointSettings;
-import io.cinnabar.engine.checkpoint.CheckpointLoader;
-import io.cinnabar.engine.CommandBatch;
 import static io.cinnabar.server.fuzz.Samples.encodeValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.engine.BatchResults;
+import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.engine.SchedulerKind;
-import io.cinnabar.engine.SynchronousEngine;
-import io.cinnabar.engine.snapshot.Snapshot;
+import io.cinnabar.engine.checkpoint.CheckpointLoader;
+import io.cinnabar.engine.checkpoint.CheckpointSettings;
 import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.server.fuzz.Samples;
+import io.cinnabar.storage.EntryType;
+import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.checkpoint.DetailsRecords;
 import io.cinnabar.storage.checkpoint.StoreSettings;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.MemoryFileSystem;

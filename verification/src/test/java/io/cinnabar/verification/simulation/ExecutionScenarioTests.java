@@ -1,8 +1,8 @@
 package io.cinnabar.verification.simulation;
 
-import io.cinnabar.engine.EngineSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.engine.SchedulerKind;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.inventory.Query;
@@ -22,7 +22,9 @@ class ExecutionScenarioTests {
     @ForEachClusterSize
     void checkpointBehindABlockedWorkerIsTheStateAtItsIndex(int replicaCount) {
         for (int seed = 0; seed < 18; seed++) {
-            TestProfile profile = new TestProfile().setScheduler(EngineSettings.DEFAULT.scheduler(), 3).setCheckpointMillis(60_000);
+            TestProfile profile = new TestProfile()
+                    .setScheduler(EngineSettings.DEFAULT.scheduler(), 3)
+                    .setCheckpointMillis(60_000);
             try (Scenario scenario = new Scenario(replicaCount, profile, seed)) {
                 SimulatedMachine follower = scenario.listFollowers().getFirst();
                 scenario.startLoad();

@@ -14,7 +14,6 @@ import io.cinnabar.verification.simulation.client.Workload;
 import io.cinnabar.verification.simulation.cluster.EventQueue;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -24,10 +23,8 @@ class MissingDetailsScenarioTests {
     private static final int BOOKINGS_PER_DEPARTURE = 3;
     private static final int DETAILS_BYTES = 12_000;
 
-    
     private static final List<DepartureId> DEPARTURES = IntStream.range(0, 48)
             .mapToObj(index -> Workload.createDepartureId("H" + index))
-            
             .toList();
 
     private record Sale(BookingReference reference, byte[] details) {}

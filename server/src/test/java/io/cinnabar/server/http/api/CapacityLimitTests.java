@@ -1,6 +1,5 @@
 package io.cinnabar.server.http.api;
 
-import org.junit.jupiter.api.Tag;
 import static io.cinnabar.server.http.api.ApiClient.formatLine;
 import static io.cinnabar.server.network.Failures.assertNotApplied;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -45,6 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -73,7 +73,7 @@ class CapacityLimitTests {
     @Test
     void memoryLimitOfOneReplicaStopsGrowthOnAllUntilDeparturesAreRetired() throws Exception {
         startCluster(3);
-        
+
         Command.Buy purchase = createPurchase(TRAIN, new byte[1]);
         BookingReference sold = client.submit(purchase).join().getValue().reference();
         BookingReference held = client.submit(new Command.Hold(idsOfOnePart.next(), purchase.lines()))
@@ -81,7 +81,7 @@ class CapacityLimitTests {
                 .getValue()
                 .reference();
         List<DepartureId> pastTrains = fillMemory();
-Command.Buy refused = createPurchase(TRAIN, new byte[1]);
+        Command.Buy refused = createPurchase(TRAIN, new byte[1]);
         CompletableFuture<?> growth = client.submit(refused);
         CompletableFuture<Result<Receipt>> cancellation = client.submit(new Command.Cancel(sold));
         assertNotApplied(growth, Reason.MEMORY_FULL);
@@ -108,7 +108,7 @@ Command.Buy refused = createPurchase(TRAIN, new byte[1]);
             client.submit(new Command.SetSalesOpen(pastTrain, false)).join().getValue();
             client.submit(new Command.RetireDeparture(pastTrain)).join().getValue();
         }
-waitForPressure(MemoryPressure.NONE);
+        waitForPressure(MemoryPressure.NONE);
         assertThat(client.submit(refused).join().isAccepted()).isTrue();
     }
 
@@ -125,7 +125,7 @@ waitForPressure(MemoryPressure.NONE);
                 api.send("POST", "/v1/bookings", body, "order-1").response().body();
         fillMemory();
 
-CompletableFuture<Result<Receipt>> retry = client.submit(purchase, requestId, CinnabarClient.MAX_RETENTION);
+        CompletableFuture<Result<Receipt>> retry = client.submit(purchase, requestId, CinnabarClient.MAX_RETENTION);
         CompletableFuture<?> growth = client.submit(createPurchase(TRAIN, new byte[1]));
         CompletableFuture<Result<Receipt>> lateRetry = client.submit(purchase);
 
@@ -159,11 +159,11 @@ CompletableFuture<Result<Receipt>> retry = client.submit(purchase, requestId, Ci
     }
 
     @Test
- @Tag("full")
- void fullResultStoreRefusesNewCommandsAndAnswersRetries() throws Exception {
+    @Tag("full")
+    void fullResultStoreRefusesNewCommandsAndAnswersRetries() throws Exception {
         startCluster(1);
         // The rejection carries a reference with eight departures, so fewer results fill the store.
-List<LineRequest> lines = IntStream.rangeClosed(1, Limits.MAX_DEPARTURES_PER_BOOKING)
+        List<LineRequest> lines = IntStream.rangeClosed(1, Limits.MAX_DEPARTURES_PER_BOOKING)
                 .mapToObj(number -> createLine(loadDeparture(Integer.toString(number))))
                 .toList();
         BookingId id = idsOfOnePart.next();
@@ -184,7 +184,10 @@ List<LineRequest> lines = IntStream.rangeClosed(1, Limits.MAX_DEPARTURES_PER_BOO
         Command.Buy purchase = createPurchase(TRAIN, new byte[0]);
         assertNotApplied(submitForLongRetention(purchase, -1), Reason.RESULT_STORE_FULL);
         assertThat(submitForLongRetention(staleCancellation, 0).join()).isEqualTo(firstResult);
-        assertThat(client.submit(createPurchase(createDepartureId("2"), new byte[0])).join().isAccepted()).isTrue();
+        assertThat(client.submit(createPurchase(createDepartureId("2"), new byte[0]))
+                        .join()
+                        .isAccepted())
+                .isTrue();
         assertThat(submitForLongRetention(new Command.SetSalesOpen(TRAIN, false), -2)
                         .join()
                         .isAccepted())
@@ -246,13 +249,19 @@ List<LineRequest> lines = IntStream.rangeClosed(1, Limits.MAX_DEPARTURES_PER_BOO
     /** Gives one replica a limit, and returns the departures, of 32 KiB each, that were loaded until it was reached. */
     private List<DepartureId> fillMemory() {
         cluster.getServer(3).getReplica().setMemoryLimit(new MemoryLimit(4 << 20));
-        List<Stop> stops = IntStream.range(0, Limits.MAX_STOPS).mapToObj(index -> new Stop("S" + index, "S")).toList();
-        List<Coach> coaches = IntStream.range(0, 8).mapToObj(index -> Coach.createNumbered("C" + index, "second", 256)).toList();
+        List<Stop> stops = IntStream.range(0, Limits.MAX_STOPS)
+                .mapToObj(index -> new Stop("S" + index, "S"))
+                .toList();
+        List<Coach> coaches = IntStream.range(0, 8)
+                .mapToObj(index -> Coach.createNumbered("C" + index, "second", 256))
+                .toList();
         List<DepartureId> loaded = new ArrayList<>();
         Throwable refusal = catchThrowable(() -> {
             while (loaded.size() < 1000) {
                 DepartureId id = createDepartureId("P" + loaded.size());
-                client.submitTo(1, new Command.LoadDeparture(new DepartureDefinition(id, stops, coaches))).join().getValue();
+                client.submitTo(1, new Command.LoadDeparture(new DepartureDefinition(id, stops, coaches)))
+                        .join()
+                        .getValue();
                 loaded.add(id);
             }
         });

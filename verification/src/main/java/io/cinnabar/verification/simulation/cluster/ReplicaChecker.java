@@ -11,7 +11,6 @@ import io.cinnabar.verification.simulation.check.Counter;
 import io.cinnabar.verification.simulation.check.Counters;
 import io.cinnabar.verification.simulation.check.Invariant;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 
@@ -131,9 +130,9 @@ public final class ReplicaChecker implements ReplicaObserver {
         for (RecoveryStatus.Event event : status.recovery().timeline()) {
             eventNames.add(event.name());
             if (event.name().equals("read_demanded_details") && !previousNames.contains(event.name())) {
- counters.increment(Counter.READS_WAITING_FOR_DETAILS);
- }
-if (event.name().equals("log_pulled") && event.millis() != countedRecoveryMillis) {
+                counters.increment(Counter.READS_WAITING_FOR_DETAILS);
+            }
+            if (event.name().equals("log_pulled") && event.millis() != countedRecoveryMillis) {
                 countedRecoveryMillis = event.millis();
                 boolean isTransfer = status.recovery().route().equals("transfer");
                 counters.increment(isTransfer ? Counter.TRANSFER_RECOVERIES : Counter.REPLAY_RECOVERIES);

@@ -1,7 +1,7 @@
 package io.cinnabar.verification.simulation.cluster;
 
-import io.cinnabar.protocol.Envelope;
 import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.server.replica.PeerListener;
