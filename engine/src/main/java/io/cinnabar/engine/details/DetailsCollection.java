@@ -33,8 +33,8 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
     /** A collection moves about this fraction of the state. */
     private static final int STATE_DIVISOR = 8;
 
-    /** Bounds the memory of the marks. */
-    private static final int MAX_RECORD_COUNT = 2 << 20;
+    /** To bound the memory of the marks, it also covers only that fraction of the records, or else this many. */
+    private static final int MIN_RECORD_LIMIT = 2 << 20;
 
     /** Outside a purge, at most this many bytes are moved for each byte freed. */
     private static final int MAX_AMPLIFICATION = 4;
@@ -42,9 +42,11 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
     /** A step reads at most this many times the size of a run. */
     private static final int MAX_STEP_RUNS = 2;
 
+    private final CheckpointStore store;
     private final FileDetailsStore details;
     private final FileAppender appender;
     private final long position;
+    private final long imageBytes;
     private final int runBytes;
     private final List<Victim> victims = new ArrayList<>();
     private final RunRanges ranges;
@@ -77,16 +79,19 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
     }
 
     private DetailsCollection(
+            CheckpointStore store,
             FileDetailsStore details,
             FileAppender appender,
             long position,
-            int runBytes,
+            long imageBytes,
             List<DetailsRun> runs,
             Set<DataFile> files) {
         this.details = details;
         this.appender = appender;
         this.position = position;
-        this.runBytes = runBytes;
+        this.imageBytes = imageBytes;
+        this.store = store;
+        this.runBytes = store.getSettings().runBytes();
         boolean followsVictim = false;
         for (DetailsRun run : runs) {
             boolean isVictim = files.contains(run.getFile());
@@ -99,8 +104,8 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
     }
 
     /**
-     * Returns a collection of the expired files, or of the sparsest if there is too much garbage, or null. Does no I/O,
-     * and the result needs no {@link #close} before its first step.
+     * Returns a collection of the expired files, or of the sparsest if there is too much garbage, or null. Does no I/O.
+     * The result needs no {@link #close} before its first step.
      *
      * @param position that of the snapshot
      * @param purgeEpoch the store's when the snapshot was opened
@@ -114,8 +119,7 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
         }
         details.closeFlushFile();
         FileAppender appender = store.createDetailsAppender(/* isUrgent= */ false, purgeEpoch);
-        return new DetailsCollection(
-                details, appender, position, store.getSettings().runBytes(), runs, files);
+        return new DetailsCollection(store, details, appender, position, imageBytes, runs, files);
     }
 
     /** Marks details that the snapshot refers to. */
@@ -177,12 +181,14 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
         Map<DataFile, FileUsage> usages = new LinkedHashMap<>();
         long stateBytes = imageBytes;
         long garbageBytes = 0;
+        long recordCount = 0;
         for (DetailsRun run : runs) {
             FileUsage usage = usages.computeIfAbsent(run.getFile(), FileUsage::new);
             int runGarbageBytes = run.getGarbageBytes();
             usage.liveBytes += run.getDetailsBytes() - runGarbageBytes;
             usage.garbageBytes += runGarbageBytes;
             usage.recordCount += run.getRecordCount();
+            recordCount += run.getRecordCount();
             stateBytes += run.getDetailsBytes() - runGarbageBytes;
             garbageBytes += runGarbageBytes;
         }
@@ -196,7 +202,7 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
         usages.values().stream().filter(usage -> usage.file.isExpired()).forEach(candidates::add);
         Set<DataFile> files = new HashSet<>();
         long remainingBytes = Math.max(stateBytes / STATE_DIVISOR, settings.fileBytes());
-        long remainingCount = MAX_RECORD_COUNT;
+        long remainingCount = Math.max(recordCount / STATE_DIVISOR, MIN_RECORD_LIMIT);
         for (FileUsage usage : candidates) {
             if (remainingBytes > 0 && remainingCount > 0 && !usage.file.isDamaged() && files.add(usage.file)) {
                 remainingBytes -= usage.liveBytes;
@@ -240,6 +246,10 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
     private @Nullable DetailsRun writeRun(List<Victim> sources) {
         if (output.getLength() == 0) {
             return null;
+        }
+        // Only the next checkpoint frees the old files, so it must still fit, even if it writes every image.
+        if (store.getSpareBytes() - output.getLength() < imageBytes) {
+            throw new StorageException("the disk has no room beside imageBytes=%d".formatted(imageBytes));
         }
         DetailsRun run = DetailsRun.write(appender, output);
         try {

@@ -30,7 +30,7 @@ final class Maintenance {
         this.settings = replicaSettings.maintenance();
         this.storage = storage;
         this.state = state;
-        markers = new MarkerScheduler(settings, replicaSettings.log().retentionBytes(), proposals, this::getHeadBytes);
+        markers = new MarkerScheduler(settings, replicaSettings.log().retentionBytes(), proposals::propose);
         disk = new DiskMonitor(
                 environment,
                 replicaSettings,
@@ -53,7 +53,7 @@ final class Maintenance {
         }
         if (applier.isCurrent()) {
             disk.tick(nowNanos);
-            purges.tick(logTime, state.isCheckpointing());
+            purges.tick(logTime);
             if (isLeader) {
                 markers.proposeDueMarkers(recovery.isPeerRecovering());
             }
@@ -61,7 +61,8 @@ final class Maintenance {
     }
 
     boolean isDiskFull() {
-        return disk.getFreeBytes() < settings.minFreeBytes() + getHeadBytes();
+        return disk.getFreeBytes()
+                < settings.minFreeBytes() + state.getEngine().getMemoryUsage().mutableBytes();
     }
 
     DiskMonitor getDiskMonitor() {
@@ -80,9 +81,5 @@ final class Maintenance {
     /** Thread-safe. */
     void setMemoryLimit(MemoryLimit limit) {
         memoryLimit = limit;
-    }
-
-    private long getHeadBytes() {
-        return state.getEngine().getMemoryUsage().mutableBytes();
     }
 }

@@ -5,12 +5,12 @@ import java.util.concurrent.TimeUnit;
 /**
  * When the leader appends checkpoint and sweep markers. Times are log time.
  *
- * @param checkpointLogBytes the log growth that triggers a checkpoint, or the size of all heads if that is larger
+ * @param checkpointLogBytes the log growth that triggers a checkpoint
  * @param minCheckpointMillis the least time between checkpoints, unless the log has grown by half its retention
  * @param maxCheckpointMillis the most time between checkpoints, which also bounds how long a divergence goes unnoticed
  * @param sweepMillis the time in which every segment is swept once
  * @param purgeMillis the interval at which this replica replaces all its files, to drop erased details
- * @param minFreeBytes commands are refused when the disk has less than this free beside the room for one checkpoint
+ * @param minFreeBytes commands are refused when the disk has less than this free beside the room for all images
  */
 public record MaintenanceSettings(
         long checkpointLogBytes,
@@ -20,8 +20,8 @@ public record MaintenanceSettings(
         long purgeMillis,
         long minFreeBytes) {
     public static final MaintenanceSettings DEFAULT = new MaintenanceSettings(
-            /* checkpointLogBytes= */ 512L << 20,
-            /* minCheckpointMillis= */ 20_000,
+            /* checkpointLogBytes= */ 32L << 20,
+            /* minCheckpointMillis= */ 4_000,
             /* maxCheckpointMillis= */ 60_000,
             /* sweepMillis= */ 30_000,
             /* purgeMillis= */ TimeUnit.HOURS.toMillis(24),
@@ -33,9 +33,9 @@ public record MaintenanceSettings(
         }
     }
 
-    /** Returns these settings with checkpoints triggered by {@code logBytes}, and proportionally often. */
+    /** Returns these settings with checkpoints triggered by {@code logBytes}, and more often if that is less. */
     public MaintenanceSettings withCheckpointLogBytes(long logBytes) {
-        long minMillis = Math.min(maxCheckpointMillis, minCheckpointMillis * logBytes / checkpointLogBytes);
+        long minMillis = minCheckpointMillis * Math.min(logBytes, checkpointLogBytes) / checkpointLogBytes;
         return new MaintenanceSettings(
                 logBytes, minMillis, maxCheckpointMillis, sweepMillis, purgeMillis, minFreeBytes);
     }

@@ -4,7 +4,7 @@ import io.cinnabar.engine.SweepEntry;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
-import java.util.function.LongSupplier;
+import java.util.function.BiConsumer;
 
 /**
  * Decides when the leader appends checkpoint and sweep markers. Every replica follows the dispatched entries, so a new
@@ -18,8 +18,8 @@ final class MarkerScheduler {
 
     private final MaintenanceSettings settings;
     private final long retentionBytes;
-    private final ProposalRouter router;
-    private final LongSupplier headBytes;
+    private final BiConsumer<EntryType, byte[]> proposer;
+
     private long logTime;
     private long checkpointTime;
     private long bytesSinceCheckpoint;
@@ -27,11 +27,10 @@ final class MarkerScheduler {
     private long sweepTime;
     private int nextPartition;
 
-    MarkerScheduler(MaintenanceSettings settings, long retentionBytes, ProposalRouter router, LongSupplier headBytes) {
+    MarkerScheduler(MaintenanceSettings settings, long retentionBytes, BiConsumer<EntryType, byte[]> proposer) {
         this.settings = settings;
         this.retentionBytes = retentionBytes;
-        this.router = router;
-        this.headBytes = headBytes;
+        this.proposer = proposer;
     }
 
     void onDispatched(LogEntry entry) {
@@ -55,12 +54,12 @@ final class MarkerScheduler {
     void proposeDueMarkers(boolean isPeerRecovering) {
         if (logTime >= proposalExpiryTime && isCheckpointDue(isPeerRecovering)) {
             proposalExpiryTime = logTime + PROPOSAL_TIMEOUT_MILLIS;
-            router.propose(EntryType.CHECKPOINT, NO_PAYLOAD);
+            proposer.accept(EntryType.CHECKPOINT, NO_PAYLOAD);
         }
         if (logTime - sweepTime >= Math.max(1, settings.sweepMillis() / Partition.COUNT)) {
             sweepTime = logTime;
             nextPartition = (nextPartition + 1) % Partition.COUNT;
-            router.propose(EntryType.SWEEP, SweepEntry.encode(nextPartition));
+            proposer.accept(EntryType.SWEEP, SweepEntry.encode(nextPartition));
         }
     }
 
@@ -70,7 +69,6 @@ final class MarkerScheduler {
                 || bytesSinceCheckpoint >= retentionBytes / 2
                 || (!isPeerRecovering
                         && elapsedMillis >= settings.minCheckpointMillis()
-                        && bytesSinceCheckpoint >= settings.checkpointLogBytes()
-                        && bytesSinceCheckpoint >= headBytes.getAsLong());
+                        && bytesSinceCheckpoint >= settings.checkpointLogBytes());
     }
 }

@@ -39,15 +39,14 @@ final class PurgeScheduler {
         this.observer = observer;
     }
 
-    /** @param isCheckpointing defers a purge, because that checkpoint's new files hold an earlier state */
-    void tick(long logTime, boolean isCheckpointing) {
+    void tick(long logTime) {
         if (isMarkerBusy || logTime == 0) {
             return;
         }
         if (completedPurgeTime == NO_TIME) {
             updateCompletedPurgeTime(() -> loadMarker(logTime));
         } else if (runningPurgeTime == NO_TIME) {
-            if (logTime - completedPurgeTime >= intervalMillis && !isCheckpointing) {
+            if (logTime - completedPurgeTime >= intervalMillis) {
                 runningPurgeTime = logTime;
                 storage.log().expireFiles();
                 storage.checkpoints().expireFiles();

@@ -131,6 +131,11 @@ public final class CheckpointStore implements AutoCloseable {
         return dataFiles.hasExpiredFiles();
     }
 
+    /** Returns the bytes that data files may still take on the disk, with blocking I/O. */
+    public long getSpareBytes() {
+        return fileSystem.getFreeBytes() - settings.getReservedBytes();
+    }
+
     /** Returns the size of all data files, including those that only readers and writers still use. */
     public long getDiskBytes() {
         return dataFiles.getTotalBytes();

@@ -1,0 +1,54 @@
+package io.cinnabar.server.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.storage.EntryType;
+import io.cinnabar.storage.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MarkerSchedulerTests {
+    private static final long RETENTION_BYTES = 1L << 30;
+    private static final int STEP_MILLIS = 100;
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, false, 60000",
+        "2, false, 16000",
+        "20, false, 4000",
+        "100, false, 4000",
+        "20, true, 25600",
+        "2, true, 60000",
+    })
+    void checkpointIntervalFollowsTheLogRate(int mebibytesPerSecond, boolean isPeerRecovering, long expectedMillis) {
+        List<EntryType> proposals = new ArrayList<>();
+        MarkerScheduler markers =
+                new MarkerScheduler(MaintenanceSettings.DEFAULT, RETENTION_BYTES, (type, _) -> proposals.add(type));
+        byte[] payload = new byte[(mebibytesPerSecond << 20) / (1000 / STEP_MILLIS)];
+        long logTime = 1;
+        for (int count = 0; count < 3; count++) {
+            long startTime = logTime;
+            markers.onDispatched(new LogEntry(1, 1, logTime, EntryType.CHECKPOINT, new byte[0]));
+            proposals.clear();
+            while (!proposals.contains(EntryType.CHECKPOINT)) {
+                logTime += STEP_MILLIS;
+                markers.onDispatched(new LogEntry(1, 1, logTime, EntryType.COMMANDS, payload));
+                markers.proposeDueMarkers(isPeerRecovering);
+            }
+            assertThat(logTime - startTime).isEqualTo(expectedMillis);
+        }
+    }
+
+    @Test
+    void onlyASmallerTriggerChangesTheMinimumInterval() {
+        assertThat(MaintenanceSettings.DEFAULT.withCheckpointLogBytes(8 << 20).minCheckpointMillis())
+                .isEqualTo(1000);
+        assertThat(MaintenanceSettings.DEFAULT
+                        .withCheckpointLogBytes(Long.MAX_VALUE)
+                        .minCheckpointMillis())
+                .isEqualTo(4000);
+    }
+}
