@@ -83,6 +83,7 @@ public final class ResultStore {
         Image image = segment.getImage();
         if (segment.getRoot() == Image.NULL) {
             segment.setRoot(image.allocate(ROOT_BYTES));
+            postponeReclamation(image, segment.getRoot(), logTime);
         }
         int root = segment.getRoot();
         int record = reserveRecord(image, root, scratch.getLength(), retentionEnd, logTime);
@@ -169,6 +170,10 @@ public final class ResultStore {
                 freeChunk(segment, chunk, logTime, hasIndex);
             }
         }
+        postponeReclamation(image, root, logTime);
+    }
+
+    private static void postponeReclamation(Image image, int root, long logTime) {
         image.putLong(root + RECLAIM_TIME_OFFSET, getTickStart(logTime) + (1 << ResultIndex.TICK_SHIFT));
     }
 

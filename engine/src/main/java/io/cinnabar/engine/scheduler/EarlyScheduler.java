@@ -37,9 +37,8 @@ final class EarlyScheduler implements Scheduler {
             awaitPartitions(batch);
             submitGroups(planner.planExactly(batch));
         } else if (batch.kind == Batch.Kind.CAPTURE) {
-            // A capture takes far longer than a request, and delays every later one.
             submitRound(inFlightCount);
-            submitGroups(planner.planLanes(List.of(batch), settings.workerCount()));
+            submitGroups(planner.planCapture(batch));
         } else {
             round.add(batch);
             roundOperationCount += batch.count;

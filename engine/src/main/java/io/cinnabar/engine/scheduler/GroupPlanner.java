@@ -74,6 +74,18 @@ final class GroupPlanner {
         return takeGroups(stepCount * laneCount);
     }
 
+    /** Gives every worker an equal share of a snapshot's captures, which take far longer than requests. */
+    List<Group> planCapture(Batch batch) {
+        List<Batch> batches = List.of(batch);
+        Group[] groups = new Group[workerCount];
+        Arrays.setAll(groups, worker -> new Group(batches, worker, Math.ceilDiv(batch.count, workerCount)));
+        for (int partition = 0; partition < Partition.COUNT; partition++) {
+            groups[partition % workerCount].addOperation(0, partition);
+            groups[partition % workerCount].addPartition(partition);
+        }
+        return List.of(groups);
+    }
+
     /**
      * Adds an operation to a group only if that was the last on all its partitions. Then no operation waits for a
      * pending partition unless it conflicts with one that does.
