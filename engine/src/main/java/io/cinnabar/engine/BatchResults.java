@@ -11,7 +11,8 @@ public interface BatchResults {
 
     /**
      * Appends each result of the range as {@code [i32 length][bytes]}. A read has length 0 if it was skipped because
-     * of {@link EngineSettings#maxReadResultBytes} or an earlier scan in its batch.
+     * of {@link EngineSettings#maxReadResultBytes}, because it is not the first scan of its batch, or because its details
+     * are unavailable.
      */
     void copyTo(int firstIndex, int count, ByteWriter target);
 

@@ -30,7 +30,6 @@ public final class Engine implements AutoCloseable {
     private @Nullable Dispatcher dispatcher;
     private Runnable progressListener = () -> {};
     private int formatVersion = FormatVersion.CURRENT;
-    private boolean isEmpty;
 
     /** Creates an engine that has no capacity until it is started. */
     public Engine(Supplier<StateMachine> stateMachines, EngineSettings settings, EngineExecutors executors) {
@@ -47,7 +46,6 @@ public final class Engine implements AutoCloseable {
     public void start(LogPoint point, int stateFormatVersion, DetailsStore detailsStore) {
         PartitionInstaller installed = PartitionInstaller.createInstalled(state);
         start(new Dispatcher.Origin(point, state, detailsStore, installed, (_, _) -> {}), stateFormatVersion);
-        isEmpty = true;
     }
 
     /**
@@ -59,7 +57,6 @@ public final class Engine implements AutoCloseable {
         PartitionInstaller pending = new PartitionInstaller(
                 state, point.index(), () -> executors.core().execute(this::reportInstalled));
         start(new Dispatcher.Origin(point, state, detailsStore, pending, source), stateFormatVersion);
-        isEmpty = point.position() == 0;
         return pending;
     }
 
@@ -96,11 +93,8 @@ public final class Engine implements AutoCloseable {
         int commandCount = entry.type() == EntryType.COMMANDS ? CommandBatch.getCount(entry.payload()) : 0;
         LogPoint point = new LogPoint(entry.index(), entry.term(), entry.logTime(), previous.position() + commandCount);
         if (entry.type() == EntryType.COMMANDS) {
-            adoptFormatVersion(CommandBatch.getFormatVersion(entry.payload()));
-            isEmpty &= commandCount == 0;
             target.dispatchCommands(entry.payload(), point, callback);
         } else if (entry.type() == EntryType.SWEEP) {
-            adoptFormatVersion(SweepEntry.getFormatVersion(entry.payload()));
             target.dispatchSweep(entry.payload(), point);
         } else {
             target.skipEntry(point);
@@ -123,11 +117,6 @@ public final class Engine implements AutoCloseable {
     /** Returns the point up to which every entry is applied. Later ones may be applied too. */
     public LogPoint getAppliedPoint() {
         return dispatcher == null ? LogPoint.ORIGIN : dispatcher.getAppliedPoint();
-    }
-
-    /** Returns the {@link FormatVersion} given at the start, or that of the first entry if the state was empty. */
-    public int getFormatVersion() {
-        return formatVersion;
     }
 
     /** Opens a snapshot at {@link #getDispatchedPoint}, without stopping the workers. The caller must close it. */
@@ -168,13 +157,7 @@ public final class Engine implements AutoCloseable {
 
     /** Touches the memory that the images will grow into next. Thread-safe; it may block for milliseconds. */
     public void prefault() {
-        if (state.enter()) {
-            try {
-                state.prefault();
-            } finally {
-                state.exit();
-            }
-        }
+        state.prefault();
     }
 
     /**
@@ -194,12 +177,6 @@ public final class Engine implements AutoCloseable {
         details = origin.details();
         installer = origin.installer();
         dispatcher = new Dispatcher(origin, stateMachines, settings, executors, () -> progressListener.run());
-    }
-
-    private void adoptFormatVersion(int entryFormatVersion) {
-        if (isEmpty) {
-            formatVersion = entryFormatVersion;
-        }
     }
 
     private void reportInstalled() {

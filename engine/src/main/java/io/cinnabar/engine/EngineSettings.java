@@ -10,7 +10,7 @@ package io.cinnabar.engine;
  * @param windowBytes bounds the entries in flight, and separately the reads, with their scheduling records
  * @param loadingWindowBytes replaces {@code windowBytes} while partitions are pending, so that requests overtake.
  *     It also bounds the entries in flight together with those whose details are not yet in their store
- * @param maxBatchCount bounds the batches since the oldest incomplete one; a power of two, at least 8
+ * @param maxBatchCount half of it bounds the entries since the oldest incomplete one, and half the batches of reads
  * @param maxReadResultBytes once a batch of reads has produced this much, its remaining reads are skipped; so
  *     are all reads while the undelivered batches together hold twice as much
  */
@@ -57,9 +57,6 @@ public record EngineSettings(
         requireRange("windowBytes", windowBytes, 1, loadingWindowBytes);
         requireRange("maxBatchCount", maxBatchCount, 8, Integer.MAX_VALUE);
         requireRange("maxReadResultBytes", maxReadResultBytes, 1, 1 << 30);
-        if (Integer.bitCount(maxBatchCount) != 1) {
-            throw new IllegalArgumentException("maxBatchCount=%d is not a power of two".formatted(maxBatchCount));
-        }
     }
 
     public EngineSettings withScheduler(SchedulerKind newScheduler, int newWorkerCount) {

@@ -17,6 +17,7 @@ import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -69,21 +70,20 @@ final class EngineTests {
     }
 
     @Test
-    void onlyAnEmptyStateAdoptsTheFormatVersionOfAnEntry() {
-        startEmpty(EngineSettings.TINY);
-        LogEntry oldEntry = createEntry(1, encodeCommand(1, 1));
-        // Format version 1 has only the command count in this field.
-        Bytes.putInt(oldEntry.payload(), CommandBatch.HEADER_BYTES - Integer.BYTES, 1);
-        engine.dispatch(oldEntry, null);
-        dispatch(encodeCommand(2, 1));
+    void undeliveredBatchesOfReadsShareOneLimit() {
+        startEmpty(new EngineSettings(SchedulerKind.SEQUENTIAL, 1, 1, 0, 1, 1 << 20, 1 << 20, 64, 8192));
+        byte[] reads = Bytes.concatenate(Collections.nCopies(512, encodeRead(1)).toArray(byte[][]::new));
+        List<Integer> encodedLengths = new ArrayList<>();
+        // Nothing is delivered while only the workers run.
+        for (int count = 0; count < 6; count++) {
+            engine.dispatchReads(reads, 0, 512, results -> encodedLengths.add(results.getEncodedLength(0, 512) / 512));
+        }
+        runner.runWorkers();
+        runner.runAll();
+        engine.dispatchReads(reads, 0, 512, results -> encodedLengths.add(results.getEncodedLength(0, 512) / 512));
+        runner.runAll();
 
-        assertThat(engine.getFormatVersion()).isEqualTo(FormatVersion.FIRST);
-        assertThat(engine.openSnapshot().getFormatVersion()).isEqualTo(FormatVersion.FIRST);
-
-        engine.close();
-        startLoading(EngineSettings.TINY);
-        engine.dispatch(oldEntry, null);
-        assertThat(engine.getFormatVersion()).isEqualTo(FormatVersion.CURRENT);
+        assertThat(encodedLengths).containsExactly(12, 12, 12, 12, 4, 4, 12);
     }
 
     @Test

@@ -69,6 +69,14 @@ sealed interface TaskRunner extends AutoCloseable {
             }
         }
 
+        /** Runs tasks until the workers have none, and leaves those of core. */
+        void runWorkers() {
+            ArrayDeque<Runnable> coreQueue = weightedQueues.getFirst();
+            weightedQueues.removeIf(queue -> queue == coreQueue);
+            runAll();
+            weightedQueues.addFirst(coreQueue);
+        }
+
         void runAll() {
             runUntil(this::isIdle);
         }

@@ -1,15 +1,14 @@
 package io.cinnabar.benchmark.execution;
 
+import io.cinnabar.benchmark.system.NativeDetailsStore;
 import io.cinnabar.engine.BatchResults;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.EngineExecutors;
 import io.cinnabar.engine.EngineSettings;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.SchedulerKind;
-import io.cinnabar.engine.segment.SegmentHead;
-import io.cinnabar.engine.snapshot.HashMode;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.inventory.InventoryStateMachine;
-import io.cinnabar.server.replica.MemoryForecast;
 import io.cinnabar.server.replica.ReplicaExecutors;
 import io.cinnabar.server.runtime.ReplicaThreads;
 import io.cinnabar.server.runtime.StatePrefaulter;
@@ -27,7 +26,8 @@ final class EngineDriver implements AutoCloseable {
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final EngineSettings settings;
     private final ReplicaThreads threads;
-    private final StatePrefaulter prefaulter = new StatePrefaulter(() -> new MemoryForecast(false, 0, 0));
+    private final StatePrefaulter prefaulter;
+    private final NativeDetailsStore details = new NativeDetailsStore();
     private final Executor core;
     private final Engine engine;
 
@@ -39,12 +39,13 @@ final class EngineDriver implements AutoCloseable {
         threads = new ReplicaThreads(workerCount, (_, cause) -> failure.completeExceptionally(cause));
         ReplicaExecutors executors = threads.startExecutors(threads.startSerialExecutor("core"));
         core = executors.core();
-        prefaulter.start();
         engine = new Engine(
                 InventoryStateMachine::create,
                 settings,
                 new EngineExecutors(core, executors.workers(), executors.background()));
-        core.execute(() -> engine.start(LogPoint.ORIGIN));
+        prefaulter = new StatePrefaulter(engine::prefault);
+        prefaulter.start();
+        core.execute(() -> engine.start(LogPoint.ORIGIN, FormatVersion.CURRENT, details));
     }
 
     EngineSettings getSettings() {
@@ -68,11 +69,9 @@ final class EngineDriver implements AutoCloseable {
 
     long computeDigest() {
         try (Snapshot snapshot = callOnCore(engine::openSnapshot)) {
-            long digest = 0;
-            for (long key : snapshot.getKeys()) {
-                digest = SegmentHead.addToDigest(digest, key, snapshot.getHash(key, HashMode.FULL));
-            }
-            return digest;
+            CompletableFuture<Snapshot> ready = new CompletableFuture<>();
+            core.execute(() -> snapshot.whenReady(() -> ready.complete(snapshot)));
+            return waitFor(ready).computeDigest();
         }
     }
 
@@ -81,6 +80,7 @@ final class EngineDriver implements AutoCloseable {
         prefaulter.close();
         threads.close();
         engine.close();
+        details.close();
     }
 
     private <T> T callOnCore(Supplier<T> task) {

@@ -9,6 +9,7 @@ import io.cinnabar.benchmark.workload.Seller;
 import io.cinnabar.benchmark.workload.Workload;
 import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.engine.SweepEntry;
+import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.inventory.Command;
@@ -30,7 +31,7 @@ import java.util.zip.CRC32C;
 final class LogRecorder {
     private static final long START_NANOS = 1_800_000_000L * EpochClock.NANOS_PER_SECOND;
     private static final long SWEEP_INTERVAL_NANOS =
-            MaintenanceSettings.DEFAULT.sweepMillis() * EpochClock.NANOS_PER_MILLI / SweepEntry.BUCKET_COUNT;
+            MaintenanceSettings.DEFAULT.sweepMillis() * EpochClock.NANOS_PER_MILLI / Partition.COUNT;
 
     private final Seller seller;
     private final InProcessInventory inventory;
@@ -106,9 +107,9 @@ final class LogRecorder {
         undeliveredResults.clear();
         seller.expireHolds(nowNanos);
         while (sweepCount < (nowNanos - START_NANOS) / SWEEP_INTERVAL_NANOS) {
-            int bucket = (int) (sweepCount++ % SweepEntry.BUCKET_COUNT);
-            inventory.sweep(bucket, getLogTime());
-            appendEntry(EntryType.SWEEP, SweepEntry.encode(bucket));
+            int partitionNumber = (int) (sweepCount++ % Partition.COUNT);
+            inventory.sweep(partitionNumber, getLogTime());
+            appendEntry(EntryType.SWEEP, SweepEntry.encode(partitionNumber));
         }
     }
 

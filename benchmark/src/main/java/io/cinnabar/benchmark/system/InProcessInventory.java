@@ -14,7 +14,8 @@ public final class InProcessInventory implements AutoCloseable {
     /** The client's default, which decides how many results the state holds. */
     public static final long RESULT_RETENTION_MILLIS = 10_000;
 
-    private final SynchronousEngine engine = new SynchronousEngine(InventoryStateMachine.create());
+    private final NativeDetailsStore details = new NativeDetailsStore();
+    private final SynchronousEngine engine = new SynchronousEngine(InventoryStateMachine.create(), details);
     private final ByteWriter request = new ByteWriter();
     private final ByteWriter result = new ByteWriter();
     private long requestCount;
@@ -59,8 +60,8 @@ public final class InProcessInventory implements AutoCloseable {
         };
     }
 
-    public void sweep(int bucket, long logTime) {
-        engine.sweep(bucket, logTime);
+    public void sweep(int partitionNumber, long logTime) {
+        engine.sweep(partitionNumber, logTime);
     }
 
     /** Reclaims what has expired by {@code logTime}, and returns the size of the rest. */
@@ -72,5 +73,6 @@ public final class InProcessInventory implements AutoCloseable {
     @Override
     public void close() {
         engine.close();
+        details.close();
     }
 }

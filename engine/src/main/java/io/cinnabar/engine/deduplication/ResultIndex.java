@@ -159,7 +159,8 @@ final class ResultIndex {
             // Without branches, which would be mispredicted.
             int freeMask = 0;
             for (int lane = 0; lane < COLUMN_BYTES; lane += Integer.BYTES) {
-                freeMask |= (table.getInt(bucket + TICK_OFFSET + lane) - currentTick) >>> (Integer.SIZE - 1) << lane;
+                int freeBit = (table.getInt(bucket + TICK_OFFSET + lane) - currentTick) >>> (Integer.SIZE - 1);
+                freeMask |= freeBit << lane;
             }
             if (freeMask != 0) {
                 int entry = bucket + Integer.numberOfTrailingZeros(freeMask);

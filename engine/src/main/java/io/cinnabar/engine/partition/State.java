@@ -53,8 +53,14 @@ public final class State implements AutoCloseable {
 
     /** Touches the memory that the images will grow into next. It may block for milliseconds. */
     public void prefault() {
-        for (Partition partition : partitions) {
-            partition.getImage().prefault();
+        if (enter()) {
+            try {
+                for (Partition partition : partitions) {
+                    partition.getImage().prefault();
+                }
+            } finally {
+                exit();
+            }
         }
     }
 

@@ -13,6 +13,7 @@ import io.cinnabar.storage.LogPoint;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,9 @@ final class Batch {
         /** One operation per partition, for a snapshot. */
         CAPTURE
     }
+
+    /** What all batches of reads share. {@code classifier} is confined to core. */
+    record ReadEnvironment(StateMachine classifier, EngineSettings settings, AtomicLong undeliveredBytes) {}
 
     /** In place of an envelope's offset: the operation has no request to execute. */
     static final int NO_ENVELOPE = -1;
@@ -56,6 +60,9 @@ final class Batch {
     private byte[] partitionsByAccess;
     private int envelopeBytes;
 
+    /** Of reads. */
+    private @Nullable ResultBudget budget;
+
     /** Runs on core once every operation has been executed. */
     Runnable completionCallback = () -> {};
 
@@ -80,31 +87,30 @@ final class Batch {
     }
 
     static Batch createCommands(byte[] payload, LogPoint point, boolean keepsResults, EngineSettings settings) {
-        BatchOutput output =
-                new BatchOutput(CommandBatch.getCount(payload), settings.workerCount(), keepsResults, Long.MAX_VALUE);
+        BatchOutput output = new BatchOutput(CommandBatch.getCount(payload), settings.workerCount(), keepsResults);
         Batch batch = new Batch(Kind.COMMANDS, payload, point, CommandBatch.getFormatVersion(payload), output, null);
         batch.addRequests(CommandBatch.HEADER_BYTES, null);
         return batch;
     }
 
-    static Batch createReads(
-            byte[] array, int offset, int count, LogPoint point, StateMachine classifier, EngineSettings settings) {
+    static Batch createReads(byte[] array, int offset, int count, LogPoint point, ReadEnvironment environment) {
         Objects.checkIndex(count, CommandBatch.MAX_COUNT + 1);
-        BatchOutput output = new BatchOutput(count, settings.workerCount(), true, settings.maxReadResultBytes());
+        BatchOutput output = new BatchOutput(count, environment.settings().workerCount(), true);
         Batch batch = new Batch(Kind.READS, array, point, FormatVersion.CURRENT, output, null);
-        batch.addRequests(offset, classifier);
+        batch.budget = new ResultBudget(environment.settings().maxReadResultBytes(), environment.undeliveredBytes());
+        batch.addRequests(offset, environment.classifier());
         return batch;
     }
 
     static Batch createSweep(byte[] payload, LogPoint point, EngineSettings settings) {
-        BatchOutput output = new BatchOutput(1, settings.workerCount(), false, Long.MAX_VALUE);
+        BatchOutput output = new BatchOutput(1, settings.workerCount(), false);
         Batch batch = new Batch(Kind.SWEEP, NO_BYTES, point, SweepEntry.getFormatVersion(payload), output, null);
         batch.addPartitionOperations(SweepEntry.getPartitionNumber(payload));
         return batch;
     }
 
     static Batch createCapture(Snapshot snapshot) {
-        BatchOutput output = new BatchOutput(Partition.COUNT, 0, false, Long.MAX_VALUE);
+        BatchOutput output = new BatchOutput(Partition.COUNT, 0, false);
         Batch batch =
                 new Batch(Kind.CAPTURE, NO_BYTES, snapshot.getPoint(), snapshot.getFormatVersion(), output, snapshot);
         batch.addPartitionOperations(0);
@@ -114,6 +120,10 @@ final class Batch {
     /** Returns what this batch counts for in the window. */
     long getByteCount() {
         return envelopeBytes + (long) count * OPERATION_BYTES;
+    }
+
+    ResultBudget getBudget() {
+        return Objects.requireNonNull(budget);
     }
 
     Snapshot getSnapshot() {

@@ -5,7 +5,6 @@ import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,16 +26,14 @@ final class BatchOutput implements BatchResults {
 
     private final int count;
     private final @Nullable WorkerOutput[] outputs;
-    private final AtomicLong remainingBytes;
 
     /** By operation: worker << 32 | offset of the length field. */
     private volatile long @Nullable [] locations;
 
-    BatchOutput(int count, int workerCount, boolean keepsResults, long maxResultBytes) {
+    BatchOutput(int count, int workerCount, boolean keepsResults) {
         this.count = count;
         this.keepsResults = keepsResults;
         outputs = new WorkerOutput[workerCount];
-        remainingBytes = new AtomicLong(maxResultBytes);
     }
 
     /** Is called only by {@code worker}. */
@@ -47,23 +44,6 @@ final class BatchOutput implements BatchResults {
             outputs[worker] = output;
         }
         return output;
-    }
-
-    /** Returns whether the reads have produced their limit, given {@code uncountedBytes} of the calling worker. */
-    boolean isFull(long uncountedBytes) {
-        return remainingBytes.getOpaque() <= uncountedBytes;
-    }
-
-    void countResultBytes(long byteCount) {
-        remainingBytes.addAndGet(-byteCount);
-    }
-
-    long getResultBytes() {
-        long byteCount = 0;
-        for (WorkerOutput output : outputs) {
-            byteCount += output == null ? 0 : output.results.getLength();
-        }
-        return byteCount;
     }
 
     /** Returns the memory of the details notes, which is 0 if there are none. */
@@ -129,6 +109,8 @@ final class BatchOutput implements BatchResults {
     @Override
     public void copyTo(int firstIndex, int rangeCount, ByteWriter target) {
         long[] located = locate(firstIndex, rangeCount);
+        // Growing once, instead of doubling, halves the heap that large results take.
+        target.truncate(target.reserve(getEncodedLength(firstIndex, rangeCount)));
         for (int index = firstIndex; index < firstIndex + rangeCount; index++) {
             long location = located[index];
             if (location == SKIPPED) {

@@ -14,6 +14,7 @@ import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.storage.LogPoint;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,7 @@ public final class Dispatcher {
     private final State state;
     private final PartitionInstaller installer;
     private final PartitionSource source;
-    private final StateMachine classifier;
+    private final Batch.ReadEnvironment readEnvironment;
     private final EngineSettings settings;
     private final EngineExecutors executors;
     private final Runnable progressListener;
@@ -85,7 +86,7 @@ public final class Dispatcher {
         source = origin.source();
         dispatchedPoint = origin.point();
         appliedPoint = origin.point();
-        classifier = stateMachines.get();
+        readEnvironment = new Batch.ReadEnvironment(stateMachines.get(), settings, new AtomicLong());
         maxWindowBytes = chooseMaxWindowBytes();
         details =
                 new DetailsPipeline(origin.details(), state, executors, appliedPoint.position(), this::reportProgress);
@@ -134,21 +135,17 @@ public final class Dispatcher {
     }
 
     public void dispatchReads(byte[] array, int offset, int count, Consumer<BatchResults> callback) {
-        Batch batch = Batch.createReads(array, offset, count, dispatchedPoint, classifier, settings);
+        Batch batch = Batch.createReads(array, offset, count, dispatchedPoint, readEnvironment);
         DetailsPipeline.Pin pin = details.pin(dispatchedPoint.position());
         readBytes += batch.getByteCount();
         readBatchCount++;
-        batch.completionCallback = () -> {
-            // Reads that wait for details count with their results, which are far larger than their requests.
-            long resultBytes = batch.output.getResultBytes();
-            readBytes += resultBytes;
-            details.fillReads(batch, () -> {
-                readBytes -= batch.getByteCount() + resultBytes;
-                readBatchCount--;
-                pin.release();
-                callback.accept(batch.output);
-            });
-        };
+        batch.completionCallback = () -> details.fillReads(batch, () -> {
+            readBytes -= batch.getByteCount();
+            readBatchCount--;
+            batch.getBudget().refund();
+            pin.release();
+            callback.accept(batch.output);
+        });
         submit(batch);
     }
 

@@ -35,11 +35,20 @@ final class GroupWorkers {
     void submit(Group group) {
         GroupWorker worker = workers[group.workerIndex];
         worker.readyGroups.add(group);
-        worker.wake();
+        if (worker.wake() || !worker.isExecuting) {
+            return;
+        }
+        // The worker may stay busy for long, as with a sweep, so another gets the chance to take the group.
+        for (int index = 0, end = activeCount; index < end; index++) {
+            if (workers[index].wake()) {
+                return;
+            }
+        }
     }
 
     private final class GroupWorker extends Worker {
         private final Queue<Group> readyGroups = new ConcurrentLinkedQueue<>();
+        private volatile boolean isExecuting;
 
         GroupWorker(WorkerEnvironment environment, int workerIndex) {
             super(environment, workerIndex);
@@ -51,7 +60,9 @@ final class GroupWorkers {
             if (group == null) {
                 return 0;
             }
+            isExecuting = true;
             group.execute(runner);
+            isExecuting = false;
             group.complete(readyHandler);
             runner.flush();
             return group.getCount();

@@ -116,7 +116,7 @@ final class OperationRunner implements DetailsAccess {
 
     private void executeRead(Batch batch, int operation) {
         int offset = batch.getEnvelopeOffset(operation);
-        if (offset == Batch.NO_ENVELOPE || batch.output.isFull(uncountedBytes)) {
+        if (offset == Batch.NO_ENVELOPE || batch.getBudget().isExhausted(uncountedBytes)) {
             return;
         }
         ByteWriter result = batch.output.getWorkerOutput(workerIndex).results;
@@ -130,7 +130,7 @@ final class OperationRunner implements DetailsAccess {
 
     private void countResultBytes(Batch batch) {
         if (uncountedBytes > 0) {
-            batch.output.countResultBytes(uncountedBytes);
+            batch.getBudget().spend(uncountedBytes);
             uncountedBytes = 0;
         }
     }

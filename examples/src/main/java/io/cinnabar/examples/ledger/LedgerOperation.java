@@ -7,9 +7,6 @@ import io.cinnabar.protocol.Operation;
 
 /** The requests of the ledger. An account is a segment whose key is the account number. */
 public sealed interface LedgerOperation<R> extends Operation<R> {
-    int BALANCE_PART = Envelope.FIRST_APPLICATION_PART;
-    long BALANCE_MASK = 1L << BALANCE_PART;
-
     /** The account that money enters the ledger from, and the only one whose balance may be negative. */
     long TREASURY = 0;
 
@@ -23,8 +20,8 @@ public sealed interface LedgerOperation<R> extends Operation<R> {
         @Override
         public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
             int offset = Envelope.begin(writer, 2);
-            Envelope.writeKey(writer, source, BALANCE_MASK);
-            Envelope.writeKey(writer, target, BALANCE_MASK);
+            Envelope.writeKey(writer, source, Envelope.ALL_PARTS);
+            Envelope.writeKey(writer, target, Envelope.ALL_PARTS);
             Envelope.writeCommandFields(writer, offset, requestIdHigh, requestIdLow, deadline);
             Envelope.end(writer.writeLong(amount), offset);
         }
@@ -46,7 +43,7 @@ public sealed interface LedgerOperation<R> extends Operation<R> {
         public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
             int offset = Envelope.begin(writer, accounts.length);
             for (long account : accounts) {
-                Envelope.writeKey(writer, account, BALANCE_MASK);
+                Envelope.writeKey(writer, account, Envelope.ALL_PARTS);
             }
             Envelope.end(writer, offset);
         }

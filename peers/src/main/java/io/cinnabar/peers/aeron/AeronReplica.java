@@ -32,7 +32,8 @@ public final class AeronReplica {
         // The benchmark cannot delete these files if it is killed.
         ReplicaLifecycle.superviseProcess(
                 () -> IoUtil.delete(arguments.sharedMemoryDirectory().toFile(), true));
-        StatePrefaulter.startThreads(arguments.ports());
+        ReplicatedInventory inventory = new ReplicatedInventory();
+        StatePrefaulter.startThreads(arguments.ports(), inventory);
         // The mark files of a killed process would count as in use for 10 s.
         Directories.delete(settings.getVolatileDirectory());
         MediaDriver.launch(AeronSettings.createDriverContext(Path.of(settings.getAeronDirectoryName()))
@@ -46,7 +47,6 @@ public final class AeronReplica {
                 .errorHandler(AeronReplica::logError)
                 .terminationHook(AeronReplica::handleTermination);
         ConsensusModule.launch(consensus);
-        ReplicatedInventory inventory = new ReplicatedInventory();
         InventoryService service = new InventoryService(
                 inventory, () -> ClusterControl.ToggleState.SNAPSHOT.toggle(consensus.controlToggleCounter()));
         ClusteredServiceContainer.launch(new ClusteredServiceContainer.Context()

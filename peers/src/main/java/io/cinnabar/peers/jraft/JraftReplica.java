@@ -53,7 +53,7 @@ public final class JraftReplica {
     }
 
     private void run(ReplicaArguments arguments) throws IOException {
-        StatePrefaulter.startThreads(arguments.ports());
+        StatePrefaulter.startThreads(arguments.ports(), inventory);
         PeerId self = getPeerId(arguments.ports(), arguments.replicaId());
         RpcServer server = RaftRpcServerFactory.createRaftRpcServer(self.getEndpoint());
         server.registerProcessor(new BatchProcessor());

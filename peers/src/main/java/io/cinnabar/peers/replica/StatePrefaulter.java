@@ -15,7 +15,7 @@ public final class StatePrefaulter {
     private StatePrefaulter() {}
 
     /** Starts threads that touch enough for the state of the running replicas, and then keep a reserve. */
-    public static void startThreads(PortLayout ports) {
+    public static void startThreads(PortLayout ports, ReplicatedInventory inventory) {
         NativeHeap heap = NativeHeap.SHARED;
         Thread.ofPlatform().name("prefault").daemon().start(() -> {
             long stateBytes = StatusEndpoint.fetchStatuses(ports).stream()
@@ -31,6 +31,7 @@ public final class StatePrefaulter {
             }
             while (true) {
                 if (!heap.prefault(RESERVE_BYTES)) {
+                    inventory.prefault();
                     LockSupport.parkNanos(INTERVAL_NANOS);
                 }
             }
