@@ -24,7 +24,7 @@ public final class Partition implements AutoCloseable {
     private static final int COUNT_OFFSET = 8;
     private static final int SHARED_ROOT_OFFSET = 12;
     private static final int DETAILS_HASH_OFFSET = 16;
- private static final int ROW_BYTES = 16;
+    private static final int ROW_BYTES = 16;
     private static final int ROW_ROOT_OFFSET = 8;
 
     private final Image image = new Image();

@@ -98,7 +98,7 @@ final class RequestContext implements ExecutionContext {
         checksum.reset();
         checksum.update(array, offset, length);
         state.getPartition(sharedSegment.getPartitionNumber()).addDetailsHash(position, (int) checksum.getValue());
- details.store(position, array, offset, length, (int) checksum.getValue());
+        details.store(position, array, offset, length, (int) checksum.getValue());
         return position;
     }
 

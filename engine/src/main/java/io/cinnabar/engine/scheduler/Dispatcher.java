@@ -229,7 +229,7 @@ public final class Dispatcher {
         if (batch.kind == Batch.Kind.COMMANDS || batch.kind == Batch.Kind.READS) {
             sampler.sampleBatch(batch);
         }
-        inFlightCount += batch.count;
+        inFlightCount += getLoad(batch);
         scheduler.schedule(batch, inFlightCount);
         if (installer.getPendingCount() > 0 && batch.kind != Batch.Kind.CAPTURE) {
             demandPartitions(batch);
@@ -247,11 +247,16 @@ public final class Dispatcher {
         }
     }
 
+    /** Captures do not count, since one that waits for a slow request would make the workers look busy. */
+    private static int getLoad(Batch batch) {
+        return batch.kind == Batch.Kind.CAPTURE ? 0 : batch.count;
+    }
+
     /** Thread-safe. */
     private void postRetire(Batch batch) {
         executors.core().execute(() -> {
             if (!state.isClosed()) {
-                inFlightCount -= batch.count;
+                inFlightCount -= getLoad(batch);
                 scheduler.reportProgress(inFlightCount);
                 batch.completionCallback.run();
                 reportProgress();
