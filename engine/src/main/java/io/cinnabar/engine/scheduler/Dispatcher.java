@@ -14,6 +14,7 @@ import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.storage.LogPoint;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,7 @@ public final class Dispatcher {
     private final State state;
     private final PartitionInstaller installer;
     private final PartitionSource source;
-    private final StateMachine classifier;
+    private final Batch.ReadEnvironment readEnvironment;
     private final EngineSettings settings;
     private final EngineExecutors executors;
     private final Runnable progressListener;
@@ -85,7 +86,7 @@ public final class Dispatcher {
         source = origin.source();
         dispatchedPoint = origin.point();
         appliedPoint = origin.point();
-        classifier = stateMachines.get();
+        readEnvironment = new Batch.ReadEnvironment(stateMachines.get(), settings, new AtomicLong());
         maxWindowBytes = chooseMaxWindowBytes();
         details =
                 new DetailsPipeline(origin.details(), state, executors, appliedPoint.position(), this::reportProgress);
@@ -134,21 +135,17 @@ public final class Dispatcher {
     }
 
     public void dispatchReads(byte[] array, int offset, int count, Consumer<BatchResults> callback) {
-        Batch batch = Batch.createReads(array, offset, count, dispatchedPoint, classifier, settings);
+        Batch batch = Batch.createReads(array, offset, count, dispatchedPoint, readEnvironment);
         DetailsPipeline.Pin pin = details.pin(dispatchedPoint.position());
         readBytes += batch.getByteCount();
         readBatchCount++;
-        batch.completionCallback = () -> {
-            // Reads that wait for details count with their results, which are far larger than their requests.
-            long resultBytes = batch.output.getResultBytes();
-            readBytes += resultBytes;
-            details.fillReads(batch, () -> {
-                readBytes -= batch.getByteCount() + resultBytes;
-                readBatchCount--;
-                pin.release();
-                callback.accept(batch.output);
-            });
-        };
+        batch.completionCallback = () -> details.fillReads(batch, () -> {
+            readBytes -= batch.getByteCount();
+            readBatchCount--;
+            batch.getBudget().refund();
+            pin.release();
+            callback.accept(batch.output);
+        });
         submit(batch);
     }
 
@@ -232,7 +229,7 @@ public final class Dispatcher {
         if (batch.kind == Batch.Kind.COMMANDS || batch.kind == Batch.Kind.READS) {
             sampler.sampleBatch(batch);
         }
-        inFlightCount += batch.count;
+        inFlightCount += getLoad(batch);
         scheduler.schedule(batch, inFlightCount);
         if (installer.getPendingCount() > 0 && batch.kind != Batch.Kind.CAPTURE) {
             demandPartitions(batch);
@@ -250,11 +247,16 @@ public final class Dispatcher {
         }
     }
 
+    /** Captures do not count, since one that waits for a slow request would make the workers look busy. */
+    private static int getLoad(Batch batch) {
+        return batch.kind == Batch.Kind.CAPTURE ? 0 : batch.count;
+    }
+
     /** Thread-safe. */
     private void postRetire(Batch batch) {
         executors.core().execute(() -> {
             if (!state.isClosed()) {
-                inFlightCount -= batch.count;
+                inFlightCount -= getLoad(batch);
                 scheduler.reportProgress(inFlightCount);
                 batch.completionCallback.run();
                 reportProgress();
