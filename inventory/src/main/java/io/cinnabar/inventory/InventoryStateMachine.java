@@ -5,6 +5,7 @@ import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.deduplication.DeduplicatingStateMachine;
 import io.cinnabar.engine.details.DetailsConsumer;
+import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.inventory.state.StoredDeparture;
 import io.cinnabar.protocol.ByteReader;
@@ -29,6 +30,7 @@ public final class InventoryStateMachine implements StateMachine {
     private final AfterSaleCommands afterSale = new AfterSaleCommands(workspace, allocator);
     private final DepartureCommands operate = new DepartureCommands(workspace);
     private final Queries queries = new Queries(workspace, encoder);
+    private final RequestPrefetcher prefetcher = new RequestPrefetcher(workspace.request);
     private final StoredDeparture listedDeparture = new StoredDeparture();
 
     private InventoryStateMachine() {}
@@ -66,6 +68,11 @@ public final class InventoryStateMachine implements StateMachine {
     @SuppressWarnings("EnumOrdinal") // The ordinal is the encoding.
     public boolean isScan(byte[] array, int offset) {
         return array[Envelope.getReadBodyOffset(array, offset)] == Opcode.LIST_DEPARTURES.ordinal();
+    }
+
+    @Override
+    public void prefetch(RequestGroup group) {
+        prefetcher.prefetch(group);
     }
 
     @Override

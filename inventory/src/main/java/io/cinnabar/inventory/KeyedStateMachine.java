@@ -205,7 +205,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
                 && result.getLength() - resultOffset <= DeduplicatingStateMachine.MAX_RESULT_LENGTH;
     }
 
-    private static boolean isKeyed(byte[] array, int offset) {
+    static boolean isKeyed(byte[] array, int offset) {
         return array[Envelope.getCommandBodyOffset(array, offset)] == KeyedCommand.MARKER;
     }
 

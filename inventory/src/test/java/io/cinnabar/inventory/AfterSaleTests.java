@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AfterSaleTests extends InventoryTestBase {
     @Test
@@ -128,6 +130,53 @@ class AfterSaleTests extends InventoryTestBase {
         accept(new Command.EraseDetails(reference, 0));
 
         assertThat(inventory.serializeState()).doesNotContain("Lovelace");
+    }
+
+    @Test
+    void detailsAreStoredOnceAndOutliveACancelledLeg() {
+        List<Coach> coaches = List.of(Coach.createNumbered("1", "standard", 100));
+        load(new DepartureDefinition(TRAIN_A, STOPS, coaches));
+        load(new DepartureDefinition(TRAIN_B, STOPS, coaches));
+        byte[] details = new byte[30_000];
+        new SplittableRandom(1).nextBytes(details);
+        List<LineRequest> lines = List.of(requestBest(TRAIN_A, 1), requestBest(TRAIN_B, 1));
+        for (int count = 1; count <= 100; count++) {
+            BookingReference reference =
+                    accept(new Command.Buy(createBookingId(), lines, details)).reference();
+            accept(new Command.Cancel(reference, 0, Set.of(0)));
+            assertThat(readBooking(reference).details()).isEqualTo(details);
+            assertThat(inventory.engine.getMemoryUsage().detailsBytes()).isEqualTo(count * 30_000L);
+        }
+        assertThat(inventory.engine.getMemoryUsage().mutableBytes()).isLessThan(100_000);
+    }
+
+    @Test
+    void detailsOutliveAllButTheLastRetiredDeparture() {
+        BookingReference reference =
+                buy(requestBest(TRAIN_A, 1), requestBest(TRAIN_B, 1)).reference();
+        retire(TRAIN_A);
+        buy(requestBest(TRAIN_C, 1));
+        retire(TRAIN_C);
+        assertThat(readBooking(reference).details()).isEqualTo(DETAILS);
+        retire(TRAIN_B);
+        assertThat(inventory.engine.getMemoryUsage().detailsBytes()).isZero();
+        assertThat(inventory.serializeState()).doesNotContain("Lovelace");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, (1L << 48) - 1000, 1L << 61})
+    void bookingKeepsItsValuesBeyondTheFieldsOfACompactSlot(long position) {
+        inventory.engine.setPosition(position + inventory.engine.getPosition());
+        BookingReference reference = buy(requestBest(TRAIN_A, 4)).reference();
+        for (int version = 2; version < 1100; version++) {
+            byte[] details = new byte[16_380 + version % 8];
+            details[0] = (byte) version;
+            accept(new Command.Exchange(reference, 0, Command.ALL_LINES, List.of(requestBest(TRAIN_A, 4)), details));
+            Booking booking = readBooking(reference);
+            assertThat(booking.version()).isEqualTo(version);
+            assertThat(booking.details()).isEqualTo(details);
+        }
+        assertThat(countFreeSeats(TRAIN_A)).isEqualTo(4);
     }
 
     @Test

@@ -51,6 +51,7 @@ final class InventoryHarness implements AutoCloseable {
 
     byte[] executeEncoded(byte[] request, boolean isCommand) {
         validate(request, isCommand);
+        engine.prefetch(request, 0, 1, now, isCommand);
         ByteWriter result = new ByteWriter();
         if (isCommand) {
             engine.executeCommand(request, 0, now, result);

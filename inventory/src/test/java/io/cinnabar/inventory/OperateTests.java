@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.engine.StateMachine;
+import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.MalformedMessageException;
@@ -215,6 +216,17 @@ class OperateTests extends InventoryTestBase {
         assertThat(inventory.engine.getSegmentCount()).isEqualTo(3);
         inventory.engine.sweepAll(retireTime + Limits.RETIRED_ID_RETENTION_MILLIS);
         assertThat(inventory.engine.getSegmentCount()).isZero();
+    }
+
+    @Test
+    void departureWithoutBookingsIsSmall() {
+        int departureCount = 10_000;
+        for (int index = 0; index < departureCount; index++, inventory.now++) {
+            load(new DepartureDefinition(createDepartureId("T" + index), STOPS, COACHES));
+        }
+        inventory.engine.sweepAll(inventory.now += 20_000);
+        MemoryUsage usage = inventory.engine.getMemoryUsage();
+        assertThat(usage.mutableBytes() + usage.indexBytes()).isLessThan(700L * departureCount);
     }
 
     @Test

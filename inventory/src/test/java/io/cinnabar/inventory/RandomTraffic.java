@@ -122,7 +122,10 @@ final class RandomTraffic {
 
     Query<?> createQuery() {
         return switch (random.nextInt(6)) {
-            case 5 -> new Query.ListDepartures(DepartureFilter.ALL, DeparturePage.FIRST_CURSOR);
+            case 5 ->
+                new Query.ListDepartures(
+                        DepartureFilter.ALL,
+                        DEPARTURES.get(random.nextInt(DEPARTURES.size())).getSegmentKey());
             case 0 -> new Query.GetBooking(chooseReference());
             case 1 -> new Query.GetAvailability(List.of(createRange(), createRange()));
             case 2 -> new Query.GetSeatMap(createRange());

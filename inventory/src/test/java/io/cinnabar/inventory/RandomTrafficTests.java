@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RandomTrafficTests {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void sweepsChangeNoReplyAndSeatMapsMatchManifests(long seed) {
+    void sweepsAndRestartsChangeNoReplyAndSeatMapsMatchManifests(long seed) {
         RandomTraffic traffic = new RandomTraffic(seed);
         Set<Opcode> acceptedOpcodes = EnumSet.noneOf(Opcode.class);
         try (InventoryHarness swept = new InventoryHarness();
@@ -49,6 +49,9 @@ class RandomTrafficTests {
                 traffic.recordResult(result);
                 if (result.isAccepted()) {
                     acceptedOpcodes.add(command.getOpcode());
+                }
+                if (step % 1500 == 0) {
+                    swept.reloadImages();
                 }
                 if (step % 200 == 0) {
                     swept.engine.sweepAll(swept.now);

@@ -1,6 +1,7 @@
 package io.cinnabar.inventory.state;
 
 import io.cinnabar.engine.image.Image;
+import io.cinnabar.engine.image.Prefetcher;
 import io.cinnabar.protocol.inventory.Limits;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -107,6 +108,17 @@ public final class SeatMatrix {
     /** Ends the effect of {@link BookingTable#ignoreHolds}, which one matrix of a thread can have at a time. */
     public void restoreIgnoredSeats() {
         hasIgnoredSeats = false;
+    }
+
+    void prefetch(int firstColumn, int endColumn, int fromStop, int toStop, Prefetcher prefetcher) {
+        for (int column = firstColumn; column < endColumn; column++) {
+            int end = locateColumn(column) + toStop * Long.BYTES;
+            for (int line = locateColumn(column) + fromStop * Long.BYTES & -Image.LINE_BYTES;
+                    line < end;
+                    line += Image.LINE_BYTES) {
+                departure.image.prefetch(line, prefetcher);
+            }
+        }
     }
 
     void ignoreSeats(Line line) {

@@ -58,9 +58,14 @@ public final class StoredDeparture {
         if (segment != newSegment) { // The test avoids a garbage collector barrier.
             segment = newSegment;
         }
-        image = newSegment.getImage();
-        root = newSegment.getRoot();
         key = newSegment.getKey();
+        return bindRoot(newSegment.getImage(), newSegment.getRoot(), newLogTime, formatVersion);
+    }
+
+    /** Points the view at a root, which suffices for what needs neither the key nor an index. */
+    StoredDeparture bindRoot(Image newImage, int newRoot, long newLogTime, int formatVersion) {
+        image = newImage;
+        root = newRoot;
         logTime = newLogTime;
         hasCurrentRules = formatVersion >= FormatVersion.THIRD;
         header.refresh();

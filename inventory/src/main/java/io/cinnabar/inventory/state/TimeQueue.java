@@ -53,6 +53,11 @@ final class TimeQueue {
         return image.getInt(fields + BLOCK_FIELD_OFFSET);
     }
 
+    /** Requires an entry, which may be stale. */
+    static int getFirstSlot(Image image, int fields) {
+        return getSlot(image.getLong(locateEntry(getBlock(image, fields), 0)));
+    }
+
     boolean isDue(long time) {
         return isDue(departure.image, getFields(), time);
     }

@@ -1,0 +1,116 @@
+package io.cinnabar.inventory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Coach;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.LegRange;
+import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Receipt;
+import io.cinnabar.protocol.inventory.Result;
+import io.cinnabar.protocol.inventory.Seat;
+import io.cinnabar.protocol.inventory.SeatMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Thousands of holds of mixed durations on a train whose coaches straddle the columns of the seat matrix. */
+class BusyDepartureTests extends InventoryTestBase {
+    private static final int[] SEAT_COUNTS = {256, 1, 63, 64, 65, 200, 129, 255, 70, 256, 256, 249};
+
+    private final List<Receipt> bookings = new ArrayList<>();
+    private final Map<BookingId, List<Seat>> seatsById = new HashMap<>();
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void freeSeatsAreThoseOfNoLiveBooking(long seed) {
+        load(new DepartureDefinition(
+                TRAIN_A,
+                STOPS,
+                IntStream.range(0, SEAT_COUNTS.length)
+                        .mapToObj(index -> Coach.createNumbered("C" + index, "standard", SEAT_COUNTS[index]))
+                        .toList()));
+        SplittableRandom random = new SplittableRandom(seed);
+        for (int step = 0; step < 20_000; step++) {
+            inventory.now += random.nextInt(2000) == 0 ? random.nextInt(30_000) : random.nextInt(2);
+            bookings.removeIf(
+                    receipt -> receipt.status() == BookingStatus.HELD && receipt.expiryTime() <= inventory.now);
+            if (step % 100 == 0) {
+                assertSeatStates();
+            }
+            int liveSeatCount = bookings.stream()
+                    .mapToInt(receipt -> getBookedSeats(receipt).size())
+                    .sum();
+            assertThat(countFreeSeats(TRAIN_A))
+                    .isEqualTo(Arrays.stream(SEAT_COUNTS).sum() - liveSeatCount);
+            // Phases with few new holds leave mostly stale entries in the queue.
+            if (bookings.isEmpty() || random.nextInt(10) < (step / 1000 % 2 == 0 ? 7 : 1)) {
+                createRandomHold(random);
+            } else {
+                changeBooking(bookings.remove(random.nextInt(bookings.size())), random);
+            }
+            if (step % 2500 == 0) {
+                inventory.reloadImages();
+            }
+        }
+    }
+
+    private void createRandomHold(SplittableRandom random) {
+        List<LineRequest> lines = List.of(requestBest(TRAIN_A, random.nextInt(1, 7)));
+        Result<Receipt> result = inventory.execute(new Command.Hold(createBookingId(), lines, drawDuration(random)));
+        if (result.isAccepted()) {
+            bookings.add(result.getValue());
+            seatsById.put(result.getValue().reference().id(), getSeats(result.getValue()));
+        } else {
+            assertThat(countFreeSeats(TRAIN_A)).isLessThan(lines.getFirst().seatCount());
+        }
+    }
+
+    private void changeBooking(Receipt receipt, SplittableRandom random) {
+        BookingReference reference = receipt.reference();
+        if (receipt.status() == BookingStatus.PURCHASED) {
+            accept(new Command.Cancel(reference));
+            return;
+        }
+        switch (random.nextInt(3)) {
+            case 0 -> bookings.add(accept(new Command.Purchase(reference, DETAILS)));
+            case 1 -> bookings.add(accept(new Command.Extend(reference, 0, drawDuration(random))));
+            default -> accept(new Command.Release(reference));
+        }
+    }
+
+    private void assertSeatStates() {
+        Map<Seat, SeatMap.State> expected = new HashMap<>();
+        for (Receipt receipt : bookings) {
+            SeatMap.State state = receipt.status() == BookingStatus.HELD ? SeatMap.State.HELD : SeatMap.State.SOLD;
+            getBookedSeats(receipt)
+                    .forEach(seat -> assertThat(expected.put(seat, state)).isNull());
+        }
+        SeatMap seatMap = accept(new Query.GetSeatMap(new LegRange(TRAIN_A, 1, 3)));
+        for (int coachIndex = 0; coachIndex < SEAT_COUNTS.length; coachIndex++) {
+            for (int seatIndex = 0; seatIndex < SEAT_COUNTS[coachIndex]; seatIndex++) {
+                Seat seat = new Seat(coachIndex, seatIndex);
+                assertThat(seatMap.getState(seat)).isEqualTo(expected.getOrDefault(seat, SeatMap.State.FREE));
+            }
+        }
+    }
+
+    private List<Seat> getBookedSeats(Receipt receipt) {
+        return seatsById.get(receipt.reference().id());
+    }
+
+    private static int drawDuration(SplittableRandom random) {
+        return random.nextInt(4) == 0 ? random.nextInt(1, 50) : 1000 * random.nextInt(1, 20);
+    }
+}
