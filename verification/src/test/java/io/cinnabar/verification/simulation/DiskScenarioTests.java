@@ -146,7 +146,7 @@ class DiskScenarioTests {
                 assertThat(follower.getStatus().checkpointIndex())
                         .isGreaterThanOrEqualTo(checkpointIndex)
                         .isPositive();
-                assertThat(disk.listFiles()).doesNotContain("checkpoint.tmp");
+                assertThat(disk.listFiles()).noneMatch(name -> name.endsWith("index.tmp"));
                 scenario.checkPurchased(purchase);
                 failureCount += scenario.getCount(Counter.FULL_DISKS);
             }
