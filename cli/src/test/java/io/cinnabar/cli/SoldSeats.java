@@ -19,6 +19,8 @@ import java.util.List;
 
 /** Numbered bookings over a few trains, which a test sells and later expects to find. */
 final class SoldSeats {
+    static final LocalDate SERVICE_DATE = LocalDate.of(2100, 6, 1);
+
     private static final int TRAIN_COUNT = 4;
 
     private SoldSeats() {}
@@ -39,21 +41,29 @@ final class SoldSeats {
 
     /** Checks that the bookings below {@code endNumber} read back, and that the next one does not exist. */
     static void assertSoldExactly(CinnabarClient client, int endNumber) {
-        for (int number = 0; number < endNumber; number++) {
-            Result<Booking> result = readBooking(client, number);
+        assertSoldExactly(client, SERVICE_DATE, 0, endNumber);
+    }
+
+    static void assertSoldExactly(CinnabarClient client, LocalDate serviceDate, int firstNumber, int endNumber) {
+        for (int number = firstNumber; number < endNumber; number++) {
+            Result<Booking> result = readBooking(client, serviceDate, number);
             assertThat(result).isInstanceOf(Result.Accepted.class);
             assertThat(((Result.Accepted<Booking>) result).value().details()).isEqualTo(getDetails(number));
         }
-        assertThat(readBooking(client, endNumber)).isInstanceOf(Result.Rejected.class);
+        assertThat(readBooking(client, serviceDate, endNumber)).isInstanceOf(Result.Rejected.class);
     }
 
-    private static Result<Booking> readBooking(CinnabarClient client, int number) {
-        return client.submit(new Query.GetBooking(new BookingId(7, number), getDeparture(number)))
+    private static Result<Booking> readBooking(CinnabarClient client, LocalDate serviceDate, int number) {
+        return client.submit(new Query.GetBooking(new BookingId(7, number), getDeparture(serviceDate, number)))
                 .join();
     }
 
     static DepartureId getDeparture(int number) {
-        return new DepartureId("T" + number % TRAIN_COUNT, LocalDate.of(2100, 6, 1));
+        return getDeparture(SERVICE_DATE, number);
+    }
+
+    private static DepartureId getDeparture(LocalDate serviceDate, int number) {
+        return new DepartureId("T" + number % TRAIN_COUNT, serviceDate);
     }
 
     private static byte[] getDetails(int number) {

@@ -20,6 +20,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -72,10 +73,12 @@ class StoredFormatTests {
     }
 
     private void assertOpens(Path fixture) throws IOException {
+        LocalDate serviceDate =
+                fixture.getFileName().toString().startsWith("0.1.") ? LocalDate.of(2030, 6, 1) : SoldSeats.SERVICE_DATE;
         Path directory = unpack(fixture);
         ReplicaAddress address = EmbeddedCluster.findFreeAddresses(1).getFirst();
         ReplicaReplacer.replace(directory, 1, address, root.resolve("unused"));
-        assertServes(directory, LOGGED_COUNT);
+        assertServes(directory, serviceDate, LOGGED_COUNT);
 
         Path restored = root.resolve("restored");
         ClusterFormatter.format(
@@ -84,15 +87,15 @@ class StoredFormatTests {
                 false,
                 (replicaId, dataDirectory) ->
                         BackupReader.restore(directory.resolve("backup"), dataDirectory, NO_PROGRESS));
-        assertServes(restored, CHECKPOINTED_COUNT);
+        assertServes(restored, serviceDate, CHECKPOINTED_COUNT);
     }
 
-    private static void assertServes(Path directory, int bookingCount) throws IOException {
+    private static void assertServes(Path directory, LocalDate serviceDate, int bookingCount) throws IOException {
         try (EmbeddedCluster cluster = new EmbeddedCluster(directory, InventoryStateMachine::create).startAll();
                 CinnabarClient client = cluster.connect()) {
-            SoldSeats.assertSoldExactly(client, bookingCount);
+            SoldSeats.assertSoldExactly(client, serviceDate, 0, bookingCount);
             SoldSeats.sell(client, bookingCount, bookingCount + 4);
-            SoldSeats.assertSoldExactly(client, bookingCount + 4);
+            SoldSeats.assertSoldExactly(client, SoldSeats.SERVICE_DATE, bookingCount, bookingCount + 4);
         }
     }
 

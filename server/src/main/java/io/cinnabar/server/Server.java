@@ -8,6 +8,7 @@ import io.cinnabar.server.config.ServerConfiguration;
 import io.cinnabar.server.http.HttpSettings;
 import io.cinnabar.server.http.api.HttpApi;
 import io.cinnabar.server.metrics.ReplicaMonitor;
+import io.cinnabar.server.migration.InventoryMigration;
 import io.cinnabar.server.network.ClientListener;
 import io.cinnabar.server.network.ClientListenerSettings;
 import io.cinnabar.server.network.MemberTable;
@@ -72,7 +73,11 @@ public final class Server implements AutoCloseable {
             // The disk and the network stack each take about a tenth of a second to start, so they start together.
             CompletableFuture<ReplicaStorage> openingStorage = CompletableFuture.supplyAsync(
                     () -> ReplicaStorage.open(
-                            fileSystem, configuration.getIdentity(), configuration.settings(), background),
+                            fileSystem,
+                            configuration.getIdentity(),
+                            configuration.settings(),
+                            background,
+                            InventoryMigration::new),
                     background);
 
             CompletableFuture<Long> incarnation =

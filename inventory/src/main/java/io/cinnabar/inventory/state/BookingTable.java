@@ -35,7 +35,7 @@ public final class BookingTable {
     }
 
     /** Returns the purchased, held or remembered share with the id, or {@link #NOT_FOUND}. The segment must exist. */
-    int find(long idHigh, long idLow) {
+    public int find(long idHigh, long idLow) {
         Image image = departure.image;
         index.wrap(departure.getSegment());
         if (!index.exists()) {

@@ -2,6 +2,7 @@ package io.cinnabar.server.backup;
 
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.storage.LogPoint;
 import java.util.UUID;
@@ -50,6 +51,11 @@ public record BackupHeader(
             throw new MalformedMessageException("its header does not match its checksum");
         }
         return header;
+    }
+
+    /** Returns whether a valid header is followed by the format of release 0.1. */
+    static boolean hasOldVersion(byte[] bytes) {
+        return Bytes.getUnsignedShort(bytes, Long.BYTES) < VERSION;
     }
 
     byte[] encode() {

@@ -10,6 +10,7 @@ import io.cinnabar.engine.snapshot.Digests;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.server.migration.OldBackup;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.CheckpointWriter;
@@ -21,6 +22,7 @@ import io.cinnabar.storage.file.FileSystem;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -62,8 +64,11 @@ public final class BackupReader {
         try (InputStream input = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES)) {
             BackupReader reader = new BackupReader(input, Files.size(file), progress);
             try {
-                BackupHeader header = BackupHeader.decode(reader.readBytes(BackupHeader.LENGTH));
-                if (target == null) {
+                byte[] headerBytes = reader.readBytes(BackupHeader.LENGTH);
+                BackupHeader header = BackupHeader.decode(headerBytes);
+                if (BackupHeader.hasOldVersion(headerBytes)) {
+                    readOldBackup(file, header, target, progress);
+                } else if (target == null) {
                     reader.readState(header, null, null);
                 } else {
                     reader.storeState(header, target);
@@ -72,6 +77,19 @@ public final class BackupReader {
             } catch (MalformedMessageException | DamagedStateException e) {
                 throw new DamagedFileException(file.toString(), reader.offset, String.valueOf(e.getMessage()));
             }
+        }
+    }
+
+    private static void readOldBackup(
+            Path file, BackupHeader header, @Nullable CheckpointStore target, BackupProgress progress)
+            throws IOException {
+        try (OldBackup backup = new OldBackup(file, header.point(), header.digest(), header.segmentCount())) {
+            backup.verify(doneBytes -> progress.onProgress(doneBytes, header.stateBytes()));
+            if (target != null) {
+                backup.restore(target);
+            }
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.cinnabar.server.backup;
 
+import io.cinnabar.server.migration.InventoryMigration;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.StoreSettings;
@@ -51,7 +52,10 @@ final class PinnedCheckpoint implements AutoCloseable {
     private CheckpointStore openStore(Path dataDirectory) throws IOException {
         for (int attempt = 1; ; attempt++) {
             if (!files.tryPinFile(CheckpointStore.MANIFEST_NAME)) {
-                throw new NoSuchFileException(dataDirectory.toString(), null, "the data directory has no checkpoint");
+                String reason = InventoryMigration.hasOldCheckpoint(new DiskFileSystem(dataDirectory))
+                        ? "the checkpoint is from release 0.1: back it up with that release, or start the cluster first"
+                        : "the data directory has no checkpoint";
+                throw new NoSuchFileException(dataDirectory.toString(), null, reason);
             }
             new DiskFileSystem(dataDirectory)
                     .listFiles().stream().filter(CheckpointStore::isDataFile).forEach(files::tryPinFile);

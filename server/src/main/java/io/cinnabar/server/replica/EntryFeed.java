@@ -51,6 +51,12 @@ final class EntryFeed {
         }
     }
 
+    /** Is {@link #pollEntry} without passing the entry. */
+    @Nullable
+    LogEntry peekEntry() {
+        return queuedEntries.isEmpty() ? findLocalEntry(lastPolledIndex + 1) : queuedEntries.peek();
+    }
+
     /** Returns the next entry, or null if it is not in memory yet. */
     @Nullable
     LogEntry pollEntry() {

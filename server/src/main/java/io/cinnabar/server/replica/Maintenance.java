@@ -51,6 +51,9 @@ final class Maintenance {
         if (applier.isBasedOnCheckpoint()) {
             storage.log().discardBefore(storage.checkpoints().getPoint().index(), recovery.getRetainIndex());
         }
+        if (isLeader && applier.isMigrating()) {
+            markers.proposeCurrentFormat(nowNanos);
+        }
         if (applier.isCurrent()) {
             disk.tick(nowNanos);
             purges.tick(logTime);

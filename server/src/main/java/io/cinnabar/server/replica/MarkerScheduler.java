@@ -16,6 +16,8 @@ final class MarkerScheduler {
     /** How long a proposed checkpoint marker may take to commit before it is presumed lost. */
     private static final long PROPOSAL_TIMEOUT_MILLIS = 5_000;
 
+    private static final long FORMAT_PROPOSAL_INTERVAL_NANOS = 1_000_000_000;
+
     private final MaintenanceSettings settings;
     private final long retentionBytes;
     private final BiConsumer<EntryType, byte[]> proposer;
@@ -26,6 +28,8 @@ final class MarkerScheduler {
     private long proposalExpiryTime;
     private long sweepTime;
     private int nextPartition;
+    private boolean hasProposedFormat;
+    private long formatProposalNanos;
 
     MarkerScheduler(MaintenanceSettings settings, long retentionBytes, BiConsumer<EntryType, byte[]> proposer) {
         this.settings = settings;
@@ -59,6 +63,15 @@ final class MarkerScheduler {
         if (logTime - sweepTime >= Math.max(1, settings.sweepMillis() / Partition.COUNT)) {
             sweepTime = logTime;
             nextPartition = (nextPartition + 1) % Partition.COUNT;
+            proposer.accept(EntryType.SWEEP, SweepEntry.encode(nextPartition));
+        }
+    }
+
+    /** Appends an entry of the current format version, at which every replica ends its {@link Migration}. */
+    void proposeCurrentFormat(long nowNanos) {
+        if (!hasProposedFormat || nowNanos - formatProposalNanos >= FORMAT_PROPOSAL_INTERVAL_NANOS) {
+            hasProposedFormat = true;
+            formatProposalNanos = nowNanos;
             proposer.accept(EntryType.SWEEP, SweepEntry.encode(nextPartition));
         }
     }

@@ -109,6 +109,9 @@ public final class Replica implements RequestHandler, AutoCloseable {
 
             if (replica.raft.isAwaitingRepair()) {
                 replica.recovery.startRepair();
+            } else if (storage.hasOnlyOldCheckpoint()) {
+                // Recovery plans from the store, to which an old checkpoint is invisible.
+                replica.applier.loadCheckpoint();
             }
         });
         return replica;
@@ -236,7 +239,12 @@ public final class Replica implements RequestHandler, AutoCloseable {
 
     /** Refuses new requests, and runs {@code listener} once the others are answered and another replica leads. */
     public void drain(Runnable listener) {
-        core.execute(() -> drainListener = listener);
+        core.execute(() -> {
+            drainListener = listener;
+            if (applier.isMigrating()) {
+                applier.discardState();
+            }
+        });
     }
 
     /** Frees memory and files. The executors must have stopped. */

@@ -5,7 +5,9 @@ import io.cinnabar.consensus.RestartState;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.StoreSettings;
+import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.file.StorageException;
 import io.cinnabar.storage.log.Log;
 import io.cinnabar.storage.log.LogSettings;
 import io.cinnabar.storage.log.OpenedLog;
@@ -14,12 +16,15 @@ import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The opened files of a replica, and what they say about its last run. */
-public record ReplicaStorage(DataDirectory directory, CheckpointStore checkpoints, Log log, RestartState restartState)
+public record ReplicaStorage(
+        DataDirectory directory, CheckpointStore checkpoints, Migration migration, Log log, RestartState restartState)
         implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStorage.class);
 
@@ -34,6 +39,11 @@ public record ReplicaStorage(DataDirectory directory, CheckpointStore checkpoint
     /** Lets a stopped replica vote whatever its disk has lost; see {@link RaftMetadata#forceVoting}. */
     public static void forceVoting(FileSystem fileSystem, DirectoryIdentity identity) {
         try (DataDirectory directory = DataDirectory.open(fileSystem, identity)) {
+            if (directory.isOutdated()) {
+                throw new StorageException(
+                        "directory=%s is from an earlier release: start the replica once to upgrade it, and stop it again"
+                                .formatted(fileSystem.getDirectoryPath()));
+            }
             if (directory.getCondition() == DataDirectory.Condition.EMPTY) {
                 Log.format(fileSystem);
             }
@@ -61,22 +71,65 @@ public record ReplicaStorage(DataDirectory directory, CheckpointStore checkpoint
         }
     }
 
-    /** Opens the data directory, with blocking I/O. */
+    /** Opens the data directory of a state machine without earlier formats, with blocking I/O. */
     public static ReplicaStorage open(
             FileSystem fileSystem, DirectoryIdentity identity, ReplicaSettings settings, Executor background) {
+        return open(fileSystem, identity, settings, background, _ -> Migration.NONE);
+    }
+
+    /** Opens the data directory, with blocking I/O. An earlier release refuses it afterwards, unless this throws. */
+    public static ReplicaStorage open(
+            FileSystem fileSystem,
+            DirectoryIdentity identity,
+            ReplicaSettings settings,
+            Executor background,
+            Function<FileSystem, Migration> migrationFactory) {
         DataDirectory directory = DataDirectory.open(fileSystem, identity);
         try {
             CheckpointStore checkpoints = CheckpointStore.open(fileSystem, settings.store(), background);
-            OpenedLog log = Log.open(fileSystem, settings.log(), checkpoints.getPoint());
-            return new ReplicaStorage(directory, checkpoints, log.log(), examineFiles(directory, checkpoints, log));
+            Migration migration = migrationFactory.apply(fileSystem);
+            boolean hasCheckpoint = checkpoints.getPoint().index() > 0;
+            LogPoint point = hasCheckpoint ? checkpoints.getPoint() : migration.getPoint();
+            OpenedLog log = Log.open(fileSystem, settings.log(), point);
+            if (hasCheckpoint) {
+                // A crash may have interrupted their deletion.
+                migration.deleteFiles();
+            }
+            if (directory.isOutdated()) {
+                upgradeDirectory(directory, migration, log);
+            }
+            DamagedFileException damage =
+                    hasCheckpoint || checkpoints.getDamage() != null ? checkpoints.getDamage() : migration.getDamage();
+            return new ReplicaStorage(
+                    directory, checkpoints, migration, log.log(), examineFiles(directory, point, damage, log));
         } catch (RuntimeException e) {
             directory.close();
             throw e;
         }
     }
 
-    private static RestartState examineFiles(DataDirectory directory, CheckpointStore checkpoints, OpenedLog log) {
-        List<String> damages = Stream.of(directory.getDamage(), checkpoints.getDamage(), log.damage())
+    /** Returns whether the state starts from a checkpoint that only the migration can read. */
+    boolean hasOnlyOldCheckpoint() {
+        return checkpoints.getPoint().index() == 0 && migration.getPoint().index() > 0;
+    }
+
+    private static void upgradeDirectory(DataDirectory directory, Migration migration, OpenedLog log) {
+        LOGGER.info("checking the log of an earlier release");
+        try {
+            migration.checkLog(log);
+        } catch (RuntimeException e) {
+            log.log().close();
+            throw e;
+        }
+        directory.raiseVersion();
+    }
+
+    private static RestartState examineFiles(
+            DataDirectory directory,
+            LogPoint checkpoint,
+            @Nullable DamagedFileException checkpointDamage,
+            OpenedLog log) {
+        List<String> damages = Stream.of(directory.getDamage(), checkpointDamage, log.damage())
                 .filter(Objects::nonNull)
                 .map(damage -> damage instanceof Exception exception ? exception.getMessage() : damage.toString())
                 .toList();
@@ -87,7 +140,7 @@ public record ReplicaStorage(DataDirectory directory, CheckpointStore checkpoint
         LOGGER.info(
                 "opened the data directory: condition={} checkpointIndex={} committedIndex={} lastIndex={}",
                 condition,
-                checkpoints.getPoint().index(),
+                checkpoint.index(),
                 log.committedIndex(),
                 log.getLastIndex());
         return new RestartState(

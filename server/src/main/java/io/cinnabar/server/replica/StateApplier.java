@@ -35,6 +35,10 @@ final class StateApplier implements AutoCloseable {
     private Origin origin = Origin.NONE;
     private @Nullable EntryFeed feed;
     private @Nullable CheckpointLoader loader;
+
+    /** Takes the entries in place of the engine, which may not have started, while the state has an old format. */
+    private @Nullable MigrationRunner migration;
+
     private boolean isFlushScheduled;
 
     interface Listener {
@@ -77,12 +81,19 @@ final class StateApplier implements AutoCloseable {
 
     /** Returns the time of the last dispatched entry, or of the checkpoint or snapshot that the state started from. */
     long getLogTime() {
-        return feed == null ? 0 : state.getEngine().getDispatchedPoint().logTime();
+        return isEngineFed() ? state.getEngine().getDispatchedPoint().logTime() : 0;
     }
 
+    /** Returns whether the state waits for the first entry of the current format version, or is being converted. */
+    boolean isMigrating() {
+        return migration != null;
+    }
+
+    /** A migration counts as a backlog, so that its state is neither served, nor stored, nor compared. */
     boolean hasLargeBacklog() {
-        return raft.getLeaderCommitIndex() - getDispatchedIndex()
-                > settings.recovery().maxBacklogEntries();
+        return isMigrating()
+                || raft.getLeaderCommitIndex() - getDispatchedIndex()
+                        > settings.recovery().maxBacklogEntries();
     }
 
     /** Returns whether the state continues the stored checkpoint, so that the log before that is not needed here. */
@@ -101,14 +112,19 @@ final class StateApplier implements AutoCloseable {
                 origin,
                 feed == null ? 1 : feed.getNextIndex(),
                 feed == null ? 0 : feed.getQueuedBytes(),
-                feed == null ? 0 : engine.getAppliedPoint().index(),
-                raft.getCommitIndex() - getDispatchedIndex()
-                        > settings.recovery().maxBacklogEntries(),
+                isEngineFed() ? engine.getAppliedPoint().index() : 0,
+                isMigrating()
+                        || raft.getCommitIndex() - getDispatchedIndex()
+                                > settings.recovery().maxBacklogEntries(),
                 engine.getPendingPartitionCount(),
                 engine.getMemoryUsage());
     }
 
     void loadCheckpoint() {
+        if (storage.hasOnlyOldCheckpoint()) {
+            startMigration(replaceFeed(Origin.CHECKPOINT, storage.migration().getPoint()));
+            return;
+        }
         try (Checkpoint checkpoint = storage.checkpoints().acquire()) {
             CheckpointLoader newLoader = new CheckpointLoader(
                     checkpoint,
@@ -133,12 +149,16 @@ final class StateApplier implements AutoCloseable {
     /** Reports that the snapshot from which the state started is now the stored checkpoint. */
     void onSnapshotStored() {
         origin = Origin.CHECKPOINT;
+        environment.executors().background().execute(storage.migration()::deleteFiles);
     }
 
     /** Stops feeding and storing the state. The loader stays open for the requests that the engine still runs. */
     void discardState() {
         origin = Origin.NONE;
         state.abandonWork();
+        if (migration != null) {
+            migration.cancel();
+        }
         if (feed != null) {
             feed.closeReader();
         }
@@ -153,7 +173,9 @@ final class StateApplier implements AutoCloseable {
     }
 
     void storeCheckpointNow() {
-        state.storeCheckpointNow();
+        if (isEngineFed()) {
+            state.storeCheckpointNow();
+        }
     }
 
     /** Dispatches the available entries while the engine has room. */
@@ -161,12 +183,22 @@ final class StateApplier implements AutoCloseable {
         if (feed == null || origin == Origin.NONE) {
             return;
         }
+        if (migration != null) {
+            migration.poll(raft.getCommitIndex());
+            return;
+        }
         Engine engine = state.getEngine();
         for (int byteCount = 0; byteCount < MAX_DISPATCH_BYTES; ) {
-            LogEntry entry = engine.hasCapacity() ? feed.pollEntry() : null;
+            LogEntry entry = engine.hasCapacity() ? feed.peekEntry() : null;
             if (entry == null) {
                 return;
             }
+            if (MigrationRunner.hasOldFormat(entry)) {
+                // Versions never decrease along a log, so this is its first entry that changes the state.
+                startMigration(feed);
+                return;
+            }
+            feed.pollEntry();
             listener.dispatch(engine, entry);
             handleMarker(entry);
             byteCount += entry.getEncodedLength();
@@ -182,6 +214,9 @@ final class StateApplier implements AutoCloseable {
     @Override
     public void close() {
         closeLoader();
+        if (migration != null) {
+            migration.close();
+        }
         state.close();
     }
 
@@ -207,13 +242,44 @@ final class StateApplier implements AutoCloseable {
     }
 
     private PartitionInstaller startEngine(Origin newOrigin, LogPoint point, Checkpoint base, PartitionSource source) {
+        replaceFeed(newOrigin, point);
+        return state.restartEngine(point, base, source);
+    }
+
+    private EntryFeed replaceFeed(Origin newOrigin, LogPoint point) {
         if (feed != null) {
             feed.closeReader();
         }
         closeLoader();
+        if (migration != null) {
+            migration.cancel();
+            migration = null;
+        }
         origin = newOrigin;
         feed = new EntryFeed(raft, storage.log(), this::createLogReader, point.index());
-        return state.restartEngine(point, base, source);
+        return feed;
+    }
+
+    private boolean isEngineFed() {
+        return feed != null && migration == null;
+    }
+
+    private void startMigration(EntryFeed migrationFeed) {
+        migration = new MigrationRunner(
+                storage,
+                migrationFeed,
+                core,
+                environment.executors().background(),
+                () -> finishMigration(migrationFeed),
+                listener::onDamage);
+    }
+
+    /** Keeps the entries that a rejoin has queued after the converted checkpoint. */
+    private void finishMigration(EntryFeed migrationFeed) {
+        loadCheckpoint();
+        if (getDispatchedIndex() == migrationFeed.getLastPolledIndex()) {
+            feed = migrationFeed;
+        }
     }
 
     private void closeLoader() {

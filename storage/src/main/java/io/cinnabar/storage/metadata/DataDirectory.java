@@ -29,8 +29,8 @@ public final class DataDirectory implements AutoCloseable {
     private static final String MEMBERS_NAME = "members";
     private static final ChecksummedContent MEMBERS_FORMAT = new ChecksummedContent(0x424d_454d, 1);
 
-    /** Its version is that of the whole directory. From 2, entries and heads may have the state format 2. */
-    private static final ChecksummedContent FORMAT = new ChecksummedContent(0x4e4e_4943, 2);
+    /** Its version is that of the whole directory. It equals the latest state format that may be stored. */
+    private static final ChecksummedContent FORMAT = new ChecksummedContent(0x4e4e_4943, 3);
 
     private static final int IDENTITY_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
 
@@ -73,10 +73,6 @@ public final class DataDirectory implements AutoCloseable {
         damage = condition == Condition.DAMAGED
                 ? "file=%s is damaged or missing".formatted(fileSystem.getPath(damagedName))
                 : null;
-        if (hasIdentityFile && FORMAT.isOutdated(fileSystem, IDENTITY_NAME)) {
-            // An earlier release must refuse the directory once this one may have written to it.
-            writeIdentity(fileSystem, identity);
-        }
         // After a process crash, the last rename of the metadata file may be visible but not durable.
         fileSystem.syncDirectory();
     }
@@ -97,7 +93,7 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     /**
-     * Locks and examines the directory. It creates at most the lock file, and raises an earlier version.
+     * Locks and examines the directory. It creates at most the lock file.
      *
      * @throws StorageException if the directory is locked, belongs to another replica or has an unknown version
      */
@@ -122,6 +118,16 @@ public final class DataDirectory implements AutoCloseable {
     /** Names the file if the condition is {@code DAMAGED}. */
     public @Nullable String getDamage() {
         return damage;
+    }
+
+    /** Returns whether an earlier release wrote the directory, and would still open it. */
+    public boolean isOutdated() {
+        return hasIdentityFile && FORMAT.isOutdated(fileSystem, IDENTITY_NAME);
+    }
+
+    /** Durably makes earlier releases refuse an {@linkplain #isOutdated outdated} directory. It precedes any write. */
+    public void raiseVersion() {
+        writeIdentity(fileSystem, identity);
     }
 
     /** Returns the metadata at the time of {@link #open}: empty if it is lost or has not been written yet. */

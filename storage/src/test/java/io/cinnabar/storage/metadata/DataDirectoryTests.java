@@ -166,27 +166,31 @@ class DataDirectoryTests {
 
     @Test
     void unknownVersionIsRefusedUnmodified() {
-        ChecksummedContent futureFormat = new ChecksummedContent(0x4e4e_4943, 3);
+        ChecksummedContent futureFormat = new ChecksummedContent(0x4e4e_4943, 4);
         fileSystem.replaceFile("identity", futureFormat.finish(futureFormat.begin()));
 
         assertThatThrownBy(() -> DataDirectory.open(fileSystem, IDENTITY))
-                .hasMessageContainingAll("/data/identity", "expected version=2", "actual version=3");
+                .hasMessageContainingAll("/data/identity", "expected version=3", "actual version=4");
         assertThat(fileSystem.listFiles()).containsExactly("identity");
     }
 
     @Test
-    void openingVersion1MakesItsReleaseRefuseTheDirectory() {
+    void raisingTheVersionMakesAnEarlierReleaseRefuseTheDirectory() {
         DataDirectory.format(fileSystem, IDENTITY);
-        ChecksummedContent oldFormat = new ChecksummedContent(0x4e4e_4943, 1);
+        ChecksummedContent oldFormat = new ChecksummedContent(0x4e4e_4943, 2);
         fileSystem.replaceFile(
                 "identity",
                 oldFormat.finish(
                         oldFormat.begin().writeLong(1).writeLong(2).writeInt(2).writeInt(5)));
 
-        assertThat(readCondition(fileSystem)).isEqualTo(Condition.INTACT);
+        try (DataDirectory directory = DataDirectory.open(fileSystem, IDENTITY)) {
+            assertThat(directory.isOutdated()).isTrue();
+            directory.raiseVersion();
+            assertThat(directory.isOutdated()).isFalse();
+        }
         fileSystem.losePower();
         assertThat(readCondition(fileSystem)).isEqualTo(Condition.INTACT);
-        assertThatThrownBy(() -> oldFormat.read(fileSystem, "identity")).hasMessageContaining("actual version=2");
+        assertThatThrownBy(() -> oldFormat.read(fileSystem, "identity")).hasMessageContaining("actual version=3");
     }
 
     @Test

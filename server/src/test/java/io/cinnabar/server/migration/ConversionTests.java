@@ -1,0 +1,349 @@
+package io.cinnabar.server.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinnabar.engine.EngineSettings;
+import io.cinnabar.engine.FormatVersion;
+import io.cinnabar.engine.SynchronousEngine;
+import io.cinnabar.engine.checkpoint.CheckpointLoader;
+import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.partition.Partition;
+import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.inventory.state.BookingDraft;
+import io.cinnabar.inventory.state.StoredDeparture;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.ResultCode;
+import io.cinnabar.protocol.inventory.BookingReference.Key;
+import io.cinnabar.protocol.inventory.Rejection.Cause;
+import io.cinnabar.recovery.RouteChoice;
+import io.cinnabar.server.backup.BackupReader;
+import io.cinnabar.server.migration.RecordedHistory.Probe;
+import io.cinnabar.server.replica.Migration;
+import io.cinnabar.server.replica.Migration.Conversion;
+import io.cinnabar.server.replica.ReplicaSettings;
+import io.cinnabar.server.replica.ReplicaStorage;
+import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.checkpoint.Checkpoint;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.checkpoint.StoreSettings;
+import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.storage.file.MemoryFileSystem;
+import io.cinnabar.storage.file.SimulatedCrashException;
+import io.cinnabar.storage.file.StorageException;
+import io.cinnabar.storage.log.Log;
+import io.cinnabar.storage.log.LogSettings;
+import io.cinnabar.storage.metadata.DataDirectory;
+import io.cinnabar.storage.metadata.DirectoryIdentity;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+
+class ConversionTests {
+    private static final DirectoryIdentity IDENTITY = new DirectoryIdentity(new UUID(1, 2), 1, 1);
+    private static final List<RecordedHistory> HISTORIES = new ArrayList<>();
+
+    @TempDir
+    Path directory;
+
+    @BeforeAll
+    static void readHistories() throws IOException {
+        HISTORIES.addAll(RecordedHistory.readAll());
+    }
+
+    @ParameterizedTest
+    @FieldSource("HISTORIES")
+    void everyStartingPointGivesTheSameBytesAndTheOldAnswers(RecordedHistory history) throws IOException {
+        MemoryFileSystem replayed = new MemoryFileSystem(1);
+        convert(replayed, history);
+        assertAnswers(replayed, history);
+
+        for (int number = 0; number < history.checkpoints().size(); number++) {
+            MemoryFileSystem files = history.copyCheckpoint(number);
+            convert(files, history);
+            assertThat(readDigest(files)).as("checkpoint %d", number).isEqualTo(readDigest(replayed));
+            assertAnswers(files, history);
+        }
+
+        MemoryFileSystem restored = new MemoryFileSystem(1);
+        BackupReader.restore(Files.write(directory.resolve("backup"), history.backup()), restored, (_, _) -> {});
+        assertThat(readDigest(restored)).isEqualTo(readDigest(replayed));
+        assertAnswers(restored, history);
+    }
+
+    @Test
+    void theSharesOfABookingReferToOneCopyOfItsDetails() {
+        int sharedCount = 0;
+        for (RecordedHistory history : HISTORIES) {
+            MemoryFileSystem files =
+                    history.copyCheckpoint(history.checkpoints().size() - 1);
+            convert(files, history);
+            Map<List<Object>, List<Long>> detailsIdsByBooking = new HashMap<>();
+            inspectState(files, (engine, point) -> listDetailsIds(engine, point, detailsIdsByBooking));
+
+            Set<Long> allIds = new HashSet<>();
+            for (List<Long> ids : detailsIdsByBooking.values()) {
+                assertThat(ids).containsOnly(ids.getFirst());
+                assertThat(allIds.add(ids.getFirst())).isTrue();
+                sharedCount += ids.size() - 1;
+            }
+        }
+        assertThat(sharedCount).isPositive();
+    }
+
+    @Test
+    void aPowerLossAtAnyWriteLeavesOneOfTheTwoCheckpoints() {
+        RecordedHistory history = HISTORIES.getFirst();
+        MemoryFileSystem expected = history.copyCheckpoint(0);
+        convert(expected, history);
+
+        for (int successCount = 0; ; successCount++) {
+            MemoryFileSystem files = history.copyCheckpoint(0);
+            LogPoint oldPoint = new InventoryMigration(files).getPoint();
+            files.crashAfter(successCount);
+            try {
+                convert(files, history);
+                assertThat(successCount).isPositive();
+                return;
+            } catch (SimulatedCrashException e) {
+                files.losePower();
+            }
+            if (!files.exists(CheckpointStore.MANIFEST_NAME)) {
+                assertThat(new InventoryMigration(files).getPoint()).isEqualTo(oldPoint);
+                convert(files, history);
+            }
+            assertThat(readDigest(files)).isEqualTo(readDigest(expected));
+            assertAnswers(files, history);
+        }
+    }
+
+    @Test
+    void aFullDiskLosesNothing() {
+        RecordedHistory history = HISTORIES.getFirst();
+        MemoryFileSystem files = history.copyCheckpoint(1);
+        files.setCapacityBytes(files.getUsedBytes() + 4096);
+
+        assertThatThrownBy(() -> convert(files, history)).isInstanceOf(StorageException.class);
+
+        files.setCapacityBytes(Long.MAX_VALUE);
+        assertThat(InventoryMigration.hasOldCheckpoint(files)).isTrue();
+        convert(files, history);
+        assertAnswers(files, history);
+        assertThat(files.listFiles()).noneMatch(name -> name.endsWith(".data") || name.endsWith(".manifest"));
+    }
+
+    @Test
+    void aFlippedBitInACheckpointIsDamageOrHarmless() {
+        RecordedHistory history = HISTORIES.getFirst();
+        int last = history.checkpoints().size() - 1;
+        Set<String> damagedNames = new HashSet<>();
+        for (String name : history.copyCheckpoint(last).listFiles()) {
+            int byteCount = history.copyCheckpoint(last).readFile(name).length;
+            for (int offset = 20; offset < byteCount; offset += byteCount / 16) {
+                MemoryFileSystem files = history.copyCheckpoint(last);
+                files.flipBit(name, 8L * offset);
+                try {
+                    convert(files, history);
+                    assertAnswers(files, history);
+                } catch (DamagedFileException e) {
+                    assertThat(e.getPath()).endsWith(name);
+                    assertThat(files.exists(CheckpointStore.MANIFEST_NAME)).isFalse();
+                    damagedNames.add(name);
+                }
+            }
+        }
+        assertThat(damagedNames)
+                .containsExactlyInAnyOrderElementsOf(
+                        history.copyCheckpoint(last).listFiles());
+    }
+
+    @Test
+    void aFlippedBitInABackupIsDamage() throws IOException {
+        byte[] backup = HISTORIES.getFirst().backup();
+        for (int offset = 0; offset < backup.length; offset += 37) {
+            byte[] damaged = backup.clone();
+            damaged[offset] ^= 4;
+            Path file = Files.write(directory.resolve("backup"), damaged);
+
+            assertThatThrownBy(() -> BackupReader.verify(file, (_, _) -> {})).isInstanceOf(DamagedFileException.class);
+        }
+    }
+
+    @Test
+    void aLogThatMayHaveMetAFullTableIsRefusedBeforeAnyChange() {
+        MemoryFileSystem files = createOldDirectory(HISTORIES.getFirst());
+        Map<String, ByteBuffer> content = readContent(files);
+
+        assertThatThrownBy(() -> openStorage(files, /* maxTableBytes= */ 1000))
+                .hasMessageContainingAll("is unchanged", "for lack of room", "cinnabar checkpoint");
+        assertThat(readContent(files)).isEqualTo(content);
+
+        openStorage(files, CapacityGuard.MAX_TABLE_BYTES).close();
+        try (DataDirectory upgraded = DataDirectory.open(files, IDENTITY)) {
+            assertThat(upgraded.isOutdated()).isFalse();
+        }
+    }
+
+    @Test
+    void aFullTableNeedsNoProofWithoutLaterCommands() {
+        RecordedHistory history = HISTORIES.getFirst();
+        MemoryFileSystem files = history.copyCheckpoint(history.checkpoints().size() - 1);
+
+        convert(files, history, new InventoryMigration(files, /* maxTableBytes= */ 1));
+
+        assertAnswers(files, history);
+    }
+
+    @Test
+    void aDamagedManifestMakesTheReplicaStale() {
+        MemoryFileSystem files = createOldDirectory(HISTORIES.getFirst());
+        files.flipBit(OldManifest.NAME, 1000);
+
+        try (ReplicaStorage storage = openStorage(files, CapacityGuard.MAX_TABLE_BYTES)) {
+            assertThat(storage.restartState().isDamaged()).isTrue();
+            assertThat(InventoryMigration.hasOldCheckpoint(files)).isTrue();
+        }
+    }
+
+    private static void convert(MemoryFileSystem files, RecordedHistory history) {
+        convert(files, history, new InventoryMigration(files));
+    }
+
+    private static void convert(MemoryFileSystem files, RecordedHistory history, Migration migration) {
+        if (migration.getDamage() != null) {
+            throw migration.getDamage();
+        }
+        try (CheckpointStore store = CheckpointStore.open(files, StoreSettings.DEFAULT, Runnable::run);
+                Conversion conversion = migration.startConversion()) {
+            List<LogEntry> entries = history.entries();
+            entries.subList((int) migration.getPoint().index(), entries.size()).forEach(conversion::replayEntry);
+            conversion.storeCheckpoint(store);
+        }
+        migration.deleteFiles();
+    }
+
+    private static void assertAnswers(MemoryFileSystem files, RecordedHistory history) {
+        inspectState(files, (engine, point) -> {
+            assertThat(point.index()).isEqualTo(history.entries().size());
+            for (Probe probe : history.probes()) {
+                ByteWriter result = new ByteWriter();
+                if (!probe.isCommand()) {
+                    engine.executeRead(probe.request(), 0, point.logTime(), result);
+                } else if (namesAffectedBooking(probe.expectedResult())) {
+                    continue;
+                } else {
+                    engine.executeCommand(probe.request(), 0, point.logTime(), result);
+                }
+                assertThat(result.finish()).as("%s %s", history, probe).isEqualTo(probe.expectedResult());
+            }
+        });
+    }
+
+    private static boolean namesAffectedBooking(byte[] result) {
+        ByteReader reader = new ByteReader(result);
+        return ResultCode.read(reader) == ResultCode.EXECUTED
+                && !reader.readBoolean()
+                && reader.readEnum(Cause.values()) == Cause.BOOKED_SEAT_AFFECTED;
+    }
+
+    private static void inspectState(MemoryFileSystem files, BiConsumer<SynchronousEngine, LogPoint> inspector) {
+        try (CheckpointStore store = CheckpointStore.open(files, StoreSettings.DEFAULT, Runnable::run);
+                Checkpoint checkpoint = store.acquire();
+                FileDetailsStore details = new FileDetailsStore(store, checkpoint, Runnable::run, _ -> {});
+                SynchronousEngine engine = new SynchronousEngine(InventoryStateMachine.create(), details)) {
+            ByteWriter buffer = new ByteWriter();
+            for (int number = 0; number < Partition.COUNT; number++) {
+                CheckpointLoader.loadPartition(
+                        checkpoint.getImage(number), engine.getState().getPartition(number), buffer);
+            }
+            engine.setPosition(checkpoint.getPoint().position());
+            inspector.accept(engine, checkpoint.getPoint());
+        }
+    }
+
+    private static void listDetailsIds(
+            SynchronousEngine engine, LogPoint point, Map<List<Object>, List<Long>> idsByBooking) {
+        StoredDeparture departure = new StoredDeparture();
+        BookingDraft booking = new BookingDraft();
+        for (int number = 0; number < Partition.COUNT; number++) {
+            engine.getState().getPartition(number).forEachSegment(segment -> {
+                departure.bind(segment, point.logTime(), FormatVersion.CURRENT);
+                departure.getBookings().forEachShare(share -> {
+                    departure.getBookings().read(share, booking);
+                    if (booking.getDetailsLength() > 0) {
+                        List<Long> keys = booking.listReferenceKeys().stream()
+                                .map(Key::segmentKey)
+                                .sorted()
+                                .toList();
+                        List<Object> identity = List.of(booking.getId(), keys);
+                        idsByBooking
+                                .computeIfAbsent(identity, _ -> new ArrayList<>())
+                                .add(booking.getDetailsId());
+                    }
+                });
+            });
+        }
+    }
+
+    private static long readDigest(MemoryFileSystem files) {
+        try (CheckpointStore store = CheckpointStore.open(files, StoreSettings.DEFAULT, Runnable::run);
+                Checkpoint checkpoint = store.acquire()) {
+            return checkpoint.getDigest();
+        }
+    }
+
+    /** Returns a directory of version 2 with the first checkpoint and the whole log, whose end is not committed. */
+    private static MemoryFileSystem createOldDirectory(RecordedHistory history) {
+        MemoryFileSystem files = new MemoryFileSystem(1);
+        ReplicaStorage.format(files, IDENTITY);
+        try (Log log = Log.open(files, LogSettings.DEFAULT, LogPoint.ORIGIN).log()) {
+            ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+            log.start(tasks::add, tasks::add, _ -> {});
+            log.append(1, history.entries(), history.entries().size() - 10);
+            while (!tasks.isEmpty()) {
+                tasks.remove().run();
+            }
+        }
+        MemoryFileSystem checkpoint = history.copyCheckpoint(0);
+        checkpoint.listFiles().forEach(name -> files.replaceFile(name, checkpoint.readFile(name)));
+        byte[] identity = files.readFile("identity");
+        Bytes.putInt(identity, Integer.BYTES, 2);
+        CRC32C checksum = new CRC32C();
+        checksum.update(identity, 0, identity.length - Integer.BYTES);
+        Bytes.putInt(identity, identity.length - Integer.BYTES, (int) checksum.getValue());
+        files.replaceFile("identity", identity);
+        return files;
+    }
+
+    private static ReplicaStorage openStorage(MemoryFileSystem files, int maxTableBytes) {
+        ReplicaSettings settings =
+                ReplicaSettings.create(EngineSettings.DEFAULT.scheduler(), 1, RouteChoice.AUTO, 1 << 20, 1 << 30);
+        return ReplicaStorage.open(
+                files, IDENTITY, settings, Runnable::run, _ -> new InventoryMigration(files, maxTableBytes));
+    }
+
+    private static Map<String, ByteBuffer> readContent(MemoryFileSystem files) {
+        Map<String, ByteBuffer> content = new HashMap<>();
+        files.listFiles().forEach(name -> content.put(name, ByteBuffer.wrap(files.readFile(name))));
+        return content;
+    }
+}
