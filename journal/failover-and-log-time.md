@@ -23,6 +23,10 @@ At 50 ms the gap is the disconnect's half round trip plus pre-vote, vote and com
   needed more than one term and took up to 860 ms; the rate limit is the likely cause.
 - **Failed first:** messages of the dead leader that arrived after its disconnect restarted the full timeout, giving 539
   ms in the first seed instead of under 60. Messages within one heartbeat of a disconnect no longer count as a sign of life.
+- **A spare pre-vote.** Only replicas that answered the pre-vote count in the election, and the candidate went on once all
+  but one had answered. With three replicas that is a bare majority. When the first answer came from a leader whose disk
+  had stalled, the handover took 566 ms and two terms; it now takes under 30 ms. The candidate waits up to 5 ms for one
+  answer more than a majority, unless the silent peers are disconnected.
 - **Pauses:** timeouts use a clock that advances by at most 100 ms per tick, so a replica that was itself paused does
   not suspect its peers.
 
