@@ -287,6 +287,7 @@ class RecoveryTests {
         limitLinks(12);
         restartUnderLoad();
         cluster.runUntil(() -> subject.engine != null);
+        cluster.runFor(60);
         Recovery source = cluster.get(2).recovery;
         assertThat(source.isPeerCatchingUp(5)).isTrue();
 

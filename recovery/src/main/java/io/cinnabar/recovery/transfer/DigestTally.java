@@ -41,9 +41,8 @@ final class DigestTally {
         return digestsByPeerId.size() > 1 && findAgreedDigest().isEmpty();
     }
 
-    /** Returns whether the peer has reported another digest than the agreed one. */
-    boolean isInMinority(int peerId) {
-        Long digest = digestsByPeerId.get(peerId);
-        return digest != null && findAgreedDigest().orElse(digest) != digest;
+    boolean hasReported(int peerId, long digest) {
+        Long reportedDigest = digestsByPeerId.get(peerId);
+        return reportedDigest != null && reportedDigest == digest;
     }
 }

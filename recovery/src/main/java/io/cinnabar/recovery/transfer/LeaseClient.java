@@ -16,7 +16,7 @@ import io.cinnabar.recovery.message.Message.LeaseRenewal;
 import io.cinnabar.recovery.message.Message.StatusResponse;
 import io.cinnabar.recovery.message.SnapshotMarker;
 import io.cinnabar.storage.LogPoint;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -35,7 +35,7 @@ final class LeaseClient {
     private final long minIndex;
     private final long startNanos;
     private final Map<Integer, Long> offerNanosByPeerId = new TreeMap<>();
-    private final Map<Long, ImageList> imagesByDigest = new HashMap<>();
+    private final Map<Long, ImageList> imagesByDigest = new LinkedHashMap<>();
     private final DigestTally digests = new DigestTally();
     private @Nullable LogPoint point;
     private long proposalNanos;
@@ -62,8 +62,8 @@ final class LeaseClient {
         return point;
     }
 
-    boolean isHeldBy(Source source) {
-        return offerNanosByPeerId.containsKey(source.getPeerId()) && !digests.isInMinority(source.getPeerId());
+    boolean isHeldBy(Source source, long digest) {
+        return offerNanosByPeerId.containsKey(source.getPeerId()) && digests.hasReported(source.getPeerId(), digest);
     }
 
     /** Returns whether no peer has held the snapshot for so long that a new session should start. */
@@ -72,11 +72,22 @@ final class LeaseClient {
         return context.getNanos() - lastHeldNanos > (point == null ? 2 * timeoutNanos : timeoutNanos / 2);
     }
 
-    /** Returns the images that most peers have at the snapshot, or null while too few have reported theirs. */
+    OptionalLong findAgreedDigest() {
+        return digests.findAgreedDigest();
+    }
+
+    /**
+     * Returns the images that most peers have at the snapshot. If the other reports are late, it returns those of the
+     * only peer so far, which can be fetched meanwhile. Returns null before either.
+     */
     @Nullable
-    ImageList findAgreedImages() {
+    ImageList chooseImages() {
         OptionalLong digest = digests.findAgreedDigest();
-        return digest.isPresent() ? imagesByDigest.get(digest.getAsLong()) : null;
+        if (digest.isPresent()) {
+            return imagesByDigest.get(digest.getAsLong());
+        }
+        boolean isAlone = digests.getReportCount() == 1 && isDigestOverdue(PROBE_INTERVAL_NANOS);
+        return isAlone ? imagesByDigest.values().stream().findFirst().orElse(null) : null;
     }
 
     /** Returns whether the peers' digests differ, and no further report has decided between them. */
@@ -103,7 +114,9 @@ final class LeaseClient {
         lastHeldNanos = context.getNanos();
         offerNanosByPeerId.put(peerId, lastHeldNanos);
         firstDigestNanos = digests.getReportCount() == 0 ? lastHeldNanos : firstDigestNanos;
-        imagesByDigest.putIfAbsent(offer.images().computeDigest(), offer.images());
+        if (offer.images().computeDigest() == offer.digest()) {
+            imagesByDigest.put(offer.digest(), offer.images());
+        }
         digests.add(peerId, offer.digest());
         return true;
     }
@@ -141,7 +154,7 @@ final class LeaseClient {
         for (Source source : sources.getAll()) {
             context.sendMessage(
                     source.getPeerId(),
-                    new LeaseRenewal(sessionId, firstNeededPartition, source == fallback, findAgreedImages() == null));
+                    new LeaseRenewal(sessionId, firstNeededPartition, source == fallback, chooseImages() == null));
         }
     }
 

@@ -20,6 +20,7 @@ import io.cinnabar.storage.checkpoint.CheckpointWriter;
 import io.cinnabar.storage.file.StorageException;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,9 +59,9 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
      */
     public record Failed(String reason, @Nullable RuntimeException cause, boolean isDisputed) implements Status {}
 
-    /** What exists once the peers agree on the snapshot, and the engine has started. */
+    /** What exists once the engine has started. Only the peers that report {@code digest} are sources. */
     private record Download(
-            ImageList imageList,
+            long digest,
             PartitionInstaller installer,
             FileDetailsStore store,
             CheckpointWriter writer,
@@ -108,11 +109,11 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         return download != null
                 && !(status instanceof Failed)
                 && download.installer().getPendingCount() == 0
-                && download.imageList().equals(leases.findAgreedImages());
+                && leases.findAgreedDigest().equals(OptionalLong.of(download.digest()));
     }
 
     public boolean isDigestAgreed() {
-        return leases.findAgreedImages() != null;
+        return leases.findAgreedDigest().isPresent();
     }
 
     /** Handles timeouts. */
@@ -137,16 +138,17 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
 
     /** Takes the step that is due, if any. */
     public Status poll() {
-        ImageList agreedImages = isFetching() ? leases.findAgreedImages() : null;
-        if (agreedImages == null) {
+        if (!isFetching()) {
             return status;
         }
         if (download == null) {
-            requestEngine(agreedImages);
-        } else if (!download.imageList().equals(agreedImages)) {
-            endWithFailure("most peers now report another digest than the first ones did", null);
+            ImageList imageList = leases.chooseImages();
+            if (imageList != null) {
+                requestEngine(imageList);
+            }
+        } else if (leases.findAgreedDigest().orElse(download.digest()) != download.digest()) {
+            endWithFailure("most peers report another digest than the first ones did", null);
         } else if (download.installer().getPendingCount() == 0) {
-            report.recordEvent("images_verified");
             download.details().start();
             commitIfComplete(download);
         }
@@ -183,7 +185,7 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
 
     @Override
     public boolean isHeldBy(Source source) {
-        return leases.isHeldBy(source);
+        return download != null && leases.isHeldBy(source, download.digest());
     }
 
     @Override
@@ -244,7 +246,7 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         CheckpointWriter writer = context.store().createWriter(base, getPoint(), FormatVersion.CURRENT);
         NeededDetails needed = new NeededDetails(context.stateMachines(), base.getCompletePosition());
         return new Download(
-                imageList,
+                imageList.computeDigest(),
                 installer,
                 store,
                 writer,
@@ -266,11 +268,13 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
     }
 
     private void commitIfComplete(Download current) {
-        if (!current.isComplete()) {
-            return;
+        if (isStateVerified()) {
+            report.recordEvent("images_verified");
         }
-        report.recordEvent("details_received");
-        if (!isSaving) {
+        if (current.isComplete()) {
+            report.recordEvent("details_received");
+        }
+        if (isStateVerified() && current.isComplete() && !isSaving) {
             status = new Committing();
             leases.release();
             LogPoint point = getPoint();
@@ -301,7 +305,7 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         try {
             current.store().finishReceiving();
             current.store().addTo(current.writer());
-            boolean isCommitted = current.writer().commit(current.imageList().computeDigest());
+            boolean isCommitted = current.writer().commit(current.digest());
             context.core().execute(() -> {
                 if (isCommitted) {
                     status = new Committed(point);

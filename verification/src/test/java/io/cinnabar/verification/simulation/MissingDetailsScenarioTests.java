@@ -132,11 +132,13 @@ class MissingDetailsScenarioTests {
         long detailsBytes = (long) sales.size() * DETAILS_BYTES;
 
         scenario.waitUntil(() -> subject.getStatus().recovery().changedBytes() > 2 * detailsBytes / 3);
+        scenario.runMillis(100); // Responses arrive in bursts, and progress is saved every 20 ms.
+        checkDetailsAreIncomplete();
         subject.losePower();
         subject.start();
         scenario.waitUntil(() -> Scenario.hasReached(subject, "checkpoint_committed"));
 
-        assertThat(subject.getStatus().recovery().changedBytes()).isLessThan(2 * detailsBytes / 3);
+        assertThat(subject.getStatus().recovery().changedBytes()).isLessThan(detailsBytes / 2);
         checkAllDetails();
     }
 

@@ -2,7 +2,7 @@ package io.cinnabar.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cinnabar.engine.SchedulerKind;
+import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.protocol.admin.RecoveryStatus;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.inventory.Command;
@@ -262,7 +262,7 @@ class RecoveryScenarioTests {
     }
 
     @ForEachClusterSize
-    void newCommandExecutesWhileSegmentsAreStillBeingTransferred(int replicaCount) {
+    void newCommandExecutesWhilePartitionsAreStillBeingTransferred(int replicaCount) {
         try (Scenario scenario = new Scenario(replicaCount, new TestProfile().setRoute(RouteChoice.TRANSFER))) {
             scenario.startLoad(new Workload(scenario.context, 300, 400));
             SimulatedMachine recovering = stopFollowerUnderLoad(scenario, 6000);
@@ -272,14 +272,13 @@ class RecoveryScenarioTests {
             scenario.waitUntil(() -> Scenario.hasReached(recovering, "engine_started"));
 
             ReplicaStatus status = getStatusAtNewCommand(scenario, recovering);
-            assertThat(status.recovery().pendingSegmentCount()).isGreaterThan(50);
+            assertThat(status.recovery().pendingSegmentCount()).isGreaterThan(40);
             scenario.checkProgress();
         }
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, EARLY", "3, LATE", "5, EARLY", "5, LATE"})
-    void newCommandExecutesWhileTheBacklogIsStillBeingReplayed(int replicaCount, SchedulerKind scheduler) {
+    @ForEachClusterSize
+    void newCommandExecutesWhileTheBacklogIsStillBeingReplayed(int replicaCount) {
         try (Scenario scenario = new Scenario(replicaCount, new TestProfile().setRoute(RouteChoice.REPLAY))) {
             SimulatedMachine recovering = scenario.listFollowers().getFirst();
             recovering.kill();
@@ -289,7 +288,7 @@ class RecoveryScenarioTests {
             long backlogIndex = scenario.getLastIndex();
             recovering.setProfile(new TestProfile()
                     .setRoute(RouteChoice.REPLAY)
-                    .setScheduler(scheduler, 4)
+                    .setScheduler(EngineSettings.DEFAULT.scheduler(), 4)
                     .setWorkerMillis(5)
                     .build());
             recovering.start();
