@@ -8,8 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster of replica processes on the loopback address. Thread-safe.
@@ -21,6 +23,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Path directory;
     private final boolean isDirectoryTemporary;
     private final List<ReplicaAddress> addresses;
+    private final @Nullable PeerNetwork peerNetwork;
     private final List<ReplicaProcess> replicas;
     private final Thread shutdownHook = new Thread(this::releaseResources, "local-cluster-shutdown");
 
@@ -34,6 +37,7 @@ public final class LocalCluster implements AutoCloseable {
         addresses = IntStream.range(0, options.replicaCount())
                 .mapToObj(index -> new ReplicaAddress("127.0.0.1", basePort + index * ReplicaAddress.PORT_COUNT))
                 .toList();
+        peerNetwork = options.hasPeerProxies() ? new PeerNetwork(addresses) : null;
         replicas = IntStream.rangeClosed(1, options.replicaCount())
                 .mapToObj(replicaId -> createReplica(replicaId, options.startArguments()))
                 .toList();
@@ -73,6 +77,11 @@ public final class LocalCluster implements AutoCloseable {
         return addresses;
     }
 
+    /** Returns the proxies between the replicas, if the options asked for them. */
+    public Optional<PeerNetwork> getPeerNetwork() {
+        return Optional.ofNullable(peerNetwork);
+    }
+
     /** Returns every replica; element 0 is replica 1. */
     public List<ReplicaProcess> getReplicas() {
         return replicas;
@@ -95,6 +104,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private synchronized void releaseResources() {
         replicas.forEach(ReplicaProcess::close);
+        getPeerNetwork().ifPresent(PeerNetwork::close);
         if (isDirectoryTemporary) {
             Directories.delete(directory);
         }
@@ -105,6 +115,8 @@ public final class LocalCluster implements AutoCloseable {
         List<String> command =
                 new ArrayList<>(List.of(getLauncher(), "start", replicaDirectory.toString(), "--exit-with-parent"));
         command.addAll(startArguments);
+        getPeerNetwork()
+                .ifPresent(network -> command.addAll(List.of("--peer-proxy", network.formatProxies(replicaId))));
         return new ReplicaProcess(
                 command, replicaDirectory.resolve("data"), directory.resolve("replica-" + replicaId + ".log"));
     }

@@ -10,30 +10,41 @@ import org.jspecify.annotations.Nullable;
  * @param directory an absent or empty directory, which is kept; or null for a temporary one, which is deleted
  * @param startArguments appended to every {@code cinnabar start}
  * @param basePort the first replica's client port, or 0 to choose free ports
+ * @param hasPeerProxies whether the replicas reach each other through a {@link PeerNetwork}
  */
 public record LocalClusterOptions(
-        int replicaCount, @Nullable Path directory, boolean isTlsEnabled, List<String> startArguments, int basePort) {
+        int replicaCount,
+        @Nullable Path directory,
+        boolean isTlsEnabled,
+        List<String> startArguments,
+        int basePort,
+        boolean hasPeerProxies) {
     public LocalClusterOptions {
         startArguments = List.copyOf(startArguments);
     }
 
     public static LocalClusterOptions ofReplicaCount(int replicaCount) {
-        return new LocalClusterOptions(replicaCount, null, false, List.of(), 0);
+        return new LocalClusterOptions(replicaCount, null, false, List.of(), 0, false);
     }
 
     public LocalClusterOptions withDirectory(@Nullable Path newDirectory) {
-        return new LocalClusterOptions(replicaCount, newDirectory, isTlsEnabled, startArguments, basePort);
+        return new LocalClusterOptions(
+                replicaCount, newDirectory, isTlsEnabled, startArguments, basePort, hasPeerProxies);
     }
 
     public LocalClusterOptions withTls(boolean isEnabled) {
-        return new LocalClusterOptions(replicaCount, directory, isEnabled, startArguments, basePort);
+        return new LocalClusterOptions(replicaCount, directory, isEnabled, startArguments, basePort, hasPeerProxies);
     }
 
     public LocalClusterOptions withStartArguments(List<String> arguments) {
-        return new LocalClusterOptions(replicaCount, directory, isTlsEnabled, arguments, basePort);
+        return new LocalClusterOptions(replicaCount, directory, isTlsEnabled, arguments, basePort, hasPeerProxies);
     }
 
     public LocalClusterOptions withBasePort(int port) {
-        return new LocalClusterOptions(replicaCount, directory, isTlsEnabled, startArguments, port);
+        return new LocalClusterOptions(replicaCount, directory, isTlsEnabled, startArguments, port, hasPeerProxies);
+    }
+
+    public LocalClusterOptions withPeerProxies(boolean isEnabled) {
+        return new LocalClusterOptions(replicaCount, directory, isTlsEnabled, startArguments, basePort, isEnabled);
     }
 }

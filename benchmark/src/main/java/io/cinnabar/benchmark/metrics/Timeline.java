@@ -41,7 +41,7 @@ public final class Timeline {
             return window.toRate(summarize(window).getThroughputCount()) / window.offeredRate();
         }
         long secondCount = 0;
-        long worstCount = Long.MAX_VALUE;
+        double worstShare = Double.MAX_VALUE;
         for (int index = 0; index < intervalCount; index++) {
             long nanos = window.startNanos() + index * INTERVAL_NANOS;
             secondCount += getThroughputCount(nanos);
@@ -49,10 +49,12 @@ public final class Timeline {
                 secondCount -= getThroughputCount(nanos - EpochClock.NANOS_PER_SECOND);
             }
             if (index >= INTERVALS_PER_SECOND - 1) {
-                worstCount = Math.min(worstCount, secondCount);
+                long endNanos = nanos + INTERVAL_NANOS;
+                double offeredRate = window.computeOfferedRate(endNanos - EpochClock.NANOS_PER_SECOND, endNanos);
+                worstShare = Math.min(worstShare, secondCount / offeredRate);
             }
         }
-        return worstCount / window.offeredRate();
+        return worstShare;
     }
 
     public synchronized Map<Long, Interval.Encoded> encode() {

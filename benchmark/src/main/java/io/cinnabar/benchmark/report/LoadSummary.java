@@ -27,7 +27,9 @@ public final class LoadSummary {
         Report report = new Report()
                 .putValue(Report.VALID, isValid(sum.getThroughputCount(), judgedCount))
                 .put("measured_seconds", EpochClock.toSeconds(window.endNanos() - window.startNanos()))
-                .put("offered_per_second", Math.round(window.offeredRate()))
+                .put(
+                        "offered_per_second",
+                        Math.round(window.computeOfferedRate(window.startNanos(), window.endNanos())))
                 .put("commands_per_second", Math.round(window.toRate(sum.getThroughputCount())))
                 .putShare("state_changing_share", sum.getCount(Counter.CHANGED), sum.getCompletedCount())
                 .putShare("sold_out_share", sum.getCount(Counter.SOLD_OUT), sum.getCompletedCount())

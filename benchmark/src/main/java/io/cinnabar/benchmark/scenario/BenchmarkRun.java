@@ -37,6 +37,7 @@ public final class BenchmarkRun implements AutoCloseable {
     private final Workload workload;
     private final Timeline timeline = new Timeline();
     private final Series series = new Series(timeline);
+    private final List<RedirectableSession> sessions = new ArrayList<>();
     private final LoadGenerator generator;
     private double commandRate;
     private long loadStartNanos;
@@ -56,12 +57,13 @@ public final class BenchmarkRun implements AutoCloseable {
         int threadCount = isPinned ? system.getReplicaCount() : settings.threadCount();
         workload = new Workload(settings.timetable(), settings.workload(), threadCount);
         observer.waitUntilAllServe();
-        generator = new LoadGenerator(
-                workload,
-                timeline,
-                index -> isPinned
-                        ? system.openReplicaSession(index + 1)
-                        : system.openSession(Math.ceilDiv(settings.connectionCount(), threadCount)));
+        generator = new LoadGenerator(workload, timeline, index -> {
+            sessions.add(new RedirectableSession(
+                    isPinned
+                            ? system.openReplicaSession(index + 1)
+                            : system.openSession(Math.ceilDiv(settings.connectionCount(), threadCount))));
+            return sessions.getLast();
+        });
     }
 
     /** Loads the departures, and buys bookings until the state has the requested size. */
@@ -160,6 +162,13 @@ public final class BenchmarkRun implements AutoCloseable {
         commandRate = commandsPerSecond;
         generator.setCommandRate(commandsPerSecond);
         generator.setReadRate(readsPerSecond);
+    }
+
+    /** From now on each generator thread sends to one of {@code replicaIds}, in turn, and does not retry. */
+    void redirectLoad(List<Integer> replicaIds) {
+        for (int index = 0; index < sessions.size(); index++) {
+            sessions.get(index).redirect(system.openReplicaSession(replicaIds.get(index % replicaIds.size())));
+        }
     }
 
     /** Waits until the period is over and in the timeline, and returns it with this shard's current rate. */

@@ -29,6 +29,11 @@ public interface Scenario {
         return false;
     }
 
+    /** Returns whether the scenario limits paths between replicas, which a local cluster then routes through proxies. */
+    default boolean needsPeerProxies() {
+        return false;
+    }
+
     /** Returns whether the scenario provokes refusals, which then do not make the run invalid. */
     default boolean expectsFailures() {
         return false;

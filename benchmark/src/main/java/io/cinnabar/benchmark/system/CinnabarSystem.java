@@ -6,6 +6,7 @@ import io.cinnabar.client.ClientSettings;
 import io.cinnabar.client.ClientThreads;
 import io.cinnabar.client.ResultCallback;
 import io.cinnabar.localcluster.LocalCluster;
+import io.cinnabar.localcluster.PeerNetwork;
 import io.cinnabar.localcluster.ReplicaProcess;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.admin.AdminRequest;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +87,11 @@ public final class CinnabarSystem implements SystemUnderTests {
     @Override
     public List<ReplicaProcess> getProcesses() {
         return cluster == null ? List.of() : cluster.getReplicas();
+    }
+
+    @Override
+    public Optional<PeerNetwork> getPeerNetwork() {
+        return Optional.ofNullable(cluster).flatMap(LocalCluster::getPeerNetwork);
     }
 
     @Override

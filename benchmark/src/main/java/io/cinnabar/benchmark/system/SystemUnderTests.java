@@ -1,9 +1,11 @@
 package io.cinnabar.benchmark.system;
 
+import io.cinnabar.localcluster.PeerNetwork;
 import io.cinnabar.localcluster.ReplicaProcess;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A cluster that runs the inventory state machine. Replica ids start at 1. Thread-safe. */
@@ -38,6 +40,11 @@ public interface SystemUnderTests extends AutoCloseable {
 
     /** Returns the process of each replica, or an empty list if the cluster was already running. */
     List<ReplicaProcess> getProcesses();
+
+    /** Returns the proxies between the replicas, if this object started the cluster with them. */
+    default Optional<PeerNetwork> getPeerNetwork() {
+        return Optional.empty();
+    }
 
     /** Stops the cluster if this object started it. */
     @Override

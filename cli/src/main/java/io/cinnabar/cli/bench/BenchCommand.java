@@ -1,11 +1,13 @@
 package io.cinnabar.cli.bench;
 
 import io.cinnabar.benchmark.report.ShardResult;
+import io.cinnabar.benchmark.scenario.Burst;
 import io.cinnabar.benchmark.scenario.CheckpointUnderLoad;
 import io.cinnabar.benchmark.scenario.Failover;
 import io.cinnabar.benchmark.scenario.Restart;
 import io.cinnabar.benchmark.scenario.Scenario;
 import io.cinnabar.benchmark.scenario.SteadyLoad;
+import io.cinnabar.benchmark.scenario.UnevenLinks;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -29,6 +31,8 @@ import picocli.CommandLine.Spec;
             BenchCommand.LeaderLoss.class,
             BenchCommand.FullRestart.class,
             BenchCommand.Checkpoint.class,
+            BenchCommand.Links.class,
+            BenchCommand.Bursts.class,
             SearchCommand.HotTrain.class,
             SearchCommand.Reads.class,
             ExecutionCommand.class,
@@ -107,6 +111,56 @@ public final class BenchCommand {
         @Override
         Scenario createScenario() {
             return new CheckpointUnderLoad(repeatCount);
+        }
+    }
+
+    @Command(name = "uneven-links", description = "Limits one path from the leader, and then every path, under load.")
+    static final class Links extends ScenarioCommand {
+        @Option(
+                names = "--duration",
+                converter = Quantities.Time.class,
+                defaultValue = "20s",
+                description = "The time of each phase: no limit, one path, every path.")
+        Duration duration;
+
+        @Option(names = "--path-share", description = "A limited path's bandwidth, as a share of the log's byte rate.")
+        double pathShare = 0.5;
+
+        @Option(
+                names = "--entry",
+                description = "Where commands are sent: any (the clients choose), leader, follower or spread.")
+        UnevenLinks.Entry entry = UnevenLinks.Entry.ANY;
+
+        Links() {
+            workload.detailsBytes = WorkloadOptions.TICKET_DETAILS_BYTES;
+        }
+
+        @Override
+        Scenario createScenario() {
+            return new UnevenLinks(duration, pathShare, entry);
+        }
+    }
+
+    @Command(name = "burst", description = "Doubles the commands and reads at random times, while one replica is down.")
+    static final class Bursts extends ScenarioCommand {
+        @Option(names = "--repeat", description = "How many bursts to offer.")
+        int repeatCount = 3;
+
+        @Option(
+                names = "--duration",
+                converter = Quantities.Time.class,
+                defaultValue = "5s",
+                description = "The time of each burst.")
+        Duration duration;
+
+        Bursts() {
+            workload.detailsBytes = WorkloadOptions.TICKET_DETAILS_BYTES;
+            readShare = 0.5;
+        }
+
+        @Override
+        Scenario createScenario() {
+            return new Burst(repeatCount, duration);
         }
     }
 

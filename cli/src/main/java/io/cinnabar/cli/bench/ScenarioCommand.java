@@ -26,7 +26,7 @@ abstract class ScenarioCommand implements Callable<Integer> {
     CommandSpec spec;
 
     @Mixin
-    WorkloadOptions workload;
+    WorkloadOptions workload = new WorkloadOptions();
 
     @Mixin
     ReportOptions output;
@@ -110,13 +110,15 @@ abstract class ScenarioCommand implements Callable<Integer> {
     public final Integer call() {
         CommandLine commandLine = spec.commandLine();
         Scenario scenario = createScenario();
-        return output.print(commandLine, Benchmark.run(createSettings(), scenario, commandLine.getErr()::println));
+        return output.print(
+                commandLine, Benchmark.run(createSettings(scenario), scenario, commandLine.getErr()::println));
     }
 
-    private BenchmarkSettings createSettings() {
+    private BenchmarkSettings createSettings(Scenario scenario) {
         LocalClusterOptions cluster = LocalClusterOptions.ofReplicaCount(replicaCount)
                 .withDirectory(directory)
                 .withTls(isTlsEnabled)
+                .withPeerProxies(scenario.needsPeerProxies())
                 .withStartArguments(startArguments);
         WorkloadSettings settings = workload.createSettings(getDefaultHotTrainShare(), shardIndex, shardCount);
         return new BenchmarkSettings(

@@ -12,6 +12,9 @@ import picocli.CommandLine.Option;
 final class WorkloadOptions {
     private static final String TRAIN_PREFIX = "BENCH";
 
+    /** The details of a real ticket. */
+    static final long TICKET_DETAILS_BYTES = 500;
+
     @Option(names = "--seed", description = "Decides the timetable, the ranks and the commands.")
     long seed = 1;
 
@@ -29,7 +32,7 @@ final class WorkloadOptions {
             names = "--details",
             converter = Quantities.ByteSize.class,
             description = "Bytes of details for each ticket; a booking has at most 128KiB. "
-                    + "Default: 48, or more above 2GB of state (500 at 20GB).")
+                    + "Default: 48, or more above 2GB of state (500 at 20GB); 500 in uneven-links and burst.")
     @Nullable
     Long detailsBytes;
 

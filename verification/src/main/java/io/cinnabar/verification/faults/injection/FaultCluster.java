@@ -4,6 +4,7 @@ import io.cinnabar.client.ClientSettings;
 import io.cinnabar.localcluster.Directories;
 import io.cinnabar.localcluster.LocalCluster;
 import io.cinnabar.localcluster.LocalClusterOptions;
+import io.cinnabar.localcluster.PeerNetwork;
 import io.cinnabar.localcluster.ReplicaProcess;
 import io.cinnabar.verification.faults.history.Findings;
 import io.cinnabar.verification.faults.history.Promise;
@@ -33,8 +34,8 @@ public final class FaultCluster implements AutoCloseable {
     public FaultCluster(LocalClusterOptions options, Findings findings, Consumer<String> eventLog) throws IOException {
         this.findings = findings;
         this.eventLog = eventLog;
-        processes = LocalCluster.format(options);
-        network = new PeerNetwork(processes.getAddresses());
+        processes = LocalCluster.format(options.withPeerProxies(true));
+        network = processes.getPeerNetwork().orElseThrow();
         clientSettings = ClientSettings.load(processes.getClientPropertiesFile());
         monitor = new ClusterMonitor(clientSettings, options.replicaCount(), findings);
     }
@@ -68,8 +69,7 @@ public final class FaultCluster implements AutoCloseable {
             if (!processes.getReplica(replicaId).isRunning()) {
                 eventLog.accept("start " + replicaId + " " + String.join(" ", extraArguments));
                 List<String> arguments = new ArrayList<>(List.of(extraArguments));
-                arguments.addAll(List.of(
-                        "--workers", Integer.toString(replicaId), "--peer-proxy", network.formatProxies(replicaId)));
+                arguments.addAll(List.of("--workers", Integer.toString(replicaId)));
                 processes.getReplica(replicaId).start(arguments.toArray(String[]::new));
             }
         }
@@ -140,7 +140,6 @@ public final class FaultCluster implements AutoCloseable {
     public void close() {
         monitor.close();
         processes.close();
-        network.close();
     }
 
     private void checkExitStatus(int replicaId) {

@@ -1,7 +1,6 @@
-package io.cinnabar.verification.faults.injection;
+package io.cinnabar.localcluster;
 
 import io.cinnabar.server.config.ReplicaAddress;
-import io.cinnabar.verification.faults.workload.Polling;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 
 /**
@@ -23,8 +23,8 @@ import java.util.stream.Collectors;
  * stream, and delivers what it holds once it is healed, so a partition also yields delayed messages. Thread-safe.
  */
 public final class PeerNetwork implements AutoCloseable {
-    private static final int BUFFER_BYTES = 32 * 1024;
-    private static final int BLOCKED_POLL_MILLIS = 5;
+    private static final int BUFFER_BYTES = 64 * 1024;
+    private static final long BLOCKED_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private record Link(int senderId, int receiverId) {
         Link reverseDirection() {
@@ -32,8 +32,11 @@ public final class PeerNetwork implements AutoCloseable {
         }
     }
 
-    /** The bandwidth that all links to one replica share. */
+    /** A bandwidth that all connections of one or more links share. */
     private static final class Throttle {
+        /** Unused bandwidth accumulates for this long, so that a thread that wakes late does not lower the rate. */
+        private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
         private final long bytesPerSecond;
         private long freeNanos = System.nanoTime();
 
@@ -44,7 +47,8 @@ public final class PeerNetwork implements AutoCloseable {
         /** Returns the delay until {@code byteCount} more bytes have been transmitted. */
         synchronized long reserveNanos(int byteCount) {
             long nowNanos = System.nanoTime();
-            long delayNanos = Math.max(0, freeNanos - nowNanos) + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
+            long delayNanos = Math.max(-MAX_CREDIT_NANOS, freeNanos - nowNanos)
+                    + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
             freeNanos = nowNanos + delayNanos;
             return delayNanos;
         }
@@ -52,10 +56,10 @@ public final class PeerNetwork implements AutoCloseable {
 
     private final Map<Link, ServerSocket> listeners = new HashMap<>();
     private final Set<Link> blockedLinks = ConcurrentHashMap.newKeySet();
-    private final Map<Integer, Throttle> throttles = new ConcurrentHashMap<>();
+    private final Map<Link, Throttle> throttles = new ConcurrentHashMap<>();
 
     /** Element 0 of {@code addresses} is replica 1. */
-    public PeerNetwork(List<ReplicaAddress> addresses) {
+    PeerNetwork(List<ReplicaAddress> addresses) {
         for (int dialerId = 1; dialerId <= addresses.size(); dialerId++) {
             for (int targetId = 1; targetId <= addresses.size(); targetId++) {
                 if (dialerId != targetId) {
@@ -68,7 +72,7 @@ public final class PeerNetwork implements AutoCloseable {
     }
 
     /** Returns the value of {@code --peer-proxy} for {@code replicaId}. */
-    public String formatProxies(int replicaId) {
+    String formatProxies(int replicaId) {
         return listeners.entrySet().stream()
                 .filter(entry -> entry.getKey().senderId == replicaId)
                 .map(entry -> entry.getKey().receiverId + "=127.0.0.1:"
@@ -86,8 +90,22 @@ public final class PeerNetwork implements AutoCloseable {
         blockOneWay(secondSide, firstSide);
     }
 
+    /** Limits the sum of all links to {@code receiverId}. */
     public void limitBandwidth(int receiverId, long bytesPerSecond) {
-        throttles.put(receiverId, new Throttle(bytesPerSecond));
+        Throttle throttle = new Throttle(bytesPerSecond);
+        listeners.keySet().stream()
+                .filter(link -> link.receiverId == receiverId)
+                .forEach(link -> throttles.put(link, throttle));
+    }
+
+    /** Limits the sum of all connections from {@code senderId} to {@code receiverId}, in that direction. */
+    public void limitPath(int senderId, int receiverId, long bytesPerSecond) {
+        throttles.put(new Link(senderId, receiverId), new Throttle(bytesPerSecond));
+    }
+
+    /** Is {@link #limitPath} for every ordered pair of replicas. */
+    public void limitEveryPath(long bytesPerSecond) {
+        listeners.keySet().forEach(link -> limitPath(link.senderId, link.receiverId, bytesPerSecond));
     }
 
     public void healAll() {
@@ -142,7 +160,7 @@ public final class PeerNetwork implements AutoCloseable {
             int byteCount;
             while ((byteCount = sender.getInputStream().read(buffer)) >= 0) {
                 waitUntilUnblocked(link);
-                Throttle throttle = throttles.get(link.receiverId);
+                Throttle throttle = throttles.get(link);
                 if (throttle != null) {
                     TimeUnit.NANOSECONDS.sleep(throttle.reserveNanos(byteCount));
                 }
@@ -158,7 +176,7 @@ public final class PeerNetwork implements AutoCloseable {
 
     private void waitUntilUnblocked(Link link) {
         while (blockedLinks.contains(link)) {
-            Polling.sleepMillis(BLOCKED_POLL_MILLIS);
+            LockSupport.parkNanos(BLOCKED_POLL_NANOS);
         }
     }
 
