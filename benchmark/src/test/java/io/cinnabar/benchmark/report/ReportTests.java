@@ -32,6 +32,16 @@ class ReportTests {
     }
 
     @Test
+    void worstSecondOfABurstIsJudgedAgainstTheBurstsRate() {
+        Window window = WINDOW.withBursts(List.of(new Window(NANOS_PER_SECOND, 2 * NANOS_PER_SECOND, 2000)));
+        Timeline complete = createTimeline(index -> index / 10 == 1 ? 200 : 100, 1);
+
+        assertThat(complete.getWorstSecondShare(window)).isEqualTo(1);
+        assertThat(complete.getWorstSecondShare(window.scaleRate(2))).isEqualTo(0.5);
+        assertThat(createTimeline(_ -> 100, 1).getWorstSecondShare(window)).isEqualTo(0.5);
+    }
+
+    @Test
     void aRunWithManyRejectionsIsInvalid() {
         Timeline timeline = createTimeline(_ -> 89, 1);
         Interval rejections = new Interval();

@@ -9,7 +9,7 @@ import java.util.UUID;
  * Opens a connection between replicas. The dialling side sends one and the accepting side answers with its own. Either
  * side repeats it when its {@code members} change.
  *
- * @param laneIndex 0 for the control connection; above 0 for a bulk connection
+ * @param laneIndex 0 for the control connection; 1 to 4 for a bulk connection; 5 for payloads
  * @param processId random for each start of the sender, so that connections to its earlier process can be closed
  * @param members the latest machine of each replica id that the sender knows, itself included; element 0 is replica 1
  */

@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Lane {
     static final int CONTROL_INDEX = 0;
+    static final int PAYLOAD_INDEX = NettyPeerTransport.BULK_LANE_COUNT + 1;
 
     private static final Backoff DIAL_BACKOFF =
             new Backoff(TimeUnit.MILLISECONDS.toNanos(5), TimeUnit.MILLISECONDS.toNanos(250));
@@ -59,6 +60,10 @@ final class Lane {
         this.eventLoop = eventLoop;
         unreachableLogger = new UnreachablePeerLogger(
                 peer.id, message -> LoggerFactory.getLogger(Lane.class).warn("{}", message));
+    }
+
+    static boolean isBulk(int laneIndex) {
+        return laneIndex != CONTROL_INDEX && laneIndex != PAYLOAD_INDEX;
     }
 
     /** Thread-safe. */
@@ -136,7 +141,7 @@ final class Lane {
     }
 
     void deliver(byte[] message) {
-        if (index == CONTROL_INDEX) {
+        if (!isBulk(index)) {
             transport.getListener().onControlMessage(peer.id, message);
         } else {
             transport.getListener().onBulkMessage(peer.id, message);

@@ -23,8 +23,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Connects a replica to each peer by one control lane and {@link #BULK_LANE_COUNT} bulk lanes. Control lanes have
- * a thread of their own, so that neither the bytes nor the encryption of a state transfer delays a commit.
+ * Connects a replica to each peer by a control lane, a payload lane and {@link #BULK_LANE_COUNT} bulk lanes. The first
+ * two have a thread of their own, so that neither the bytes nor the encryption of a state transfer delays a commit.
  */
 public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     /** Part of the protocol: both sides must have the same lanes. */
@@ -98,6 +98,11 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     }
 
     @Override
+    public void sendPayloadParts(int peerId, byte[]... parts) {
+        getPeer(peerId).getLane(Lane.PAYLOAD_INDEX).send(parts);
+    }
+
+    @Override
     public void sendBulk(int peerId, int streamIndex, byte[] message) {
         getPeer(peerId).getLane(1 + Math.floorMod(streamIndex, BULK_LANE_COUNT)).send(message);
     }
@@ -149,7 +154,7 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
                             .formatted(hello.clusterId(), configuration.clusterId()));
         }
         Peer peer = peers.get(hello.senderId());
-        if (peer == null || hello.receiverId() != replicaId || hello.laneIndex() > BULK_LANE_COUNT) {
+        if (peer == null || hello.receiverId() != replicaId || hello.laneIndex() > Lane.PAYLOAD_INDEX) {
             throw new ConnectionException(
                     Code.MALFORMED,
                     "replicaId=%d cannot accept senderId=%d, receiverId=%d, laneIndex=%d"

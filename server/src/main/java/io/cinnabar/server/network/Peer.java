@@ -20,8 +20,8 @@ final class Peer {
         this.id = id;
         this.transport = transport;
         proxyAddress = transport.getSettings().dialAddresses().get(id);
-        for (int index = 0; index <= NettyPeerTransport.BULK_LANE_COUNT; index++) {
-            lanes.add(new Lane(transport, this, index, index == Lane.CONTROL_INDEX ? controlLoop : bulkLoops.next()));
+        for (int index = 0; index <= Lane.PAYLOAD_INDEX; index++) {
+            lanes.add(new Lane(transport, this, index, Lane.isBulk(index) ? bulkLoops.next() : controlLoop));
         }
     }
 

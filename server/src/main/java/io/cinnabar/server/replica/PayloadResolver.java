@@ -27,6 +27,7 @@ final class PayloadResolver {
     /** Heartbeats wait behind a request, so this is below the election timeout. */
     static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    private static final long PEAK_DECAY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_WAITING_COUNT = 4096;
 
     private static final class WaitingRequest {
@@ -43,6 +44,7 @@ final class PayloadResolver {
     private final PayloadCache cache;
     private final PayloadRecipients recipients = new PayloadRecipients();
     private final PeerTransport transport;
+    private final PayloadDistributor distributor;
     private final ObjIntConsumer<AppendRequest> receiver;
 
     /** In the order of arrival, all from {@link #senderId}. */
@@ -50,16 +52,26 @@ final class PayloadResolver {
 
     private int senderId;
     private long nowNanos;
+    private double peakWaitNanos;
 
     /** {@code receiver} gets each request once it has no references, with its sender. */
-    PayloadResolver(long maxCacheBytes, PeerTransport transport, ObjIntConsumer<AppendRequest> receiver) {
+    PayloadResolver(
+            long maxCacheBytes,
+            PeerTransport transport,
+            PayloadDistributor distributor,
+            ObjIntConsumer<AppendRequest> receiver) {
         this.cache = new PayloadCache(maxCacheBytes, recipients::recordEviction);
         this.transport = transport;
+        this.distributor = distributor;
         this.receiver = receiver;
     }
 
     PayloadRecipients getRecipients() {
         return recipients;
+    }
+
+    PayloadDistributor getDistributor() {
+        return distributor;
     }
 
     /** Accepts a payload that its origin has sent to every recipient. */
@@ -76,7 +88,7 @@ final class PayloadResolver {
     /** Answers a follower that lacks a payload, unless {@code entry} is null because it has left Raft's cache. */
     void sendPayload(int peerId, @Nullable LogEntry entry) {
         if (entry != null && entry.type() == EntryType.COMMANDS) {
-            transport.sendControlParts(
+            transport.sendPayloadParts(
                     peerId, new ByteWriter(1).writeEnum(PeerMessageType.PAYLOAD).finish(), entry.payload());
         }
     }
@@ -107,19 +119,31 @@ final class PayloadResolver {
         }
     }
 
+    void onPeerConnected(int peerId) {
+        recipients.onPeerConnected(peerId);
+        distributor.onPeerConnected(peerId);
+    }
+
     /** Drops the peer's requests, which would otherwise make a dead leader look live. */
     void onPeerDisconnected(int peerId) {
+        distributor.onPeerDisconnected(peerId);
         if (peerId == senderId) {
             waiting.clear();
         }
     }
 
-    /** In a congested network, which {@code commitLatencyNanos} shows, a late payload is queued and not lost. */
+    /**
+     * In a congested network, which {@code commitLatencyNanos} and the recent waits show, a late payload is queued and
+     * not lost, and fetching it would lengthen the queue.
+     */
     void tick(long newNowNanos, long commitLatencyNanos) {
-        long fetchDelayNanos = Math.clamp(commitLatencyNanos, FETCH_DELAY_NANOS, MAX_FETCH_DELAY_NANOS);
+        peakWaitNanos *= Math.max(0, 1 - (double) (newNowNanos - nowNanos) / PEAK_DECAY_NANOS);
+        long fetchDelayNanos = Math.clamp(
+                Math.max(commitLatencyNanos, (long) (2 * peakWaitNanos)), FETCH_DELAY_NANOS, MAX_FETCH_DELAY_NANOS);
         nowNanos = newNowNanos;
         cache.tick(nowNanos);
         recipients.tick(nowNanos);
+        distributor.tick(nowNanos);
         while (!waiting.isEmpty() && nowNanos - waiting.getFirst().arrivalNanos > TIMEOUT_NANOS) {
             waiting.remove();
             deliverResolvedRequests();
@@ -148,6 +172,7 @@ final class PayloadResolver {
                     return;
                 }
             }
+            peakWaitNanos = Math.max(peakWaitNanos, nowNanos - first.arrivalNanos);
             receiver.accept(waiting.remove().request, senderId);
         }
     }

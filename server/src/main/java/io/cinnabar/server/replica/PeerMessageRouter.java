@@ -31,7 +31,7 @@ record PeerMessageRouter(
     @Override
     public void onConnected(int peerId) {
         core.execute(() -> {
-            raftEffects.getPayloadResolver().getRecipients().onPeerConnected(peerId);
+            raftEffects.getPayloadResolver().onPeerConnected(peerId);
             raftEffects.getRaft().onPeerConnected(peerId);
             recovery.onPeerConnected();
             connectionListener.accept(peerId);
@@ -57,8 +57,9 @@ record PeerMessageRouter(
                     core.execute(() -> raftEffects.receive(peerId, raftMessage));
                 }
                 case RECOVERY -> recovery.receive(peerId, reader.readBytes(reader.getRemaining()));
-                case PROPOSAL -> core.execute(proposals.decode(peerId, reader, false));
-                case SHARED_PROPOSAL -> core.execute(proposals.decode(peerId, reader, true));
+                case PROPOSAL -> core.execute(proposals.decodeProposal(reader));
+                case SHARED_PROPOSAL -> core.execute(proposals.decodeSharedProposal(peerId, reader));
+                case PATH_REPORT -> core.execute(proposals.decodePathReport(peerId, reader));
                 case PAYLOAD_REQUEST -> {
                     long index = reader.readLong();
                     core.execute(() -> raftEffects.sendPayload(peerId, index));

@@ -10,12 +10,14 @@ public enum PeerMessageType {
     DIGESTS,
     /** Pings and reports, which the replica passes to its monitor. */
     MONITORING,
-    /** A proposal of commands that every replica is sent; see {@link PayloadResolver}. */
+    /** A {@link SharedProposal}. */
     SHARED_PROPOSAL,
     /** Asks the leader for the payload of the entry at an index. */
     PAYLOAD_REQUEST,
     /** Answers {@link #PAYLOAD_REQUEST}. */
     PAYLOAD,
     /** The sender's {@link MemoryPressure}. */
-    MEMORY_PRESSURE
+    MEMORY_PRESSURE,
+    /** A {@link PathReport}. */
+    PATH_REPORT
 }

@@ -17,6 +17,11 @@ public interface PeerTransport {
         sendControl(peerId, Bytes.concatenate(parts));
     }
 
+    /** Is {@link #sendControlParts} on a connection of its own, so that no control message waits behind a payload. */
+    default void sendPayloadParts(int peerId, byte[]... parts) {
+        sendControlParts(peerId, parts);
+    }
+
     /** Is {@link #sendControl} to every replica but {@code senderId}. */
     default void broadcastControl(int senderId, int replicaCount, byte[] message) {
         for (int peerId = 1; peerId <= replicaCount; peerId++) {

@@ -1,7 +1,6 @@
 package io.cinnabar.server.replica;
 
 import io.cinnabar.consensus.Raft;
-import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
@@ -18,11 +17,7 @@ import java.util.Set;
  * the core thread.
  */
 final class ProposalRouter {
-    private static final int HEADER_BYTES = 2 + 3 * Long.BYTES + Integer.BYTES;
     private static final long MAX_QUEUED_BYTES = 64L << 20;
-    private static final EntryType[] ENTRY_TYPES = EntryType.values();
-
-    private record Proposal(int senderId, EntryType type, byte[] payload) {}
 
     private final int replicaId;
     private final int replicaCount;
@@ -36,7 +31,7 @@ final class ProposalRouter {
 
     // The leader's state, valid for one term.
     private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
-    private final Map<Long, Long> lastNumberByIncarnation = new HashMap<>();
+    private final Map<Long, DuplicateFilter> filtersByIncarnation = new HashMap<>();
     private final Set<PayloadId> queuedPayloadIds = new HashSet<>();
     private long queuedBytes;
     private long term;
@@ -60,63 +55,49 @@ final class ProposalRouter {
     /** Sends the entry to the current leader, which may lose it. Returns false if there is none. */
     boolean propose(EntryType type, byte[] payload) {
         int leaderId = raft.getLeaderId();
-        if (leaderId == replicaId) {
-            resetOnNewTerm();
-            enqueue(new Proposal(replicaId, type, payload));
-        } else if (leaderId != Raft.NO_REPLICA) {
-            forward(leaderId, type, payload);
+        if (leaderId == Raft.NO_REPLICA) {
+            return false;
         }
-        return leaderId != Raft.NO_REPLICA;
-    }
-
-    private void forward(int leaderId, EntryType type, byte[] payload) {
-        boolean isShared = type == EntryType.COMMANDS && payload.length >= sharedPayloadBytes;
-        byte[] header = new ByteWriter(HEADER_BYTES)
-                .writeEnum(isShared ? PeerMessageType.SHARED_PROPOSAL : PeerMessageType.PROPOSAL)
-                .writeLong(raft.getTerm())
-                .writeLong(incarnation)
-                .writeLong(++sentCount)
-                .writeEnum(type)
-                .writeInt(payload.length)
-                .finish();
-        if (isShared) {
+        Proposal proposal = new Proposal(replicaId, raft.getTerm(), incarnation, ++sentCount, type, payload);
+        if (type == EntryType.COMMANDS && payload.length >= sharedPayloadBytes) {
             payloads.addSharedPayload(payload);
-            for (int peerId = 1; peerId <= replicaCount; peerId++) {
-                if (peerId != replicaId
-                        && peerId != leaderId
-                        && payloads.getRecipients().isRecipient(peerId)) {
-                    transport.sendControlParts(peerId, header, payload);
-                }
-            }
+            payloads.getDistributor()
+                    .distribute(
+                            proposal,
+                            peerId -> peerId == leaderId
+                                    || payloads.getRecipients().isRecipient(peerId));
+        } else if (leaderId != replicaId) {
+            ByteWriter header = proposal.encodeHeader(new ByteWriter().writeEnum(PeerMessageType.PROPOSAL));
+            transport.sendControlParts(leaderId, header.finish(), payload);
         }
-        transport.sendControlParts(leaderId, header, payload);
+        enqueue(proposal);
+        return true;
     }
 
     /** Decodes a peer's proposal on the calling thread, and returns the task that handles it on the core thread. */
-    Runnable decode(int senderId, ByteReader message, boolean isShared) {
-        long senderTerm = message.readLong();
-        long senderIncarnation = message.readLong();
-        long number = message.readLong();
-        EntryType type = message.readEnum(ENTRY_TYPES);
-        byte[] payload = message.readSizedBytes();
-        if (payload.length > LogEntry.MAX_PAYLOAD_BYTES) {
-            throw new MalformedMessageException("payload length=%d is too large".formatted(payload.length));
-        }
-        switch (type) {
-            case COMMANDS -> CommandBatch.validate(payload);
-            case CHECKPOINT, DIGEST, SNAPSHOT -> {}
-            default -> throw new MalformedMessageException("a peer may not propose type=" + type);
+    Runnable decodeProposal(ByteReader message) {
+        Proposal proposal = Proposal.decode(message, replicaCount);
+        return () -> enqueue(proposal);
+    }
+
+    /** Is {@link #decodeProposal} for a {@link SharedProposal}. */
+    Runnable decodeSharedProposal(int peerId, ByteReader message) {
+        SharedProposal shared = SharedProposal.decode(message, replicaCount);
+        Proposal proposal = shared.proposal();
+        if (proposal.type() != EntryType.COMMANDS) {
+            throw new MalformedMessageException("a peer may not share type=" + proposal.type());
         }
         return () -> {
-            if (isShared && type == EntryType.COMMANDS) {
-                payloads.addSharedPayload(payload);
-            }
-            resetOnNewTerm();
-            if (senderTerm == term && number > lastNumberByIncarnation.getOrDefault(senderIncarnation, 0L)) {
-                lastNumberByIncarnation.put(senderIncarnation, number);
-                enqueue(new Proposal(senderId, type, payload));
-            }
+            payloads.getDistributor().receive(peerId, shared);
+            payloads.addSharedPayload(proposal.payload());
+            enqueue(proposal);
         };
+    }
+
+    /** Is {@link #decodeProposal} for a {@link PathReport}. */
+    Runnable decodePathReport(int peerId, ByteReader message) {
+        PathReport report = PathReport.decode(message, replicaCount);
+        return () -> payloads.getDistributor().recordReport(peerId, report);
     }
 
     /** Appends what Raft has room for. */
@@ -130,8 +111,8 @@ final class ProposalRouter {
             if (index == Raft.REFUSED) {
                 return;
             }
-            if (next.senderId() != replicaId) {
-                raft.expediteCommit(next.senderId(), index);
+            if (next.originId() != replicaId) {
+                raft.expediteCommit(next.originId(), index);
             }
             if (next.type() == EntryType.COMMANDS) {
                 queuedPayloadIds.remove(new PayloadId(next.payload()));
@@ -142,7 +123,14 @@ final class ProposalRouter {
 
     /** Origins resend a payload that waits here for long. Queuing those copies would keep the wait long for ever. */
     private void enqueue(Proposal proposal) {
-        if (raft.getLeaderId() != replicaId || queuedBytes >= MAX_QUEUED_BYTES) {
+        resetOnNewTerm();
+        if (raft.getLeaderId() != replicaId || proposal.term() != term || queuedBytes >= MAX_QUEUED_BYTES) {
+            return;
+        }
+        // Proposals take different paths, so they overtake each other, and one that bypassed a relay may arrive twice.
+        if (!filtersByIncarnation
+                .computeIfAbsent(proposal.incarnation(), _ -> new DuplicateFilter())
+                .tryAccept(proposal.number())) {
             return;
         }
         if (proposal.type() != EntryType.COMMANDS || queuedPayloadIds.add(new PayloadId(proposal.payload()))) {
@@ -157,7 +145,7 @@ final class ProposalRouter {
             queue.clear();
             queuedPayloadIds.clear();
             queuedBytes = 0;
-            lastNumberByIncarnation.clear();
+            filtersByIncarnation.clear();
         }
     }
 }

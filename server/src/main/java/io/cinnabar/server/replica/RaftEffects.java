@@ -47,6 +47,11 @@ final class RaftEffects implements RaftOutput {
         payloads = new PayloadResolver(
                 settings.raft().maxCacheBytes(),
                 environment.transport(),
+                new PayloadDistributor(
+                        environment.getReplicaId(),
+                        environment.getReplicaCount(),
+                        environment.transport(),
+                        environment.nanoClock()),
                 (request, peerId) -> raft.receive(peerId, request));
     }
 

@@ -8,7 +8,7 @@ import java.time.Duration;
  * @param maxOutstandingBytes unanswered commands, and separately reads, above which requests are refused
  * @param maxBatchIntervalNanos bounds the time that requests accumulate under load; see {@link BatchPacer}
  * @param fullPayloadBytes the size at which a payload is closed, and another is begun
- * @param sharedPayloadBytes the size from which a follower sends a payload to every replica; see {@link PayloadResolver}
+ * @param sharedPayloadBytes the size from which an origin sends a payload to every replica; see {@link PayloadResolver}
  * @param resendNanos the time after which a payload is sent to the same leader again
  * @param timeoutNanos the time after which the replica gives up on a request
  * @param leaderlessNanos how long requests are still accepted without a leader, so that a failover fails none

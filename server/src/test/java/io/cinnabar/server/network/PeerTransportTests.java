@@ -63,6 +63,8 @@ final class PeerTransportTests {
                 RecordingListener listener = replicas.get(receiverId - 1).listener();
                 assertDelivery(listener.controlMessages.take(), senderId, message, "core");
                 assertDelivery(listener.bulkMessages.take(), senderId, message, "peer-bulk");
+                replicas.get(senderId - 1).transport().sendPayloadParts(receiverId, message);
+                assertDelivery(listener.controlMessages.take(), senderId, message, "core");
             }
         }
         assertThat(replicas)
@@ -98,6 +100,26 @@ final class PeerTransportTests {
         openLane(Lane.CONTROL_INDEX, 7);
         assertThat(first.listener().disconnections.take()).isEqualTo(2);
         assertThat(first.listener().connectedPeers).containsExactly(3);
+    }
+
+    @Test
+    void controlMessagePassesPayloadsThatThePeerDoesNotRead() throws Exception {
+        cluster = new TestCluster(directory, 3, false);
+        Replica first = startReplica(1, createSettings(32 * MEBIBYTE, Duration.ofMinutes(10)));
+        RawConnection control = openLane(Lane.CONTROL_INDEX, 7);
+        openLane(Lane.PAYLOAD_INDEX, 7);
+        await().until(() -> first.listener().connectedPeers.contains(2));
+
+        for (int count = 0; count < 24; count++) {
+            first.transport().sendPayloadParts(2, new byte[MEBIBYTE]);
+        }
+        first.transport().sendControl(2, new byte[] {42});
+
+        RawConnection.Response response;
+        do {
+            response = control.readFrame();
+        } while (response.type() != FrameType.PEER_MESSAGE);
+        assertThat(response.payload()).containsExactly(42);
     }
 
     @Test

@@ -19,10 +19,12 @@ class PayloadResolverTests implements PeerTransport {
 
     private final List<byte[]> deliveredPayloads = new ArrayList<>();
     private final List<Long> fetchedIndexes = new ArrayList<>();
-    private final PayloadResolver leader = new PayloadResolver(MAX_CACHE_BYTES, this, (_, _) -> {});
+    private final PayloadResolver leader = new PayloadResolver(
+            MAX_CACHE_BYTES, this, new PayloadDistributor(LEADER_ID, 3, this, () -> 0), (_, _) -> {});
     private final PayloadResolver follower = new PayloadResolver(
             MAX_CACHE_BYTES,
             this,
+            new PayloadDistributor(FOLLOWER_ID, 3, this, () -> 0),
             (request, _) -> request.entries().forEach(entry -> deliveredPayloads.add(entry.payload())));
 
     @Test
@@ -118,6 +120,20 @@ class PayloadResolverTests implements PeerTransport {
         assertThat(fetchedIndexes).isEmpty();
         follower.tick(latencyNanos + 1, latencyNanos);
         assertThat(fetchedIndexes).containsExactly(1L);
+    }
+
+    @Test
+    void fetchWaitsLongerWhileRecentPayloadsArrivedLate() {
+        long delayNanos = PayloadResolver.FETCH_DELAY_NANOS;
+        receiveReference(1);
+        follower.tick(delayNanos, 0);
+        follower.addPayload(createPayload(1));
+
+        receiveReference(2);
+        follower.tick(delayNanos * 5 / 2, 0);
+        assertThat(fetchedIndexes).isEmpty();
+        follower.tick(3 * delayNanos, 0);
+        assertThat(fetchedIndexes).containsExactly(2L);
     }
 
     @Test

@@ -31,13 +31,18 @@ class PeerMessageFuzzTests {
 
     @Test
     void mutatedProposalIsDecodedOrDropped() {
+        Proposal proposal = new Proposal(2, 1, 2, 3, EntryType.COMMANDS, Samples.encodeCommandBatch());
+        Consumer<ByteWriter> encoder = writer -> proposal.encodeHeader(writer).writeBytes(proposal.payload());
+        fuzzMessage(PeerMessageType.PROPOSAL, encoder);
         fuzzMessage(
-                PeerMessageType.PROPOSAL,
-                writer -> writer.writeLong(1)
-                        .writeLong(2)
-                        .writeLong(3)
-                        .writeEnum(EntryType.COMMANDS)
-                        .writeSizedBytes(Samples.encodeCommandBatch()));
+                PeerMessageType.SHARED_PROPOSAL,
+                writer -> encoder.accept(writer.writeLong(1).writeLong(2).writeInt(8)));
+    }
+
+    @Test
+    void mutatedPathReportIsDecodedOrDropped() {
+        byte[] report = new PathReport(1, 2, 3, List.of(4, 0, 5)).encode();
+        fuzzMessage(PeerMessageType.PATH_REPORT, writer -> writer.writeBytes(report, 1, report.length - 1));
     }
 
     @Test

@@ -10,6 +10,8 @@ import io.cinnabar.consensus.RaftOutput;
 import io.cinnabar.consensus.RaftSettings;
 import io.cinnabar.consensus.RestartState;
 import io.cinnabar.engine.CommandBatch;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.SkipPoint;
@@ -29,20 +31,20 @@ class ProposalRouterTests implements PeerTransport {
 
     @Test
     void largePayloadGoesToTheLeaderAndToTheRecipientsOnly() {
-        PayloadResolver payloads = new PayloadResolver(Long.MAX_VALUE, this, (_, _) -> {});
+        PayloadResolver payloads = createResolver(ORIGIN_ID);
         payloads.getRecipients().updateRecipients(REPLICA_COUNT, peerId -> peerId == LEADER_ID || peerId == 4);
         byte[] payload =
                 Arrays.copyOf(new CommandBatch.Builder().build(7, 1), RequestSettings.DEFAULT.sharedPayloadBytes());
 
         createRouter(createFollower(), ORIGIN_ID, REPLICA_COUNT, payloads).propose(EntryType.COMMANDS, payload);
 
-        assertThat(receiverIds).containsExactly(3, 5, LEADER_ID);
+        assertThat(receiverIds).containsExactly(LEADER_ID, 3, 5);
     }
 
     @Test
     void leaderDropsAResentPayloadOnlyWhileItsFirstCopyIsQueued() {
         Raft raft = createSingleLeader();
-        ProposalRouter router = createRouter(raft, LEADER_ID, 1, new PayloadResolver(0, this, (_, _) -> {}));
+        ProposalRouter router = createRouter(raft, LEADER_ID, 1, createResolver(LEADER_ID));
         long startIndex = raft.getLastIndex();
 
         for (int sequence : List.of(1, 2, 1, 1)) {
@@ -56,6 +58,25 @@ class ProposalRouterTests implements PeerTransport {
         assertThat(raft.getLastIndex()).isEqualTo(startIndex + 3);
     }
 
+    @Test
+    void leaderAppendsEachProposalOnceInAnyOrderOfArrival() {
+        Raft raft = createSingleLeader();
+        ProposalRouter router = createRouter(raft, LEADER_ID, 1, createResolver(LEADER_ID));
+        long startIndex = raft.getLastIndex();
+
+        for (int number : List.of(3, 1, 3, 2, 1, 2 + DuplicateFilter.CAPACITY, 2)) {
+            byte[] payload = new CommandBatch.Builder().build(7, number);
+            Proposal proposal = new Proposal(LEADER_ID, raft.getTerm(), 7, number, EntryType.COMMANDS, payload);
+            router.decodeProposal(new ByteReader(proposal.encodeHeader(new ByteWriter())
+                            .writeBytes(payload)
+                            .finish()))
+                    .run();
+            router.flush(0);
+        }
+
+        assertThat(raft.getLastIndex()).isEqualTo(startIndex + 4);
+    }
+
     @Override
     public void sendControl(int peerId, byte[] message) {
         receiverIds.add(peerId);
@@ -64,6 +85,11 @@ class ProposalRouterTests implements PeerTransport {
     @Override
     public void sendBulk(int peerId, int streamIndex, byte[] message) {
         throw new AssertionError("unexpected bulk message");
+    }
+
+    private PayloadResolver createResolver(int replicaId) {
+        return new PayloadResolver(
+                Long.MAX_VALUE, this, new PayloadDistributor(replicaId, REPLICA_COUNT, this, () -> 0), (_, _) -> {});
     }
 
     private ProposalRouter createRouter(Raft raft, int replicaId, int replicaCount, PayloadResolver payloads) {

@@ -18,6 +18,7 @@ import io.cinnabar.verification.simulation.cluster.MachineProfile;
 final class TestProfile {
     private static final int KIB = 1024;
 
+    private int cacheBytes = 2 * KIB;
     private RouteChoice route = RouteChoice.AUTO;
     private long retentionBytes = 8192 * KIB;
     private long shortLogBytes = 32 * KIB;
@@ -31,6 +32,11 @@ final class TestProfile {
 
     TestProfile setRoute(RouteChoice newRoute) {
         route = newRoute;
+        return this;
+    }
+
+    TestProfile setCacheKib(int kib) {
+        cacheBytes = kib * KIB;
         return this;
     }
 
@@ -77,7 +83,7 @@ final class TestProfile {
 
     MachineProfile build() {
         ReplicaSettings settings = new ReplicaSettings(
-                RaftSettings.DEFAULT.withMemoryScale(2 * KIB),
+                RaftSettings.DEFAULT.withMemoryScale(cacheBytes),
                 new LogSettings(16 * KIB, 16 * KIB, retentionBytes),
                 StoreSettings.TINY,
                 EngineSettings.TINY.withScheduler(scheduler, workerCount).withWindow(1024 * KIB, 1024 * KIB, 1024),

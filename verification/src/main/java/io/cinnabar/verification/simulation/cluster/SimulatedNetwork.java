@@ -1,5 +1,6 @@
 package io.cinnabar.verification.simulation.cluster;
 
+import io.cinnabar.protocol.Bytes;
 import io.cinnabar.recovery.message.FetchResponse;
 import io.cinnabar.recovery.message.Message.FetchRequest;
 import io.cinnabar.recovery.message.MessageCodec;
@@ -38,6 +39,8 @@ public final class SimulatedNetwork {
         LinkState state = LinkState.OPEN;
         boolean isConnected;
         long lastArrivalNanos;
+        long bytesPerSecond = Long.MAX_VALUE;
+        long freeNanos;
     }
 
     private final SimulationContext context;
@@ -65,6 +68,11 @@ public final class SimulatedNetwork {
     public void setNoise(Noise noise) {
         context.trace("network: %s", noise);
         this.noise = noise;
+    }
+
+    /** Limits the control messages and payloads on one direction of a link, which then share one queue. */
+    public void setPathBytesPerSecond(int fromId, int toId, long bytesPerSecond) {
+        links[fromId][toId].bytesPerSecond = bytesPerSecond;
     }
 
     /** Limits the recovery data that each replica receives. */
@@ -141,7 +149,12 @@ public final class SimulatedNetwork {
         return new PeerTransport() {
             @Override
             public void sendControl(int peerId, byte[] message) {
-                send(replicaId, peerId, 0, listener -> listener.onControlMessage(replicaId, message));
+                sendOnPath(replicaId, peerId, 0, message);
+            }
+
+            @Override
+            public void sendPayloadParts(int peerId, byte[]... parts) {
+                sendOnPath(replicaId, peerId, context.drawDelay(latencyNanos), Bytes.concatenate(parts));
             }
 
             @Override
@@ -167,6 +180,19 @@ public final class SimulatedNetwork {
 
     void onProcessEnded(int replicaId) {
         machines.forEach(peer -> resetConnection(replicaId, peer.getId()));
+    }
+
+    /** {@code delayNanos} applies unless the path is limited. */
+    private void sendOnPath(int fromId, int toId, long delayNanos, byte[] message) {
+        Link link = links[fromId][toId];
+        long nowNanos = context.events().getNanos();
+        link.freeNanos = Math.max(nowNanos, link.freeNanos) + message.length * EventQueue.SECOND / link.bytesPerSecond;
+        long queueNanos = link.freeNanos - nowNanos;
+        send(
+                fromId,
+                toId,
+                queueNanos > 0 ? queueNanos + latencyNanos : delayNanos,
+                listener -> listener.onControlMessage(fromId, message));
     }
 
     /** A message with a delay of its own may be overtaken. */

@@ -1,0 +1,69 @@
+package io.cinnabar.cli.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs tiny versions of the scenarios, and checks their reports but no speed. */
+@Timeout(300)
+class LinkBenchmarksIT {
+    private static final String COMMON_ARGUMENTS =
+            " --replicas=3 --workers=1 --trains=100 --state=2MB --rate=500 --threads=1 --warm-up=1s --duration=1s --json";
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    @Test
+    void unevenLinksLimitsThePathsToAShareOfTheLog() throws Exception {
+        JsonNode report = runBenchmark("uneven-links --path-share=4");
+
+        assertThat(report.get("phases"))
+                .extracting(phase -> phase.get("phase").asString())
+                .containsExactly("unlimited", "one_path", "every_path");
+        long logBytesPerSecond = report.get("log_bytes_per_second").asLong();
+        assertThat(logBytesPerSecond).isPositive();
+        assertThat(report.get("path_bytes_per_second").asLong())
+                .isBetween(4 * logBytesPerSecond - 4, 4 * logBytesPerSecond + 4);
+    }
+
+    @Test
+    void burstDoublesTheLoadForAThirdOfTheTime() throws Exception {
+        JsonNode report = runBenchmark("burst --repeat=1");
+
+        assertThat(report.get("offered_per_second").asLong()).isEqualTo(667);
+        assertThat(report.get("reads_per_second").asLong()).isPositive();
+    }
+
+    private JsonNode runBenchmark(String arguments) throws IOException, InterruptedException {
+        Path outputFile = directory.resolve("output");
+        Path errorFile = directory.resolve("errors");
+        ProcessBuilder builder = new ProcessBuilder(
+                        Installation.installLauncher().toString(), "bench")
+                .redirectOutput(outputFile.toFile())
+                .redirectError(errorFile.toFile());
+        builder.command().addAll(List.of((arguments + COMMON_ARGUMENTS).split(" ")));
+        Process process = builder.start();
+        try {
+            int exitStatus = process.waitFor();
+            assertThat(exitStatus)
+                    .as(Files.readString(errorFile) + Files.readString(outputFile))
+                    .isZero();
+        } finally {
+            process.destroyForcibly();
+        }
+        JsonNode report = JsonMapper.shared().readTree(outputFile);
+        assertThat(report.get("verified").asBoolean()).isTrue();
+        assertThat(report.get("details_bytes_per_ticket").asLong()).isEqualTo(500);
+        assertThat(report.has("worst_second_share")).isTrue();
+        return report;
+    }
+}

@@ -1,0 +1,137 @@
+package io.cinnabar.server.replica;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a proposal to many peers so that no path has to carry the whole log. A peer gets it directly while the window
+ * of that path is open, and otherwise from the direct recipient with the least backlog toward it. Each peer still
+ * receives one copy, so a window that closes without need costs only a hop. Confined to the core thread.
+ */
+final class PayloadDistributor {
+    private final int replicaCount;
+    private final PeerTransport transport;
+    private final LongSupplier nanoClock;
+
+    /** Sorted by peer id. */
+    private final List<PayloadPath> paths = new ArrayList<>();
+
+    /** What the next tick reports to each peer, without the backlogs. */
+    private final Map<Integer, PathReport> dueReportsByPeerId = new HashMap<>();
+
+    PayloadDistributor(int replicaId, int replicaCount, PeerTransport transport, LongSupplier nanoClock) {
+        this.replicaCount = replicaCount;
+        this.transport = transport;
+        this.nanoClock = nanoClock;
+        IntStream.rangeClosed(1, replicaCount)
+                .filter(peerId -> peerId != replicaId)
+                .forEach(peerId -> paths.add(new PayloadPath(peerId, replicaCount)));
+    }
+
+    void distribute(Proposal proposal, IntPredicate isRecipient) {
+        List<PayloadPath> direct = new ArrayList<>();
+        List<PayloadPath> closed = new ArrayList<>();
+        for (PayloadPath path : paths) {
+            if (isRecipient.test(path.peerId)) {
+                (path.isOpen() ? direct : closed).add(path);
+            }
+        }
+        // One copy must leave in any case, and takes the shortest queue.
+        closed.sort((first, second) -> Integer.compare(first.getBacklogBytes(), second.getBacklogBytes()));
+        int[] relayMasks = new int[replicaCount + 1];
+        for (PayloadPath target : closed) {
+            PayloadPath relay = chooseRelay(direct, target);
+            if (relay == null) {
+                direct.add(target);
+            } else {
+                relayMasks[relay.peerId] |= 1 << target.peerId;
+                relay.addRelayBacklog(target.peerId, proposal.payload().length);
+            }
+        }
+        direct.forEach(path -> send(path, proposal, relayMasks[path.peerId]));
+    }
+
+    /** Relays the proposal as its sender asks, and acknowledges it at the next tick. */
+    void receive(int peerId, SharedProposal message) {
+        long delayNanos = nanoClock.getAsLong() - message.sendNanos();
+        PathReport due = dueReportsByPeerId.get(peerId);
+        long minDelayNanos = due == null ? delayNanos : Math.min(delayNanos, due.minDelayNanos());
+        dueReportsByPeerId.put(
+                peerId, new PathReport(message.endOffset(), message.sendNanos(), minDelayNanos, List.of()));
+        sendToRelayTargets(message);
+    }
+
+    void recordReport(int peerId, PathReport report) {
+        getPath(peerId).recordReport(report, nanoClock.getAsLong());
+    }
+
+    void onPeerConnected(int peerId) {
+        getPath(peerId).resetWindow();
+    }
+
+    void onPeerDisconnected(int peerId) {
+        dueReportsByPeerId.remove(peerId);
+        bypassPeer(getPath(peerId));
+    }
+
+    void tick(long nowNanos) {
+        for (PayloadPath path : paths) {
+            if (path.tick(nowNanos)) {
+                bypassPeer(path);
+            }
+        }
+        if (!dueReportsByPeerId.isEmpty()) {
+            sendReports();
+        }
+    }
+
+    /** Returns null if no candidate's path to {@code target} has a smaller backlog than the direct one. */
+    private static @Nullable PayloadPath chooseRelay(List<PayloadPath> candidates, PayloadPath target) {
+        PayloadPath best = null;
+        long leastBacklogBytes = target.getBacklogBytes();
+        for (PayloadPath candidate : candidates) {
+            if (candidate.isResponsive() && candidate.getRelayBacklogBytes(target.peerId) < leastBacklogBytes) {
+                best = candidate;
+                leastBacklogBytes = candidate.getRelayBacklogBytes(target.peerId);
+            }
+        }
+        return best;
+    }
+
+    /** Sends directly what a peer that no longer answers should have relayed. */
+    private void bypassPeer(PayloadPath path) {
+        path.abandonProposals(nanoClock.getAsLong()).forEach(this::sendToRelayTargets);
+    }
+
+    private void sendToRelayTargets(SharedProposal message) {
+        for (PayloadPath path : paths) {
+            if ((message.relayMask() & (1 << path.peerId)) != 0) {
+                send(path, message.proposal(), 0);
+            }
+        }
+    }
+
+    private void send(PayloadPath path, Proposal proposal, int relayMask) {
+        SharedProposal message = path.addProposal(proposal, relayMask, nanoClock.getAsLong());
+        transport.sendPayloadParts(path.peerId, message.encodeHeader(), proposal.payload());
+    }
+
+    private void sendReports() {
+        List<Integer> backlogs = new ArrayList<>(Collections.nCopies(replicaCount, 0));
+        paths.forEach(path -> backlogs.set(path.peerId - 1, path.getBacklogBytes()));
+        dueReportsByPeerId.forEach((peerId, due) -> transport.sendControl(
+                peerId, new PathReport(due.endOffset(), due.sendNanos(), due.minDelayNanos(), backlogs).encode()));
+        dueReportsByPeerId.clear();
+    }
+
+    private PayloadPath getPath(int peerId) {
+        return paths.stream().filter(path -> path.peerId == peerId).findFirst().orElseThrow();
+    }
+}

@@ -1,0 +1,49 @@
+package io.cinnabar.server.replica;
+
+import io.cinnabar.engine.CommandBatch;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.storage.EntryType;
+import io.cinnabar.storage.LogEntry;
+
+/**
+ * An entry on its way from replica {@code originId} to the leader of {@code term}.
+ *
+ * @param number counts the proposals of the origin's {@code incarnation}, so that the leader recognizes a copy
+ */
+record Proposal(int originId, long term, long incarnation, long number, EntryType type, byte[] payload) {
+    private static final EntryType[] ENTRY_TYPES = EntryType.values();
+
+    /** Writes everything but the bytes of the payload, which must follow. */
+    ByteWriter encodeHeader(ByteWriter writer) {
+        return writer.writeByte(originId)
+                .writeLong(term)
+                .writeLong(incarnation)
+                .writeLong(number)
+                .writeEnum(type)
+                .writeInt(payload.length);
+    }
+
+    static Proposal decode(ByteReader reader, int replicaCount) {
+        Proposal proposal = new Proposal(
+                reader.readUnsignedByte(),
+                reader.readLong(),
+                reader.readLong(),
+                reader.readLong(),
+                reader.readEnum(ENTRY_TYPES),
+                reader.readSizedBytes());
+        if (proposal.originId < 1 || proposal.originId > replicaCount) {
+            throw new MalformedMessageException("originId=%d is not a replica".formatted(proposal.originId));
+        }
+        if (proposal.payload.length > LogEntry.MAX_PAYLOAD_BYTES) {
+            throw new MalformedMessageException("payload length=%d is too large".formatted(proposal.payload.length));
+        }
+        switch (proposal.type) {
+            case COMMANDS -> CommandBatch.validate(proposal.payload);
+            case CHECKPOINT, DIGEST, SNAPSHOT -> {}
+            default -> throw new MalformedMessageException("a peer may not propose type=" + proposal.type);
+        }
+        return proposal;
+    }
+}

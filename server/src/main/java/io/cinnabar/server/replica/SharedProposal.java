@@ -1,0 +1,28 @@
+package io.cinnabar.server.replica;
+
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+
+/**
+ * One hop of a proposal that every replica is sent.
+ *
+ * @param endOffset the payload bytes that the sender has put on this path, this proposal's included
+ * @param sendNanos by the sender's clock
+ * @param relayMask has bit N set if the receiver must pass the proposal on to replica N
+ */
+record SharedProposal(long endOffset, long sendNanos, int relayMask, Proposal proposal) {
+    /** Returns the message without the bytes of the payload, which must follow. */
+    byte[] encodeHeader() {
+        return proposal.encodeHeader(new ByteWriter()
+                        .writeEnum(PeerMessageType.SHARED_PROPOSAL)
+                        .writeLong(endOffset)
+                        .writeLong(sendNanos)
+                        .writeInt(relayMask))
+                .finish();
+    }
+
+    static SharedProposal decode(ByteReader reader, int replicaCount) {
+        return new SharedProposal(
+                reader.readLong(), reader.readLong(), reader.readInt(), Proposal.decode(reader, replicaCount));
+    }
+}

@@ -1,0 +1,98 @@
+package io.cinnabar.verification.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.server.replica.RequestSettings;
+import io.cinnabar.verification.simulation.client.Attempt;
+import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One replica takes every command, while paths carry half of the log's byte rate. Times are simulated. */
+class UnevenLinksScenarioTests {
+    private static final int DETAILS_BYTES = RequestSettings.DEFAULT.sharedPayloadBytes();
+    private static final int INTERVAL_MILLIS = 4;
+    private static final long PATH_BYTES_PER_SECOND = DETAILS_BYTES * 1000L / INTERVAL_MILLIS / 2;
+    private static final int COMMAND_COUNT = 500;
+
+    /** A quarter of the backlog that {@link #COMMAND_COUNT} commands leave on a path that has to carry them all. */
+    private static final int MAX_LAG_COUNT = COMMAND_COUNT / 8;
+
+    @Test
+    void followerBehindOneSlowPathKeepsUp() {
+        try (Scenario scenario = createScenario()) {
+            SimulatedMachine leader = scenario.getLeader();
+            scenario.network.setPathBytesPerSecond(
+                    leader.getId(), scenario.listFollowers().getFirst().getId(), PATH_BYTES_PER_SECOND);
+
+            checkSales(scenario, leader);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void everyReplicaKeepsUpWhenEveryPathIsSlow(boolean isLeaderOrigin) {
+        try (Scenario scenario = createScenario()) {
+            limitEveryPath(scenario);
+
+            checkSales(
+                    scenario,
+                    isLeaderOrigin
+                            ? scenario.getLeader()
+                            : scenario.listFollowers().getFirst());
+        }
+    }
+
+    @Test
+    void salesContinueWhenARelayIsCutOff() {
+        try (Scenario scenario = createScenario()) {
+            limitEveryPath(scenario);
+            SimulatedMachine origin = scenario.listFollowers().getFirst();
+            SimulatedMachine relay = scenario.listFollowers().getLast();
+            checkSales(scenario, origin);
+            scenario.network.isolate(List.of(relay));
+
+            checkSales(scenario, origin, scenario.listOthers(List.of(relay)));
+        }
+    }
+
+    private static Scenario createScenario() {
+        return new Scenario(5, new TestProfile().setCacheKib(1024).setRetentionKib(64 * 1024));
+    }
+
+    private static void limitEveryPath(Scenario scenario) {
+        for (SimulatedMachine sender : scenario.getMachines()) {
+            for (SimulatedMachine receiver : scenario.getMachines()) {
+                scenario.network.setPathBytesPerSecond(sender.getId(), receiver.getId(), PATH_BYTES_PER_SECOND);
+            }
+        }
+    }
+
+    private static void checkSales(Scenario scenario, SimulatedMachine origin) {
+        checkSales(scenario, origin, scenario.getMachines());
+    }
+
+    /** Only the first purchase gets the seat, but the others are in the log too. */
+    private static void checkSales(Scenario scenario, SimulatedMachine origin, List<SimulatedMachine> members) {
+        List<Attempt> attempts = new ArrayList<>();
+        while (attempts.size() < COMMAND_COUNT) {
+            Command.Buy purchase =
+                    new Command.Buy(scenario.createBookingId(), Scenario.createLines(0), new byte[DETAILS_BYTES]);
+            attempts.add(scenario.send(origin, scenario.track(purchase)));
+            scenario.runMillis(INTERVAL_MILLIS);
+            if (attempts.size() > MAX_LAG_COUNT) {
+                assertThat(attempts.get(attempts.size() - MAX_LAG_COUNT).hasResults())
+                        .isTrue();
+            }
+            assertThat(members).allMatch(SimulatedMachine::isServing);
+        }
+        for (SimulatedMachine member : members) {
+            assertThat(scenario.getLastIndex() - member.getStatus().appliedIndex())
+                    .isLessThan(MAX_LAG_COUNT);
+        }
+    }
+}
