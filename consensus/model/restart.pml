@@ -86,7 +86,7 @@ short joinLog[N]; /* what the replica must hold, committed, to be confirmed in i
 
 /* A candidate's tally, as sets of replicas. */
 byte sameEpoch[N], answered[N], votes[N], confirmedVotes[N], copyVotes[N];
-bool isOpposed[N], hasChangedEpoch[N];
+bool isRefusedByVoter[N], hasChangedEpoch[N];
 
 /* A leader's acknowledgements: the entries of term t that replica p holds are at [t * N + p]. */
 byte acknowledged[(MAX_TERM + 1) * N];
@@ -146,7 +146,7 @@ inline leaveRole(p) {
     :: else
     fi;
     role[p] = FOLLOWER;
-    sameEpoch[p] = 0; answered[p] = 0; votes[p] = 0; confirmedVotes[p] = 0; copyVotes[p] = 0; isOpposed[p] = false;
+    sameEpoch[p] = 0; answered[p] = 0; votes[p] = 0; confirmedVotes[p] = 0; copyVotes[p] = 0; isRefusedByVoter[p] = false;
     hasChangedEpoch[p] = false; intactVoteAnswers[p] = 0; hasRolledBackVote[p] = false
 }
 
@@ -216,9 +216,9 @@ inline requestVote(c, p) {
 #if defined(NO_OPPOSITION)
         skip
 #elif defined(OPPOSITION_BY_LOG_ONLY)
-        isOpposed[c] = isOpposed[c] || (IS_VOTING(p) && log[c] < log[p])
+        isRefusedByVoter[c] = isRefusedByVoter[c] || (IS_VOTING(p) && log[c] < log[p])
 #else
-        isOpposed[c] = isOpposed[c] || IS_VOTING(p)
+        isRefusedByVoter[c] = isRefusedByVoter[c] || IS_VOTING(p)
 #endif
     fi;
     sameEpoch[c] = sameEpoch[c] & ~BIT(p)
@@ -231,10 +231,10 @@ inline requestVote(c, p) {
 #else
 #define MAY_COUNT_COPIES(c) (answered[c] == ALL && !hasChangedEpoch[c])
 #endif
-#define IS_UNOPPOSED(c) (!isOpposed[c] && COUNT(votes[c]) >= QUORUM && (MAY_COUNT_COPIES(c) \
+#define HAS_UNREFUSED_QUORUM(c) (!isRefusedByVoter[c] && COUNT(votes[c]) >= QUORUM && (MAY_COUNT_COPIES(c) \
     || (COUNT(votes[c] & ~copyVotes[c]) >= QUORUM \
         && MAY_END_GRACE(answered[c], hasRolledBackVote[c], intactVoteAnswers[c]))))
-#define IS_ELECTED(c) (role[c] == CANDIDATE && (COUNT(confirmedVotes[c]) >= QUORUM || IS_UNOPPOSED(c)))
+#define IS_ELECTED(c) (role[c] == CANDIDATE && (COUNT(confirmedVotes[c]) >= QUORUM || HAS_UNREFUSED_QUORUM(c)))
 #if defined(LEADER_CONFIRMED_WITH_GAP)
 #define HOLDS_ELECTED_LOG(l) CONTAINS(MATCH(l), electedLog[term[l]] & ~FIRST_ENTRY(term[l]))
 #elif defined(LEADER_CONFIRMED_BEFORE_SYNC)

@@ -23,7 +23,7 @@ final class Candidate extends Campaigner {
         /** The silent peers that answered the pre-vote. */
         int expectedVoteCount;
 
-        boolean isOpposed;
+        boolean isRefusedByVoter;
         boolean hasChangedEpoch;
 
         void addVote(VotingState voterState) {
@@ -61,7 +61,7 @@ final class Candidate extends Campaigner {
             boolean isSameEpoch = preResponse != null && preResponse.restartEpoch() == response.restartEpoch();
             tally.hasChangedEpoch |= !isSameEpoch;
             if (!response.isGranted()) {
-                tally.isOpposed |= response.votingState().isVoting();
+                tally.isRefusedByVoter |= response.votingState().isVoting();
             } else if (isSameEpoch) {
                 tally.addVote(response.votingState());
             }
@@ -78,7 +78,7 @@ final class Candidate extends Campaigner {
         if (tally.confirmedVoteCount >= context.quorumSize) {
             return true;
         }
-        if (tally.isOpposed || tally.voteCount < context.quorumSize) {
+        if (tally.isRefusedByVoter || tally.voteCount < context.quorumSize) {
             return false;
         }
         if (tally.voteCount - tally.copyVoteCount < context.quorumSize) {
@@ -88,7 +88,7 @@ final class Candidate extends Campaigner {
     }
 
     private boolean isLost(Tally tally) {
-        int usableVoteCount = tally.isOpposed ? tally.confirmedVoteCount : tally.voteCount;
+        int usableVoteCount = tally.isRefusedByVoter ? tally.confirmedVoteCount : tally.voteCount;
         return usableVoteCount + tally.expectedVoteCount < context.quorumSize;
     }
 

@@ -75,7 +75,7 @@ final class EntryFeed {
     }
 
     private @Nullable LogEntry findLocalEntry(long index) {
-        // A repair distrusts the log, and ends by discarding it.
+        // During a repair the log may be damaged, and the repair ends by discarding it.
         if (index > raft.getCommitIndex() || raft.isAwaitingRepair()) {
             return null;
         }
