@@ -39,6 +39,8 @@ public final class Scrubber {
     @FunctionalInterface
     public interface Listener {
         /**
+         * Reports damage, after which the pass continues.
+         *
          * @param areDetailsLost whether the replica must repair its state from its peers; otherwise the next checkpoint
          *     that starts replaces the damaged file from memory
          */

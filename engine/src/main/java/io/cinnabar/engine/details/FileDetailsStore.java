@@ -10,13 +10,11 @@ import io.cinnabar.storage.checkpoint.DetailsRun;
 import io.cinnabar.storage.checkpoint.FileAppender;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.StorageException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -43,14 +41,12 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
     /** With this many buffers, {@link #append} waits for the disk. */
     private static final int MAX_BUFFER_COUNT = 16;
 
-    /** A read that waits for its details to arrive. */
-    private record PendingRead(byte[] target, int targetOffset, int length, CompletableFuture<?> future) {}
-
     private final CheckpointStore store;
     private final Executor background;
     private final Consumer<DamagedFileException> damageListener;
     private final AtomicBoolean isDamageReported = new AtomicBoolean();
     private final AtomicLong liveBytes = new AtomicLong();
+    private final PendingReads pendingReads = new PendingReads();
     private volatile long retainedPosition;
 
     /** Held while buffers are written. Taken before this object's monitor. */
@@ -62,12 +58,9 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
     /** By first id. Each holds a reference to its file. */
     private final TreeMap<Long, DetailsRun> runs = new TreeMap<>();
 
-    /** By first id, above all runs. */
-    private final TreeMap<Long, DetailsBuffer> buffers = new TreeMap<>();
+    /** Their ids are above those of all runs. */
+    private final DetailsBuffers buffers;
 
-    private final ArrayDeque<DetailsBuffer> spareBuffers = new ArrayDeque<>();
-    private final TreeMap<Long, List<PendingRead>> pendingReads = new TreeMap<>();
-    private @Nullable DetailsBuffer openBuffer;
     private @Nullable FileAppender flushAppender;
     private @Nullable FileAppender receiveAppender;
     private LongConsumer missingListener = _ -> {};
@@ -91,6 +84,7 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         this.store = store;
         this.background = background;
         this.damageListener = damageListener;
+        this.buffers = new DetailsBuffers(store.getSettings().runBytes(), FLUSH_BUFFER_COUNT + 1);
         for (DetailsRun run : base.getDetailsRuns()) {
             run.getFile().retain();
             runs.put(run.getFirstId(), run);
@@ -110,14 +104,11 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
             if (id <= lastId) {
                 throw new IllegalArgumentException("id=%d is not above lastId=%d".formatted(id, lastId));
             }
-            if (openBuffer == null || !openBuffer.hasRoom(length)) {
-                isOverLimit = buffers.size() >= MAX_BUFFER_COUNT;
-                isFlushDue = buffers.size() >= FLUSH_BUFFER_COUNT && !isFlushScheduled;
+            if (buffers.add(id, array, offset, length, checksum, store.getPurgeEpoch())) {
+                isOverLimit = buffers.getCount() > MAX_BUFFER_COUNT;
+                isFlushDue = buffers.getCount() > FLUSH_BUFFER_COUNT && !isFlushScheduled;
                 isFlushScheduled |= isFlushDue;
-                openBuffer = takeBuffer(length);
-                buffers.put(id, openBuffer);
             }
-            openBuffer.add(id, array, offset, length, checksum);
             lastId = id;
         }
         liveBytes.addAndGet(length);
@@ -136,7 +127,7 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
 
     @Override
     public synchronized void release(long id, int garbageBytes, boolean isLastReference, long position) {
-        DetailsBuffer buffer = findBuffer(id);
+        DetailsBuffer buffer = buffers.findBuffer(id);
         DetailsRun run = buffer == null ? findRun(id) : null;
         int slot = buffer == null ? -1 : buffer.findSlot(id);
         if (buffer != null && slot >= 0) {
@@ -155,7 +146,7 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         LongConsumer listener = _ -> {};
         CompletableFuture<?> result = DONE;
         synchronized (this) {
-            DetailsBuffer buffer = findBuffer(id);
+            DetailsBuffer buffer = buffers.findBuffer(id);
             int slot = buffer == null ? -1 : buffer.findSlot(id);
             if (buffer != null && slot >= 0 && buffer.getLength(slot) == length) {
                 buffer.copyDetails(slot, target, targetOffset);
@@ -163,13 +154,13 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
             }
             run = retainRun(id);
             if (run == null) {
-                if (!isMissing(id)) {
+                if (receiveAppender == null || id > receivedPosition) {
                     return CompletableFuture.failedFuture(createAbsenceError(id));
                 }
                 result = new CompletableFuture<>();
-                List<PendingRead> reads = pendingReads.computeIfAbsent(id, _ -> new ArrayList<>());
-                reads.add(new PendingRead(target, targetOffset, length, result));
-                listener = reads.size() == 1 ? missingListener : listener;
+                if (pendingReads.add(id, target, targetOffset, length, result)) {
+                    listener = missingListener;
+                }
             }
         }
         if (run == null) {
@@ -199,8 +190,7 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
 
     /** Returns the native memory of the details that are not yet in a file. */
     public synchronized long getBufferedBytes() {
-        return (long) (buffers.size() + spareBuffers.size())
-                * store.getSettings().runBytes();
+        return buffers.getAllocatedBytes();
     }
 
     /**
@@ -218,7 +208,7 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
             previous = next;
             DetailsRun run;
             synchronized (this) {
-                DetailsBuffer buffer = findBuffer(ids[next]);
+                DetailsBuffer buffer = buffers.findBuffer(ids[next]);
                 int slot = buffer == null ? -1 : buffer.findSlot(ids[next]);
                 if (buffer != null && slot >= 0) {
                     buffer.writeRecord(slot, target);
@@ -256,12 +246,7 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         receiveAppender = store.createDetailsAppender(/* isUrgent= */ true, store.getPurgeEpoch());
     }
 
-    /** Returns whether details that the transferred state refers to have yet to be {@linkplain #addRecords added}. */
-    public synchronized boolean isMissing(long id) {
-        return receiveAppender != null && id <= receivedPosition && findRun(id) == null;
-    }
-
-    /** Returns the {@linkplain #isMissing missing} ones among {@code ids}. */
+    /** Returns those among the {@code ids} of the transferred state that have yet to be {@linkplain #addRecords added}. */
     public long[] selectMissing(long[] ids) {
         RunRanges ranges = new RunRanges(listRuns());
         return Arrays.stream(ids).filter(id -> ranges.findRunIndex(id) < 0).toArray();
@@ -274,11 +259,12 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
      */
     public void answerReads(byte[] array, int offset, int byteCount) {
         DetailsRecords.verify(array, offset, byteCount);
-        completeReads(array, offset, offset + byteCount);
+        pendingReads.complete(array, offset, offset + byteCount);
     }
 
     /**
-     * Stores {@link DetailsRecords}, with blocking I/O, and completes the reads that wait for them. They must include
+     * Stores {@link DetailsRecords}, with blocking I/O, and completes the reads that wait for them. Only a
+     * writer syncs them, so this store must be closed if that fails. They must include
      * every missing id between their first and last, and that range must not overlap the range of a concurrent call. A
      * call makes at least one run, so it should have megabytes.
      *
@@ -317,21 +303,18 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
                 replaceRuns(List.of(), DetailsRun.write(appender, records));
             }
         }
-        completeReads(array, offset, end);
+        pendingReads.complete(array, offset, end);
     }
 
     /** Declares that no details are missing any more. */
     public void finishReceiving() {
-        List<PendingRead> reads = new ArrayList<>();
         synchronized (this) {
             if (receiveAppender != null) {
                 receiveAppender.close();
                 receiveAppender = null;
             }
-            pendingReads.values().forEach(reads::addAll);
-            pendingReads.clear();
         }
-        reads.forEach(read -> read.future.completeExceptionally(new CancellationException("no details will arrive")));
+        pendingReads.cancelAll();
     }
 
     /**
@@ -344,6 +327,7 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
     public void addTo(CheckpointWriter writer) {
         long position = writer.getPoint().position();
         flush(position);
+
         synchronized (this) {
             if (isClosed) {
                 writer.close();
@@ -444,10 +428,7 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         synchronized (flushLock) {
             List<DetailsBuffer> flushedBuffers;
             synchronized (this) {
-                flushedBuffers = List.copyOf(buffers.headMap(position, true).values());
-                if (openBuffer != null && openBuffer.getFirstId() <= position) {
-                    openBuffer = null;
-                }
+                flushedBuffers = buffers.seal(position);
                 isFlushing = true;
             }
 
@@ -487,63 +468,21 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
     private synchronized void replaceBuffers(
             List<DetailsBuffer> flushedBuffers, Map<DetailsBuffer, DetailsRun> newRuns) {
         for (DetailsBuffer buffer : flushedBuffers) {
-            buffers.remove(buffer.getFirstId());
+
             DetailsRun run = newRuns.get(buffer);
             if (run != null) {
                 run.addGarbage(buffer.sumWrittenGarbage());
                 liveBytes.addAndGet(run.getGarbageBytes() - run.getDetailsBytes());
                 replaceRuns(List.of(), run);
             }
-            if (spareBuffers.size() <= FLUSH_BUFFER_COUNT) {
-                spareBuffers.add(buffer);
-            } else {
-                buffer.free();
-            }
+            buffers.recycle(buffer);
         }
-    }
-
-    private synchronized DetailsBuffer takeBuffer(int length) {
-        int runBytes = store.getSettings().runBytes();
-        int recordBytes = DetailsRecords.HEADER_BYTES + length;
-        DetailsBuffer buffer = recordBytes > runBytes || spareBuffers.isEmpty()
-                ? new DetailsBuffer(Math.max(runBytes, recordBytes))
-                : spareBuffers.removeLast();
-        buffer.reset(store.getPurgeEpoch());
-        return buffer;
     }
 
     private synchronized void freeBuffersIfClosed() {
         if (isClosed && !isFlushing) {
             closeFlushFile();
-            buffers.values().forEach(DetailsBuffer::free);
-            buffers.clear();
-            spareBuffers.forEach(DetailsBuffer::free);
-            spareBuffers.clear();
-            openBuffer = null;
-        }
-    }
-
-    private void completeReads(byte[] array, int offset, int endOffset) {
-        synchronized (this) {
-            if (pendingReads.isEmpty()) {
-                return;
-            }
-        }
-        for (int next = offset; next < endOffset; next += DetailsRecords.getRecordBytes(array, next)) {
-            long id = DetailsRecords.getId(array, next);
-            List<PendingRead> reads;
-            synchronized (this) {
-                reads = pendingReads.remove(id);
-            }
-            for (PendingRead read : Objects.requireNonNullElse(reads, List.<PendingRead>of())) {
-                if (read.length == DetailsRecords.getLength(array, next)) {
-                    System.arraycopy(
-                            array, next + DetailsRecords.HEADER_BYTES, read.target, read.targetOffset, read.length);
-                    read.future.complete(null);
-                } else {
-                    read.future.completeExceptionally(createAbsenceError(id));
-                }
-            }
+            buffers.freeAll();
         }
     }
 
@@ -551,11 +490,6 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         return isClosed
                 ? new CancellationException("the details store is closed")
                 : new IllegalStateException("no details have id=%d and the expected length".formatted(id));
-    }
-
-    private synchronized @Nullable DetailsBuffer findBuffer(long id) {
-        Map.Entry<Long, DetailsBuffer> entry = buffers.floorEntry(id);
-        return entry == null ? null : entry.getValue();
     }
 
     private synchronized @Nullable DetailsRun findRun(long id) {

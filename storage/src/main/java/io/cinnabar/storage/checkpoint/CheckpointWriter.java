@@ -25,7 +25,7 @@ public final class CheckpointWriter implements AutoCloseable {
     private final BitSet finishedPartitions = new BitSet();
     private final List<DataFile> retainedFiles = new ArrayList<>();
     private List<DetailsRun> runs = List.of();
-    private long writtenBytes;
+
     private boolean isClosed;
 
     CheckpointWriter(CheckpointStore store, Checkpoint base, LogPoint point, int formatVersion, FileAppender appender) {
@@ -42,11 +42,6 @@ public final class CheckpointWriter implements AutoCloseable {
 
     public LogPoint getPoint() {
         return point;
-    }
-
-    /** Returns the bytes of all chunks that were added. */
-    public synchronized long getWrittenBytes() {
-        return writtenBytes;
     }
 
     /** Starts a partition, or starts it over: as the base's chain if {@code isDelta}, and otherwise as no chunks. */
@@ -66,7 +61,7 @@ public final class CheckpointWriter implements AutoCloseable {
             if (!isClosed) {
                 retainedFiles.add(extent.file());
                 getOpenChain(partitionNumber).add(new StoredImage.Chunk(point.index(), extent));
-                writtenBytes += byteCount;
+
                 return;
             }
         }

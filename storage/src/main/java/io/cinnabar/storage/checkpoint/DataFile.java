@@ -124,14 +124,15 @@ public final class DataFile {
             throw new StorageException(
                     "No space for file=%s beside reservedBytes=%d".formatted(fileSystem.getPath(name), reservedBytes));
         }
-        if (length == 0) {
+        long position = length;
+        if (position == 0) {
             handle = fileSystem.create(name);
         }
         for (int writtenBytes = 0; writtenBytes < byteCount; writtenBytes += writeBytes) {
             int sliceBytes = Math.min(writeBytes, byteCount - writtenBytes);
-            getHandle().writePadded(length + writtenBytes, source, sourceOffset + writtenBytes, sliceBytes);
+            getHandle().writePadded(position + writtenBytes, source, sourceOffset + writtenBytes, sliceBytes);
         }
-        length += BitUtil.align(byteCount, FileSystem.BLOCK_BYTES);
+        length = position + BitUtil.align(byteCount, FileSystem.BLOCK_BYTES);
     }
 
     /** Makes the bytes before {@code endOffset} durable. Fails again after a failure, which may have lost them. */

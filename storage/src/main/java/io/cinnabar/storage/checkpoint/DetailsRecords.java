@@ -40,7 +40,7 @@ public final class DetailsRecords {
         return Bytes.getInt(array, offset + CHECKSUM_OFFSET) ^ hashId(getId(array, offset));
     }
 
-    /** @throws MalformedMessageException unless the range consists of intact records with ascending ids */
+    /** Throws {@link MalformedMessageException} unless the range consists of intact records with ascending ids. */
     public static void verify(byte[] array, int offset, int byteCount) {
         long lastId = 0;
         for (int next = offset, end = offset + byteCount; next < end; next += getRecordBytes(array, next)) {
@@ -64,6 +64,6 @@ public final class DetailsRecords {
     }
 
     private static int hashId(long id) {
-        return (int) (id * ID_FACTOR >>> Integer.SIZE);
+        return (int) ((id * ID_FACTOR) >>> Integer.SIZE);
     }
 }

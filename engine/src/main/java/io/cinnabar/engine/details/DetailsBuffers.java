@@ -1,0 +1,79 @@
+package io.cinnabar.engine.details;
+
+import io.cinnabar.storage.checkpoint.DetailsRecords;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The buffers whose details are not yet in a file, and some spare ones. Not thread-safe. */
+final class DetailsBuffers {
+    private final int bufferBytes;
+    private final int maxSpareCount;
+    private final TreeMap<Long, DetailsBuffer> buffersByFirstId = new TreeMap<>();
+    private final ArrayDeque<DetailsBuffer> spareBuffers = new ArrayDeque<>();
+    private @Nullable DetailsBuffer openBuffer;
+
+    DetailsBuffers(int bufferBytes, int maxSpareCount) {
+        this.bufferBytes = bufferBytes;
+        this.maxSpareCount = maxSpareCount;
+    }
+
+    int getCount() {
+        return buffersByFirstId.size();
+    }
+
+    long getAllocatedBytes() {
+        return (long) (getCount() + spareBuffers.size()) * bufferBytes;
+    }
+
+    /** Adds details with the highest id so far, and returns whether they started another buffer. */
+    boolean add(long id, byte[] array, int offset, int length, int checksum, int purgeEpoch) {
+        DetailsBuffer buffer = openBuffer;
+        if (buffer != null && buffer.hasRoom(length)) {
+            buffer.add(id, array, offset, length, checksum);
+            return false;
+        }
+        int recordBytes = DetailsRecords.HEADER_BYTES + length;
+        buffer = recordBytes > bufferBytes || spareBuffers.isEmpty()
+                ? new DetailsBuffer(Math.max(bufferBytes, recordBytes))
+                : spareBuffers.removeLast();
+        buffer.reset(purgeEpoch);
+        buffer.add(id, array, offset, length, checksum);
+        buffersByFirstId.put(id, buffer);
+        openBuffer = buffer;
+        return true;
+    }
+
+    /** Returns the only buffer that can have {@code id}. */
+    @Nullable
+    DetailsBuffer findBuffer(long id) {
+        Map.Entry<Long, DetailsBuffer> entry = buffersByFirstId.floorEntry(id);
+        return entry == null ? null : entry.getValue();
+    }
+
+    /** Returns the buffers with ids up to {@code position}, to which nothing more is added. */
+    List<DetailsBuffer> seal(long position) {
+        if (openBuffer != null && openBuffer.getFirstId() <= position) {
+            openBuffer = null;
+        }
+        return List.copyOf(buffersByFirstId.headMap(position, true).values());
+    }
+
+    /** Removes a sealed buffer. */
+    void recycle(DetailsBuffer buffer) {
+        buffersByFirstId.remove(buffer.getFirstId());
+        if (spareBuffers.size() < maxSpareCount) {
+            spareBuffers.add(buffer);
+        } else {
+            buffer.free();
+        }
+    }
+
+    void freeAll() {
+        seal(Long.MAX_VALUE).forEach(this::recycle);
+        spareBuffers.forEach(DetailsBuffer::free);
+        spareBuffers.clear();
+    }
+}
