@@ -2,6 +2,7 @@ package io.cinnabar.engine;
 
 import io.cinnabar.engine.details.DetailsStore;
 import io.cinnabar.engine.partition.MemoryUsage;
+import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.partition.PartitionInstaller;
 import io.cinnabar.engine.partition.State;
 import io.cinnabar.engine.scheduler.Dispatcher;
@@ -12,6 +13,7 @@ import io.cinnabar.storage.LogPoint;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,6 +155,13 @@ public final class Engine implements AutoCloseable {
     /** Returns the busiest segments, busiest first, from a sample of the recent requests. */
     public List<HotSegment> getHotSegments(int maxCount) {
         return dispatcher == null ? List.of() : dispatcher.getHotSegments(maxCount);
+    }
+
+    /** Returns the bytes of the lines that changed after {@code baseIndex}. Thread-safe; it takes milliseconds. */
+    public long countChangedBytes(long baseIndex) {
+        return IntStream.range(0, Partition.COUNT)
+                .mapToLong(number -> state.getPartition(number).getImage().countChangedBytes(baseIndex))
+                .sum();
     }
 
     /** Touches the memory that the images will grow into next. Thread-safe; it may block for milliseconds. */

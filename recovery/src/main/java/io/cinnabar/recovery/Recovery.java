@@ -142,11 +142,6 @@ public final class Recovery {
                 : lastStatus;
     }
 
-    /** Returns the size of the state that the running rejoin ends with, or 0. */
-    public long getExpectedStateBytes() {
-        return rejoin == null ? 0 : rejoin.getExpectedStateBytes();
-    }
-
     /** Returns the first entry that a recovering peer needs, or {@code Long.MAX_VALUE}. */
     public long getRetainIndex() {
         return server.getRetainIndex();
@@ -193,7 +188,7 @@ public final class Recovery {
             nextLeaderlessProbeNanos = nowNanos + RESPONSE_TIMEOUT_NANOS;
         } else if (nowNanos - nextLeaderlessProbeNanos >= 0) {
             nextLeaderlessProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
-            StatusRequest request = new StatusRequest(context.createId(), log.commitIndex() + 1, false);
+            StatusRequest request = new StatusRequest(context.createId(), log.commitIndex() + 1, false, null);
             for (int peerId = 1; peerId <= context.replicaCount(); peerId++) {
                 if (peerId != context.replicaId()) {
                     context.sendMessage(peerId, request);

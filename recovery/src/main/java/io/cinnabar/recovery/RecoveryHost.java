@@ -5,7 +5,7 @@ import io.cinnabar.engine.snapshot.Snapshot;
 
 /**
  * What {@link Recovery} reads from its replica, and how it reaches the peers. Changes to the replica are returned as
- * {@link RecoveryEffect}s. Called on the core thread, except {@link #sendBulk}.
+ * {@link RecoveryEffect}s. Called on the core thread, unless marked thread-safe.
  */
 public interface RecoveryHost {
     /** Sends a small message to the peer's {@link Recovery#receive}. It may be lost. */
@@ -20,6 +20,9 @@ public interface RecoveryHost {
 
     /** Returns the state at the last dispatched entry. */
     Snapshot openSnapshot();
+
+    /** Returns the bytes of the state's lines that changed after {@code baseIndex}. Thread-safe; takes milliseconds. */
+    long countChangedBytes(long baseIndex);
 
     /** Returns the details of the present state, which keeps those of an open snapshot. */
     FileDetailsStore getDetails();

@@ -23,9 +23,9 @@ import io.cinnabar.recovery.plan.RoutePlanner;
 import io.cinnabar.recovery.replay.LogPuller;
 import io.cinnabar.recovery.transfer.Transfer;
 import io.cinnabar.storage.LogEntry;
-import io.cinnabar.storage.checkpoint.Checkpoint;
-import io.cinnabar.storage.checkpoint.DetailsRun;
+import io.cinnabar.storage.LogPoint;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,7 +62,7 @@ final class Rejoin {
     private Phase phase;
     private CheckpointCondition checkpointCondition;
     private int remainingTransferCount = MAX_TRANSFER_FAILURES;
-    private long expectedStateBytes;
+
     private long nextCheckpointNanos;
 
     private sealed interface Phase {}
@@ -99,7 +99,7 @@ final class Rejoin {
         logCatchUp = new LogCatchUp(context, sources, effects);
         statePuller = new LogPuller(context, sources);
         servingCriterion = new ServingCriterion(context, report);
-        expectedStateBytes = getStoredBytes();
+
         nextCheckpointNanos = context.getNanos();
         phase = startPlanning(0, false);
     }
@@ -113,10 +113,6 @@ final class Rejoin {
 
     RejoinReport getReport() {
         return report;
-    }
-
-    long getExpectedStateBytes() {
-        return expectedStateBytes;
     }
 
     boolean isRepairing() {
@@ -241,7 +237,7 @@ final class Rejoin {
             return new Replaying();
         }
         boolean isReusable = checkpointCondition == CheckpointCondition.TRUSTED;
-        RoutePlanner planner = RoutePlanner.fromStatuses(sources, isReusable ? getStoredBytes() : 0);
+        RoutePlanner planner = RoutePlanner.fromStatuses(sources);
         boolean canReplay = !isRepairing()
                 && sources.hasEntry(nextIndex)
                 && (logCatchUp.isWithinReach(log) || sources.hasEntry(log.commitIndex() + 1));
@@ -262,9 +258,9 @@ final class Rejoin {
                 route,
                 nextIndex,
                 planner.missedLogBytes(),
-                planner.getMissingStateBytes());
+                planner.missingStateBytes());
         report.recordRoute(route);
-        expectedStateBytes = planner.stateBytes();
+
         if (route == Route.REPLAY) {
             if (!log.hasGap()) {
                 logCatchUp.startPulling();
@@ -388,7 +384,7 @@ final class Rejoin {
                     ? afterSnapshotIndex
                     : Math.min(afterSnapshotIndex, log.commitIndex() + 1);
         }
-        probe.sendRequests(neededIndex, logCatchUp.getMode() != Mode.FOLLOWING);
+        probe.sendRequests(neededIndex, logCatchUp.getMode() != Mode.FOLLOWING, findTransferBase());
     }
 
     /** Returns the first entry that a replay would pull from the peers. */
@@ -404,12 +400,13 @@ final class Rejoin {
         return Math.max(log.gapIndex(), context.log().getFirstIndex() - 1);
     }
 
-    private long getStoredBytes() {
-        try (Checkpoint checkpoint = context.store().acquire()) {
-            return checkpoint.getImageBytes()
-                    + checkpoint.getDetailsRuns().stream()
-                            .mapToLong(DetailsRun::getDetailsBytes)
-                            .sum();
+    /** Returns the checkpoint that a transfer would start from, while the route is being chosen. */
+    private @Nullable LogPoint findTransferBase() {
+        if (!(phase instanceof Planning)) {
+            return null;
         }
+        return checkpointCondition == CheckpointCondition.TRUSTED
+                ? context.store().getPoint()
+                : LogPoint.ORIGIN;
     }
 }

@@ -93,6 +93,25 @@ class RecoveryTests {
         assertThat(subject.recovery.getStatus().changedBytes()).isBetween(1L, stateBytes / 5);
     }
 
+    @Test
+    void logThatIsSmallerThanTheStateButLargerThanItsChangesIsNotReplayed() {
+        missEntries(23, RouteChoice.AUTO, 0);
+        subject.start();
+        cluster.commitLargeSegments(200);
+        cluster.verifyConvergence();
+        cluster.takeCheckpoint();
+        subject.crash();
+        for (int count = 0; count < 2200; count++) {
+            cluster.commitCommand(TestCluster.getKey(7));
+            cluster.runFor(1);
+        }
+        subject.start();
+        cluster.verifyConvergence();
+
+        assertThat(subject.engine.getMemoryUsage().mutableBytes()).isGreaterThan(cluster.countLogBytes(2200));
+        assertThat(subject.recovery.getStatus().route()).isEqualTo("transfer");
+    }
+
     @ParameterizedTest
     @MethodSource("listMutationSeeds")
     void wrongDeltasUnderAValidChecksumOnlyDelayTheTransfer(int seed) {
@@ -270,11 +289,7 @@ class RecoveryTests {
         missEntries(13, RouteChoice.REPLAY, 3000);
         cluster.leaderTailLength = 2900;
         limitLinks(1000);
-        long missedBytes = cluster.entries.reversed().stream()
-                .limit(3000)
-                .mapToLong(entry -> entry.getEncodedLength())
-                .sum();
-
+        long missedBytes = cluster.countLogBytes(3000);
         subject.start();
         cluster.verifyConvergence();
 

@@ -84,6 +84,24 @@ final class TestCluster implements AutoCloseable {
     void commitCommand(long... keys) {
         int rootBytes = random.nextInt(300) == 0 ? 3 * CHUNK_BYTES : Long.BYTES + random.nextInt(40);
         int detailsLength = random.nextInt(300) == 0 ? 3 * CHUNK_BYTES : 1 + random.nextInt(30);
+        commitCommand(keys, rootBytes, detailsLength);
+    }
+
+    void commitLargeSegments(int segmentCount) {
+        for (int rank = 0; rank < segmentCount; rank++) {
+            commitCommand(new long[] {getKey(rank)}, 3 * CHUNK_BYTES, 1);
+            step();
+        }
+    }
+
+    long countLogBytes(int lastEntryCount) {
+        return entries.reversed().stream()
+                .limit(lastEntryCount)
+                .mapToLong(LogEntry::getEncodedLength)
+                .sum();
+    }
+
+    private void commitCommand(long[] keys, int rootBytes, int detailsLength) {
         byte[] command = AppendingStateMachine.encodeCommand(keys, random.nextInt(1 << 30), rootBytes, detailsLength);
         CommandBatch.Builder batch = new CommandBatch.Builder();
         batch.add(command, 0, command.length, 1);

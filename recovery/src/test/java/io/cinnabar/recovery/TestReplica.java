@@ -250,6 +250,11 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     }
 
     @Override
+    public long countChangedBytes(long baseIndex) {
+        return engine.countChangedBytes(baseIndex);
+    }
+
+    @Override
     public FileDetailsStore getDetails() {
         return details;
     }

@@ -188,6 +188,15 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         return Math.max(0, liveBytes.get());
     }
 
+    /** Returns an estimate of the bytes of the live details with ids above {@code position}. */
+    public synchronized long getLiveBytesAfter(long position) {
+        long olderBytes = 0;
+        for (DetailsRun run : runs.headMap(position, true).values()) {
+            olderBytes += run.getDetailsBytes() - run.getGarbageBytes();
+        }
+        return Math.max(0, getLiveBytes() - olderBytes);
+    }
+
     /** Returns the native memory of the details that are not yet in a file. */
     public synchronized long getBufferedBytes() {
         return buffers.getAllocatedBytes();

@@ -160,6 +160,11 @@ public final class Image {
         return memory.capture(index);
     }
 
+    /** Returns the bytes of the lines that have changed after log index {@code baseIndex}. Thread-safe. */
+    public long countChangedBytes(long baseIndex) {
+        return (long) memory.countChangedLines(baseIndex) * LINE_BYTES;
+    }
+
     /** Frees what closed versions have left behind. */
     public void trim() {
         memory.trim();

@@ -147,6 +147,16 @@ final class ImageMemory {
         return line >= endLine ? ImageVersion.END : line;
     }
 
+    synchronized int countChangedLines(long baseIndex) {
+        int count = 0;
+        for (int line = Math.min(length / Image.LINE_BYTES, stamps.getLineCapacity()) - 1; line >= 0; line--) {
+            count += stamps.isStampedAfter(line, baseIndex, lastCaptureIndex - baseIndex) || stamps.isDirty(line)
+                    ? 1
+                    : 0;
+        }
+        return count;
+    }
+
     void loadLines(long index, byte[] array, int offset, int byteCount) {
         LineChunks.forEachRun(
                 array, offset, byteCount, length / Image.LINE_BYTES, (firstLine, lineCount, runOffset) -> {

@@ -39,6 +39,10 @@ final class LineStamps {
         return Integer.toUnsignedLong(stamp - (int) baseIndex - 1) < indexCount;
     }
 
+    boolean isDirty(int line) {
+        return (UnsafeApi.getByte(getDirtyBitsAddress() + line / Byte.SIZE) & 1 << line % Byte.SIZE) != 0;
+    }
+
     void setStamp(int line, long index) {
         UnsafeApi.putInt(address + (long) line * Integer.BYTES, (int) index);
     }

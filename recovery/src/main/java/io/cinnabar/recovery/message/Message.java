@@ -1,6 +1,7 @@
 package io.cinnabar.recovery.message;
 
 import io.cinnabar.storage.LogPoint;
+import org.jspecify.annotations.Nullable;
 
 /** The small messages of recovery. Any may be lost, repeated or reordered. See also {@link FetchResponse}. */
 public sealed interface Message {
@@ -8,8 +9,13 @@ public sealed interface Message {
      * Asks what the peer has, and leases its log from {@code nextIndex} on.
      *
      * @param isCatchingUp whether the sender takes no entries from the leader, and so needs no payloads
+     * @param base the checkpoint that a transfer would start from, or null unless the sender is choosing its route
      */
-    record StatusRequest(long roundId, long nextIndex, boolean isCatchingUp) implements Message {}
+    record StatusRequest(
+            long roundId,
+            long nextIndex,
+            boolean isCatchingUp,
+            @Nullable LogPoint base) implements Message {}
 
     /**
      * What the peer can serve.
@@ -18,7 +24,8 @@ public sealed interface Message {
      * @param commitIndex the last entry that the peer can serve
      * @param logBytes the size of its entries from the requested index on
      * @param logEntryCount the number of those entries
-     * @param imageBytes the part of {@code stateBytes} that commands overwrite
+     * @param missingStateBytes what a transfer from the request's base would move; an upper bound, unless the choice
+     *     of the route depends on it
      */
     record StatusResponse(
             long roundId,
@@ -27,8 +34,7 @@ public sealed interface Message {
             long commitIndex,
             long logBytes,
             long logEntryCount,
-            long stateBytes,
-            long imageBytes,
+            long missingStateBytes,
             boolean canServeSnapshot)
             implements Message {}
 

@@ -37,11 +37,16 @@ public final class MessageCodec {
     public static byte[] encode(Message message) {
         ByteWriter writer = new ByteWriter();
         switch (message) {
-            case StatusRequest request ->
+            case StatusRequest request -> {
                 Frame.begin(writer, Frame.Type.STATUS_REQUEST)
                         .writeLong(request.roundId())
                         .writeLong(request.nextIndex())
-                        .writeBoolean(request.isCatchingUp());
+                        .writeBoolean(request.isCatchingUp())
+                        .writeBoolean(request.base() != null);
+                if (request.base() != null) {
+                    request.base().encode(writer);
+                }
+            }
             case StatusResponse response ->
                 Frame.begin(writer, Frame.Type.STATUS_RESPONSE)
                         .writeLong(response.roundId())
@@ -50,8 +55,7 @@ public final class MessageCodec {
                         .writeLong(response.commitIndex())
                         .writeLong(response.logBytes())
                         .writeLong(response.logEntryCount())
-                        .writeLong(response.stateBytes())
-                        .writeLong(response.imageBytes())
+                        .writeLong(response.missingStateBytes())
                         .writeBoolean(response.canServeSnapshot());
             case FetchRequest request -> {
                 Frame.begin(writer, Frame.Type.FETCH_REQUEST)
@@ -86,11 +90,15 @@ public final class MessageCodec {
         Frame.Type type = Frame.getType(frame);
         ByteReader reader = Frame.open(frame);
         Message message = switch (type) {
-            case STATUS_REQUEST -> new StatusRequest(reader.readLong(), readIndex(reader), reader.readBoolean());
+            case STATUS_REQUEST ->
+                new StatusRequest(
+                        reader.readLong(),
+                        readIndex(reader),
+                        reader.readBoolean(),
+                        reader.readBoolean() ? LogPoint.decode(reader) : null);
             case STATUS_RESPONSE ->
                 new StatusResponse(
                         reader.readLong(),
-                        readIndex(reader),
                         readIndex(reader),
                         readIndex(reader),
                         readIndex(reader),

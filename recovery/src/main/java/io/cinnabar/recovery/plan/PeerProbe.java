@@ -8,6 +8,8 @@ import io.cinnabar.recovery.fetch.Source;
 import io.cinnabar.recovery.fetch.SourceSet;
 import io.cinnabar.recovery.message.Message.StatusRequest;
 import io.cinnabar.recovery.message.Message.StatusResponse;
+import io.cinnabar.storage.LogPoint;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the sources' statuses current. A plan uses only the answers of one round. Confined to the core thread. */
 public final class PeerProbe {
@@ -39,14 +41,14 @@ public final class PeerProbe {
         return context.getNanos() - requestNanos >= PROBE_INTERVAL_NANOS;
     }
 
-    public void sendRequests(long nextIndex, boolean isCatchingUp) {
+    public void sendRequests(long nextIndex, boolean isCatchingUp, @Nullable LogPoint base) {
         requestNanos = context.getNanos();
         if (isRoundPending) {
             isRoundPending = false;
             roundStartNanos = requestNanos;
             majorityNanos = requestNanos;
         }
-        StatusRequest request = new StatusRequest(roundId, nextIndex, isCatchingUp);
+        StatusRequest request = new StatusRequest(roundId, nextIndex, isCatchingUp, base);
         sources.getAll().forEach(source -> context.sendMessage(source.getPeerId(), request));
     }
 

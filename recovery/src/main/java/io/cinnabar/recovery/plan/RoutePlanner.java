@@ -9,24 +9,20 @@ import io.cinnabar.recovery.message.Message.StatusResponse;
  * Chooses the route that moves fewer bytes, from the counts that the peers report. See journal/rejoin-structure.md.
  *
  * @param missedLogBytes the entries that a replay would pull
- * @param stateBytes the size of the peers' state
- * @param imageBytes the part of {@code stateBytes} that commands overwrite
- * @param reusableBytes the size of the local checkpoint, or 0 if a transfer may not reuse it
+ * @param missingStateBytes the changed lines and the new live details that a transfer would fetch
  */
-public record RoutePlanner(long missedLogBytes, long stateBytes, long imageBytes, long reusableBytes) {
-    public static RoutePlanner fromStatuses(SourceSet sources, long reusableBytes) {
+public record RoutePlanner(long missedLogBytes, long missingStateBytes) {
+    public static RoutePlanner fromStatuses(SourceSet sources) {
         long missedLogBytes = 0;
-        long stateBytes = 0;
-        long imageBytes = 0;
+        long missingStateBytes = 0;
         for (Source source : sources.getAll()) {
             StatusResponse status = source.getStatus();
             if (status != null) {
                 missedLogBytes = Math.max(missedLogBytes, status.logBytes());
-                stateBytes = Math.max(stateBytes, status.stateBytes());
-                imageBytes = Math.max(imageBytes, status.imageBytes());
+                missingStateBytes = Math.max(missingStateBytes, status.missingStateBytes());
             }
         }
-        return new RoutePlanner(missedLogBytes, stateBytes, imageBytes, reusableBytes);
+        return new RoutePlanner(missedLogBytes, missingStateBytes);
     }
 
     /** Returns {@link Route#NONE} if neither route is possible yet. */
@@ -39,14 +35,7 @@ public record RoutePlanner(long missedLogBytes, long stateBytes, long imageBytes
             case TRANSFER -> Route.TRANSFER;
             // A short log is replayed however small the state is, because that needs no marker and no checkpoint.
             case AUTO ->
-                missedLogBytes <= Math.max(settings.shortLogBytes(), getMissingStateBytes())
-                        ? Route.REPLAY
-                        : Route.TRANSFER;
+                missedLogBytes <= Math.max(settings.shortLogBytes(), missingStateBytes) ? Route.REPLAY : Route.TRANSFER;
         };
-    }
-
-    /** Returns all images, most of whose lines change in a long outage, plus the growth of the state. */
-    public long getMissingStateBytes() {
-        return Math.min(stateBytes, imageBytes + Math.max(0, stateBytes - reusableBytes));
     }
 }

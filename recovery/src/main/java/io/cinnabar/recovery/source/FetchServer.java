@@ -8,7 +8,6 @@ import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.engine.image.ImageVersion;
 import io.cinnabar.engine.image.VersionClosedException;
-import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.recovery.RecoveryContext;
@@ -21,12 +20,14 @@ import io.cinnabar.recovery.message.Query;
 import io.cinnabar.recovery.message.Query.DetailsQuery;
 import io.cinnabar.recovery.message.Query.LinesQuery;
 import io.cinnabar.recovery.message.Query.LogQuery;
+import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.log.EncodedEntries;
 import io.cinnabar.storage.log.Log;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,19 +71,39 @@ public final class FetchServer {
         Log log = context.log();
         long firstIndex = log.getFirstIndex();
         long commitIndex = canServeLog ? log.getLastReadableIndex() : 0;
-        MemoryUsage usage = context.host().getStateView().memoryUsage();
-        context.sendMessage(
+        long logBytes = log.estimateBytes(request.nextIndex(), commitIndex);
+        long term = context.host().getLogView().term();
+        long entryCount = Math.max(0, commitIndex + 1 - Math.max(firstIndex, request.nextIndex()));
+        LongConsumer responder = missingStateBytes -> context.sendMessage(
                 peerId,
                 new StatusResponse(
                         request.roundId(),
-                        context.host().getLogView().term(),
+                        term,
                         firstIndex,
                         commitIndex,
-                        log.estimateBytes(request.nextIndex(), commitIndex),
-                        Math.max(0, commitIndex + 1 - Math.max(firstIndex, request.nextIndex())),
-                        canServeState ? usage.getStateBytes() : 0,
-                        canServeState ? usage.mutableBytes() : 0,
+                        logBytes,
+                        entryCount,
+                        missingStateBytes,
                         canServeState));
+        if (canServeState && request.base() != null) {
+            measureMissingState(request.base(), logBytes, responder);
+        } else {
+            responder.accept(0);
+        }
+    }
+
+    /** Counting the changed lines takes milliseconds, so all lines stand in for them where that changes no choice. */
+    private void measureMissingState(LogPoint base, long logBytes, LongConsumer responder) {
+        long detailsBytes = context.host().getDetails().getLiveBytesAfter(base.position());
+        long maxBytes = context.host().getStateView().memoryUsage().mutableBytes() + detailsBytes;
+        if (logBytes <= context.settings().shortLogBytes() || logBytes > maxBytes) {
+            responder.accept(maxBytes);
+            return;
+        }
+        context.background().execute(() -> {
+            long byteCount = context.host().countChangedBytes(base.index()) + detailsBytes;
+            context.core().execute(() -> responder.accept(byteCount));
+        });
     }
 
     /** A peer that catches up renews its lease on every replica at each probe interval. */

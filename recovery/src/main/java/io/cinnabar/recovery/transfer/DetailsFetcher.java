@@ -1,6 +1,7 @@
 package io.cinnabar.recovery.transfer;
 
 import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.details.ReferencedIds;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.recovery.RecoveryContext;
@@ -26,7 +27,7 @@ final class DetailsFetcher implements Fetch.Supplier {
     private final RecoveryContext context;
     private final SnapshotFetch.Session session;
     private final FileDetailsStore store;
-    private final NeededDetails needed;
+    private final ReferencedIds needed;
     private final ArrayDeque<long[]> batches = new ArrayDeque<>();
     private final TreeSet<Long> demandedIds = new TreeSet<>();
     private Listing listing = Listing.NOT_STARTED;
@@ -39,7 +40,7 @@ final class DetailsFetcher implements Fetch.Supplier {
     }
 
     DetailsFetcher(
-            RecoveryContext context, SnapshotFetch.Session session, FileDetailsStore store, NeededDetails needed) {
+            RecoveryContext context, SnapshotFetch.Session session, FileDetailsStore store, ReferencedIds needed) {
         this.context = context;
         this.session = session;
         this.store = store;
@@ -84,7 +85,7 @@ final class DetailsFetcher implements Fetch.Supplier {
     /** Runs on a background thread. An interrupted transfer may have stored some of the details. */
     private void listBatches() {
         int batchBytes = context.settings().chunkBytes();
-        for (long[] ids = needed.takeBatch(batchBytes); ids.length > 0; ids = needed.takeBatch(batchBytes)) {
+        for (long[] ids = needed.takeIds(batchBytes); ids.length > 0; ids = needed.takeIds(batchBytes)) {
             long[] missingIds = store.selectMissing(ids);
             if (missingIds.length > 0) {
                 context.core().execute(() -> {

@@ -1,6 +1,8 @@
 package io.cinnabar.recovery.transfer;
 
+import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.checkpoint.CheckpointLoader;
+import io.cinnabar.engine.details.ReferencedIds;
 import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.engine.image.ImageVersion;
@@ -13,9 +15,11 @@ import io.cinnabar.storage.checkpoint.StoredImage;
 import io.cinnabar.storage.file.DamagedFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,11 +35,19 @@ final class ImageSink {
     private final PartitionInstaller installer;
     private final CheckpointWriter writer;
     private final Checkpoint base;
-    private final NeededDetails neededDetails;
+    private final ReferencedIds neededDetails;
+    private final Supplier<StateMachine> stateMachines;
+    private final Queue<StateMachine> idleStateMachines = new ConcurrentLinkedQueue<>();
     private final Queue<ByteWriter> idleBuffers = new ConcurrentLinkedQueue<>();
 
     /** The caller of {@link #loadBase} holds a reference to {@code base}. */
-    ImageSink(PartitionInstaller installer, CheckpointWriter writer, Checkpoint base, NeededDetails neededDetails) {
+    ImageSink(
+            PartitionInstaller installer,
+            CheckpointWriter writer,
+            Checkpoint base,
+            ReferencedIds neededDetails,
+            Supplier<StateMachine> stateMachines) {
+        this.stateMachines = stateMachines;
         this.installer = installer;
         this.writer = writer;
         this.base = base;
@@ -77,8 +89,7 @@ final class ImageSink {
 
     private boolean tryLoad(ImageList.Entry image, StoredImage stored) {
         installer.begin(image.partitionNumber(), image.length());
-        ByteWriter idleBuffer = idleBuffers.poll();
-        ByteWriter buffer = idleBuffer == null ? new ByteWriter() : idleBuffer;
+        ByteWriter buffer = Objects.requireNonNullElseGet(idleBuffers.poll(), ByteWriter::new);
         try {
             CheckpointLoader.writeChain(stored, installer, image.partitionNumber(), buffer);
             return true;
@@ -91,7 +102,12 @@ final class ImageSink {
     }
 
     private void install(ImageList.Entry image) {
-        installer.commit(image.partitionNumber(), image.hash(), neededDetails::addPartition);
+        StateMachine stateMachine = Objects.requireNonNullElseGet(idleStateMachines.poll(), stateMachines);
+        installer.commit(
+                image.partitionNumber(),
+                image.hash(),
+                partition -> neededDetails.addPartition(partition, stateMachine));
+        idleStateMachines.add(stateMachine);
     }
 
     private void finish(ImageList.Entry image) {

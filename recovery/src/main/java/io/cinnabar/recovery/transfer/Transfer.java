@@ -4,6 +4,7 @@ import static io.cinnabar.recovery.RecoverySettings.MAX_STALL_NANOS;
 
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.details.ReferencedIds;
 import io.cinnabar.engine.partition.PartitionInstaller;
 import io.cinnabar.recovery.RecoveryContext;
 import io.cinnabar.recovery.RecoveryEffect;
@@ -244,13 +245,17 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
             ImageList imageList, Checkpoint base, PartitionInstaller installer, FileDetailsStore store) {
         store.startReceiving(getPoint().position(), id -> context.core().execute(() -> demandDetails(id)));
         CheckpointWriter writer = context.store().createWriter(base, getPoint(), FormatVersion.CURRENT);
-        NeededDetails needed = new NeededDetails(context.stateMachines(), base.getCompletePosition());
+        ReferencedIds needed = new ReferencedIds(base.getCompletePosition());
         return new Download(
                 imageList.computeDigest(),
                 installer,
                 store,
                 writer,
-                new ImageFetcher(context, this, new ImageSink(installer, writer, base, needed), imageList),
+                new ImageFetcher(
+                        context,
+                        this,
+                        new ImageSink(installer, writer, base, needed, context.stateMachines()),
+                        imageList),
                 new DetailsFetcher(context, this, store, needed));
     }
 

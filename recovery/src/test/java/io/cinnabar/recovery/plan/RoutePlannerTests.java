@@ -12,19 +12,9 @@ class RoutePlannerTests {
     private static final long MB = 1_000_000;
 
     @ParameterizedTest
-    @CsvSource({
-        "2400, 2000, 400, 2000, TRANSFER",
-        "300, 2000, 400, 2000, REPLAY",
-        "600, 2000, 400, 2000, TRANSFER",
-        "600, 2300, 400, 2000, REPLAY",
-        "1900, 2000, 400, 0, REPLAY",
-        "2100, 2000, 400, 0, TRANSFER",
-        "60, 1, 1, 1, REPLAY"
-    })
-    void routeMovesFewerBytesUnlessTheLogIsShort(
-            long logMegabytes, long stateMegabytes, long imageMegabytes, long storedMegabytes, Route expected) {
-        RoutePlanner planner =
-                new RoutePlanner(logMegabytes * MB, stateMegabytes * MB, imageMegabytes * MB, storedMegabytes * MB);
+    @CsvSource({"2400, 600, TRANSFER", "300, 400, REPLAY", "300, 200, TRANSFER", "60, 1, REPLAY"})
+    void routeMovesFewerBytesUnlessTheLogIsShort(long logMegabytes, long stateMegabytes, Route expected) {
+        RoutePlanner planner = new RoutePlanner(logMegabytes * MB, stateMegabytes * MB);
 
         assertThat(planner.chooseRoute(RecoverySettings.createDefault(RouteChoice.AUTO), true, true))
                 .isEqualTo(expected);
@@ -32,7 +22,7 @@ class RoutePlannerTests {
 
     @Test
     void forcedRouteAppliesOnlyWhereItIsPossible() {
-        RoutePlanner planner = new RoutePlanner(2400 * MB, 2000 * MB, 400 * MB, 2000 * MB);
+        RoutePlanner planner = new RoutePlanner(2400 * MB, 600 * MB);
         RecoverySettings replay = RecoverySettings.createDefault(RouteChoice.REPLAY);
         RecoverySettings transfer = RecoverySettings.createDefault(RouteChoice.TRANSFER);
 

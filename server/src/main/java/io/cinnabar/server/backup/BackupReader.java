@@ -25,6 +25,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a backup file once, checking every byte. Damage or an unknown version is a {@link DamagedFileException}. */
@@ -34,7 +35,7 @@ public final class BackupReader {
     private final InputStream input;
     private final long fileBytes;
     private final BackupProgress progress;
-    private final ReferencedIds ids = new ReferencedIds();
+    private final ReferencedIds ids = new ReferencedIds(0);
     private long offset;
     private long stateBytes;
 
@@ -148,12 +149,12 @@ public final class BackupReader {
     }
 
     private void readDetails(BackupHeader header, @Nullable FileDetailsStore details) throws IOException {
-        long[] expectedId = new long[1];
+
         for (byte[] records = readFrame(); records.length > 0; records = readFrame()) {
             DetailsRecords.verify(records, 0, records.length);
             for (int next = 0; next < records.length; next += DetailsRecords.getRecordBytes(records, next)) {
                 long id = DetailsRecords.getId(records, next);
-                if (ids.takeIds(expectedId) == 0 || id != expectedId[0]) {
+                if (!Arrays.equals(ids.takeIds(1), new long[] {id})) {
                     throw new MalformedMessageException("the images refer to other details than id=%d".formatted(id));
                 }
                 stateBytes += DetailsRecords.getLength(records, next);
@@ -163,8 +164,9 @@ public final class BackupReader {
             }
             progress.onProgress(stateBytes, header.stateBytes());
         }
-        if (ids.takeIds(expectedId) > 0) {
-            throw new MalformedMessageException("it lacks the details with id=%d".formatted(expectedId[0]));
+        long[] missingIds = ids.takeIds(1);
+        if (missingIds.length > 0) {
+            throw new MalformedMessageException("it lacks the details with id=%d".formatted(missingIds[0]));
         }
     }
 

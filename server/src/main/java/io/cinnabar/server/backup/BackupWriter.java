@@ -32,12 +32,11 @@ import java.util.UUID;
  */
 final class BackupWriter {
     private static final int FRAME_BYTES = 4 << 20;
-    private static final int ID_BATCH_COUNT = 1 << 16;
 
     private final Checkpoint checkpoint;
     private final OutputStream output;
     private final BackupProgress progress;
-    private final ReferencedIds ids = new ReferencedIds();
+    private final ReferencedIds ids = new ReferencedIds(0);
     private final ByteWriter frame = new ByteWriter();
     private final long expectedBytes;
     private long stateBytes;
@@ -118,10 +117,9 @@ final class BackupWriter {
     }
 
     private void writeDetails(FileDetailsStore details) throws IOException {
-        long[] batch = new long[ID_BATCH_COUNT];
-        for (int count = ids.takeIds(batch); count > 0; count = ids.takeIds(batch)) {
-            for (int start = 0, end; start < count; start = end) {
-                end = details.readRecords(batch, start, count, FRAME_BYTES, frame);
+        for (long[] batch = ids.takeIds(FRAME_BYTES); batch.length > 0; batch = ids.takeIds(FRAME_BYTES)) {
+            for (int start = 0, end; start < batch.length; start = end) {
+                end = details.readRecords(batch, start, batch.length, FRAME_BYTES, frame);
                 if (end == start) {
                     throw new IOException("the checkpoint lacks the details with id=%d".formatted(batch[start]));
                 }

@@ -121,6 +121,11 @@ final class RecoveryDriver implements RecoveryHost {
     }
 
     @Override
+    public long countChangedBytes(long baseIndex) {
+        return applier.getEngine().countChangedBytes(baseIndex);
+    }
+
+    @Override
     public FileDetailsStore getDetails() {
         return applier.getDetails();
     }
