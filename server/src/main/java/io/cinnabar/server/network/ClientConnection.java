@@ -296,7 +296,7 @@ final class ClientConnection extends FramedConnection {
         void addToInFlight(int sign) {
             inFlightCount += sign * count;
             inFlightBytes += sign * byteCount;
-            int cost = sign * (RequestBatch.OVERHEAD_BYTES + byteCount);
+            int cost = sign * RequestBatch.computeCost(count, byteCount);
             if (isCommand) {
                 commandCost += cost;
             } else {

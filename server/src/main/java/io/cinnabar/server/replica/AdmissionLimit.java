@@ -39,6 +39,6 @@ final class AdmissionLimit {
     }
 
     private static int getCost(RequestBatch batch) {
-        return RequestBatch.OVERHEAD_BYTES + batch.envelopes().length;
+        return RequestBatch.computeCost(batch.count(), batch.envelopes().length);
     }
 }

@@ -10,11 +10,14 @@ final class PayloadPath {
     /** The backlog of a path whose peer does not answer. */
     static final int UNREACHABLE = Integer.MAX_VALUE;
 
-    static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
+    static final long INITIAL_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
     /** A path without traffic gets no report, so it counts as unreachable only for this long after a timeout. */
     static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    private static final int ROUND_TRIP_SAMPLE_COUNT = 16;
     private static final long MAX_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     final int peerId;
@@ -28,7 +31,9 @@ final class PayloadPath {
     private PathWindow window = new PathWindow();
     private long sentOffset;
     private long settledOffset;
-    private long roundTripNanos;
+    /** A slow average, so that a path that begins to stall still times out. */
+    private long roundTripNanos = INITIAL_ROUND_TRIP_NANOS;
+
     private boolean isResponsive = true;
     private long abandonNanos;
 
@@ -71,7 +76,8 @@ final class PayloadPath {
             return; // The report is for an earlier process.
         }
         isResponsive = true;
-        roundTripNanos = Math.clamp(nowNanos - report.sendNanos(), 0, MAX_ROUND_TRIP_NANOS);
+        long sampleNanos = Math.clamp(nowNanos - report.sendNanos(), 0, MAX_ROUND_TRIP_NANOS);
+        roundTripNanos += (sampleNanos - roundTripNanos) / ROUND_TRIP_SAMPLE_COUNT;
         for (int index = 0; index < relayBacklogs.length; index++) {
             relayBacklogs[index] = report.backlogs().get(index);
         }

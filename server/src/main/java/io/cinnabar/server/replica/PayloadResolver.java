@@ -172,7 +172,7 @@ final class PayloadResolver {
                     return;
                 }
             }
-            peakWaitNanos = Math.max(peakWaitNanos, nowNanos - first.arrivalNanos);
+            peakWaitNanos = Math.max(peakWaitNanos, (double) (nowNanos - first.arrivalNanos));
             receiver.accept(waiting.remove().request, senderId);
         }
     }

@@ -15,6 +15,19 @@ public record RequestBatch(boolean isCommand, byte[] envelopes, int count, Callb
     /** What the objects of one batch cost beside its envelopes. */
     public static final int OVERHEAD_BYTES = 128;
 
+    /** The bytes of a request that count in full toward its cost. */
+    private static final int FULL_COST_BYTES = 128;
+
+    private static final int MAX_DISCOUNT_FACTOR = 4;
+
+    /**
+     * Returns a batch's share of the admission limit, in bytes. The limit bounds the time that requests queue, and
+     * details take little time for their size, so a large request counts as little as a quarter of its bytes.
+     */
+    public static int computeCost(int count, int byteCount) {
+        return OVERHEAD_BYTES + Math.clamp((long) count * FULL_COST_BYTES, byteCount / MAX_DISCOUNT_FACTOR, byteCount);
+    }
+
     /** Receives either the results or a refusal, once, on any thread. It must not block. */
     public interface Callback {
         /** {@code results} is valid only during the call. */
@@ -22,7 +35,7 @@ public record RequestBatch(boolean isCommand, byte[] envelopes, int count, Callb
 
         void onRefused(Refusal refusal);
 
-        /** Returns the bytes and overhead of the client's earlier unanswered batches of the same kind. */
+        /** Returns the cost of the client's earlier unanswered batches of the same kind. */
         default long getClientOutstandingBytes() {
             return 0;
         }

@@ -5,7 +5,8 @@ import java.time.Duration;
 /**
  * Limits of a replica's request path.
  *
- * @param maxOutstandingBytes unanswered commands, and separately reads, above which requests are refused
+ * @param maxOutstandingBytes unanswered commands, and separately reads, above which requests are refused; see
+ *     {@link RequestBatch#computeCost}
  * @param maxBatchIntervalNanos bounds the time that requests accumulate under load; see {@link BatchPacer}
  * @param fullPayloadBytes the size at which a payload is closed, and another is begun
  * @param sharedPayloadBytes the size from which an origin sends a payload to every replica; see {@link PayloadResolver}

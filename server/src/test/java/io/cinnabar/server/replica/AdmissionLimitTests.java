@@ -18,7 +18,7 @@ class AdmissionLimitTests {
 
         boolean trySubmit() {
             byte[] envelopes = new byte[BATCH_COST - RequestBatch.OVERHEAD_BYTES];
-            boolean isAdmitted = limit.tryAdmit(new RequestBatch(true, envelopes, 1, this));
+            boolean isAdmitted = limit.tryAdmit(new RequestBatch(true, envelopes, 10, this));
             outstandingBytes += isAdmitted ? BATCH_COST : 0;
             return isAdmitted;
         }
@@ -44,6 +44,15 @@ class AdmissionLimitTests {
 
         assertThat(greedyClients).allMatch(client -> client.outstandingBytes == MAX_BYTES / 5);
         assertThat(new Client().trySubmit()).isTrue();
+    }
+
+    @Test
+    void largeRequestsAreAdmittedUpToFourTimesTheLimit() {
+        RequestBatch batch =
+                new RequestBatch(true, new byte[4 * (BATCH_COST - RequestBatch.OVERHEAD_BYTES)], 1, new Client());
+
+        assertThat(Stream.generate(() -> batch).limit(200).filter(limit::tryAdmit))
+                .hasSize(MAX_BYTES / BATCH_COST);
     }
 
     @Test

@@ -87,7 +87,7 @@ class PayloadDistributorTests implements PeerTransport {
         distributor.tick(PayloadPath.MIN_TIMEOUT_NANOS);
         assertThat(hops).isEmpty();
 
-        distributor.tick(PayloadPath.MIN_TIMEOUT_NANOS + 1);
+        distributor.tick(PayloadPath.MIN_TIMEOUT_NANOS + 2 * PayloadPath.INITIAL_ROUND_TRIP_NANOS);
         distributor.tick(10 * PayloadPath.MIN_TIMEOUT_NANOS);
 
         assertThat(hops).extracting(Hop::peerId).containsExactly(2);
