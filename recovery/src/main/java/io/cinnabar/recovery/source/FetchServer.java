@@ -41,14 +41,14 @@ public final class FetchServer {
 
     private final SnapshotLeases snapshotLeases;
 
-    private final Pacer pacer;
+    private final Pacer pacer = new Pacer();
     private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
     private final ArrayDeque<ByteWriter> idleBuffers = new ArrayDeque<>();
     private final Map<Integer, LogLease> logLeasesByPeerId = new TreeMap<>();
     private int activeTaskCount;
     private long tickNanos;
     private long pacedNanos;
-    private double minBytesPerSecond = Double.POSITIVE_INFINITY;
+    private long sentBytes;
 
     private record QueuedRequest(int peerId, FetchRequest request) {}
 
@@ -58,7 +58,6 @@ public final class FetchServer {
         this.context = context;
         this.snapshotLeases = snapshotLeases;
         tickNanos = context.getNanos();
-        pacer = new Pacer(tickNanos);
     }
 
     /** Tells the peer what this replica has, and keeps the log that it needs until it falls silent. */
@@ -118,9 +117,9 @@ public final class FetchServer {
         if (!logLeasesByPeerId.isEmpty()) {
             long leaseNanos = LEASE_NANOS;
             logLeasesByPeerId.values().removeIf(lease -> nowNanos - lease.renewalNanos() > leaseNanos);
-            minBytesPerSecond = Math.min(minBytesPerSecond, pacer.getBytesPerSecond());
+
             pacedNanos += queue.isEmpty() || pacer.isSendAllowed() ? 0 : nowNanos - tickNanos;
-        } else if (pacer.getSentBytes() > 0) {
+        } else if (sentBytes > 0) {
             finishServing();
         }
         tickNanos = nowNanos;
@@ -128,15 +127,10 @@ public final class FetchServer {
     }
 
     private void finishServing() {
-        LOGGER.info(
-                "served recovering peers: bytes={} pacedMillis={} minBytesPerSecond={}",
-                pacer.getSentBytes(),
-                pacedNanos / 1_000_000,
-                (long) minBytesPerSecond);
+        LOGGER.info("served recovering peers: bytes={} pacedMillis={}", sentBytes, pacedNanos / 1_000_000);
         idleBuffers.clear();
-        pacer.endRecovery();
+        sentBytes = 0;
         pacedNanos = 0;
-        minBytesPerSecond = Double.POSITIVE_INFINITY;
     }
 
     private void startTasks() {
@@ -179,6 +173,7 @@ public final class FetchServer {
     private void finishTask(QueuedRequest queued, ByteWriter buffer, boolean isServed) {
         activeTaskCount--;
         if (isServed) {
+            sentBytes += buffer.getLength();
             pacer.recordSent(buffer.getLength());
         } else {
             refuse(queued.peerId(), queued.request());

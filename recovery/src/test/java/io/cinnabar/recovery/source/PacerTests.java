@@ -6,38 +6,31 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import org.junit.jupiter.api.Test;
 
 class PacerTests {
-    private final Pacer pacer = new Pacer(0);
+    private static final long RESPONSE_BYTES = 448 << 10;
+    private static final int TICKS_PER_SECOND = 1000;
+
+    private final Pacer pacer = new Pacer();
     private long nowNanos;
 
     @Test
-    void rateFallsToTheFloorUnderLoadAndRecovers() {
-        assertThat(sendForOneSecond(1)).isCloseTo(Pacer.MAX_BYTES_PER_SECOND, withinPercentage(5));
-        sendForOneSecond(5);
-        assertThat(sendForOneSecond(5)).isCloseTo(Pacer.MAX_BYTES_PER_SECOND / 5, withinPercentage(5));
-        sendForOneSecond(10);
-        assertThat(sendForOneSecond(10)).isCloseTo(Pacer.MIN_BYTES_PER_SECOND, withinPercentage(5));
-        sendForOneSecond(1);
-        assertThat(sendForOneSecond(1)).isCloseTo(Pacer.MAX_BYTES_PER_SECOND, withinPercentage(5));
+    void responsesSlowToTheFloorOnlyWhileTheLatencyIsRaised() {
+        long offeredBytes = TICKS_PER_SECOND * RESPONSE_BYTES;
+
+        assertThat(sendForOneSecond(1.5)).isEqualTo(offeredBytes);
+        assertThat(sendForOneSecond(3)).isCloseTo(Pacer.MIN_BYTES_PER_SECOND, withinPercentage(5));
+        assertThat(sendForOneSecond(100)).isCloseTo(Pacer.MIN_BYTES_PER_SECOND, withinPercentage(5));
+        assertThat(sendForOneSecond(1)).isEqualTo(offeredBytes);
     }
 
-    @Test
-    void initialBytesOfEachRecoveryYieldOnlyToAHighLatency() {
-        for (int recovery = 0; recovery < 2; recovery++) {
-            assertThat(sendForOneSecond(5)).isCloseTo(Pacer.MAX_BYTES_PER_SECOND, withinPercentage(5));
-            pacer.endRecovery();
-        }
-        sendForOneSecond(10);
-        assertThat(sendForOneSecond(10)).isCloseTo(Pacer.MIN_BYTES_PER_SECOND, withinPercentage(5));
-    }
-
+    /** Offers one response in each tick, and returns the bytes that were allowed. */
     private long sendForOneSecond(double latencyRatio) {
         long sentBytes = 0;
-        for (int tickCount = 0; tickCount < 500; tickCount++) {
-            nowNanos += 2_000_000;
+        for (int tick = 0; tick < TICKS_PER_SECOND; tick++) {
+            nowNanos += 1_000_000_000 / TICKS_PER_SECOND;
             pacer.tick(nowNanos, latencyRatio);
-            while (pacer.isSendAllowed()) {
-                pacer.recordSent((448 << 10));
-                sentBytes += (448 << 10);
+            if (pacer.isSendAllowed()) {
+                pacer.recordSent(RESPONSE_BYTES);
+                sentBytes += RESPONSE_BYTES;
             }
         }
         return sentBytes;
