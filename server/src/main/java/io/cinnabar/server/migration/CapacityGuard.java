@@ -1,5 +1,6 @@
 package io.cinnabar.server.migration;
 
+import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.partition.State;
 import io.cinnabar.protocol.ByteReader;
@@ -7,6 +8,9 @@ import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Parts;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -65,6 +69,28 @@ final class CapacityGuard {
         return hadRoom;
     }
 
+    /** Returns whether {@link #addCommand} would accept these payloads of commands, whatever their results. */
+    boolean hasRoomFor(List<byte[]> payloads) {
+        Long2LongHashMap addedBytesByKey = new Long2LongHashMap(0);
+        for (byte[] payload : payloads) {
+            for (int offset = CommandBatch.HEADER_BYTES;
+                    offset < payload.length;
+                    offset += Envelope.getLength(payload, offset)) {
+                int keyCount = Envelope.getKeyCount(payload, offset);
+                for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+                    long key = Envelope.getSegmentKey(payload, offset, keyIndex);
+                    // A result describes at most a share for each key.
+                    long addedBytes = addedBytesByKey.get(key) + (long) keyCount * MAX_SHARE_BYTES;
+                    addedBytesByKey.put(key, addedBytes);
+                    if (IntStream.of(getTableBytes(key)).max().orElseThrow() + addedBytes > maxTableBytes) {
+                        return false;
+                    }
+                }
+            }
+        }
+        return true;
+    }
+
     /** Bounds the record that a command inserts into each of its booking tables. */
     private static int getMaxShareBytes(byte[] array, int offset, int resultLength) {
         return switch (Opcode.read(new ByteReader(array, Envelope.getCommandBodyOffset(array, offset), 1))) {
@@ -78,9 +104,13 @@ final class CapacityGuard {
 
     /** Returns whether the table had room before. */
     private boolean addBytes(long key, int part, int byteCount) {
-        int[] bytesByPart = tableBytesByKey.computeIfAbsent(key, (long _) -> new int[Parts.FIRST_COACH_PART]);
+        int[] bytesByPart = getTableBytes(key);
         boolean hadRoom = bytesByPart[part] < maxTableBytes;
         bytesByPart[part] += byteCount;
         return hadRoom;
+    }
+
+    private int[] getTableBytes(long key) {
+        return tableBytesByKey.computeIfAbsent(key, (long _) -> new int[Parts.FIRST_COACH_PART]);
     }
 }

@@ -19,6 +19,7 @@ import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.file.StorageException;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.zip.CRC32C;
 
@@ -54,6 +55,9 @@ final class InventoryConversion implements Migration.Conversion {
     @Override
     public synchronized void replayEntry(LogEntry entry) {
         importOnce();
+        if (entry.index() <= point.index()) {
+            return;
+        }
         long position = point.position();
         if (entry.type() == EntryType.COMMANDS) {
             replayCommands(entry);
@@ -63,6 +67,19 @@ final class InventoryConversion implements Migration.Conversion {
             engine.sweep(SweepEntry.getPartitionNumber(entry.payload()), entry.logTime());
         }
         point = new LogPoint(entry.index(), entry.term(), entry.logTime(), position);
+    }
+
+    /** Throws if replaying the next entries could be uncertain. It does not replay them, as they may never commit. */
+    synchronized void requireRoomFor(List<LogEntry> entries) {
+        importOnce();
+        List<byte[]> payloads = entries.stream()
+                .filter(entry -> entry.type() == EntryType.COMMANDS)
+                .map(LogEntry::payload)
+                .toList();
+        if (!guard.hasRoomFor(payloads)) {
+            throw new Migration.UncertainReplayException(
+                    "release 0.1 may have refused a command after index=%d for lack of room".formatted(point.index()));
+        }
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.StorageException;
 import io.cinnabar.storage.log.OpenedLog;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** The files that release 0.1 of the inventory left in a data directory, if any. */
@@ -18,6 +19,10 @@ public final class InventoryMigration implements Migration {
 
     private final FileSystem fileSystem;
     private final int maxTableBytes;
+
+    /** What {@link #checkLog} has replayed, so that the first conversion need not repeat it. */
+    private final AtomicReference<@Nullable Conversion> checkedConversion = new AtomicReference<>();
+
     private LogPoint point = LogPoint.ORIGIN;
     private @Nullable DamagedFileException damage;
 
@@ -54,18 +59,10 @@ public final class InventoryMigration implements Migration {
 
     @Override
     public void checkLog(OpenedLog log) {
-        try (Conversion trial = startConversion()) {
-            for (long index = point.index() + 1; index <= log.committedIndex(); ) {
-                List<LogEntry> entries = log.log()
-                        .read(index, log.committedIndex(), LOG_READ_BYTES)
-                        .decode();
-                if (entries.isEmpty()) {
-                    return;
-                }
-                entries.forEach(trial::replayEntry);
-                index += entries.size();
-            }
-            log.tail().forEach(trial::replayEntry);
+        InventoryConversion conversion = createConversion();
+        try {
+            replayLog(log, conversion);
+            checkedConversion.set(conversion);
         } catch (DamagedFileException e) {
             // The conversion finds it again, and the replica is then repaired from its peers.
         } catch (UncertainReplayException e) {
@@ -79,17 +76,22 @@ public final class InventoryMigration implements Migration {
                     "directory=%s cannot be upgraded, and is unchanged: its state is not a seat inventory: %s"
                             .formatted(fileSystem.getDirectoryPath(), e.getMessage()),
                     e);
+        } finally {
+            if (checkedConversion.get() == null) {
+                conversion.close();
+            }
         }
     }
 
     @Override
     public Conversion startConversion() {
-        return new InventoryConversion(
-                point.index() == 0 ? OldState.EMPTY : new OldCheckpoint(fileSystem), maxTableBytes);
+        Conversion conversion = checkedConversion.getAndSet(null);
+        return conversion == null ? createConversion() : conversion;
     }
 
     @Override
     public void deleteFiles() {
+        close();
         if (hasOldCheckpoint(fileSystem)) {
             fileSystem.delete(OldManifest.NAME);
             fileSystem.syncDirectory();
@@ -99,5 +101,31 @@ public final class InventoryMigration implements Migration {
                 fileSystem.deleteUnused(name);
             }
         }
+    }
+
+    @Override
+    public void close() {
+        Conversion conversion = checkedConversion.getAndSet(null);
+        if (conversion != null) {
+            conversion.close();
+        }
+    }
+
+    private InventoryConversion createConversion() {
+        return new InventoryConversion(
+                point.index() == 0 ? OldState.EMPTY : new OldCheckpoint(fileSystem), maxTableBytes);
+    }
+
+    private void replayLog(OpenedLog log, InventoryConversion conversion) {
+        for (long index = point.index() + 1; index <= log.committedIndex(); ) {
+            List<LogEntry> entries =
+                    log.log().read(index, log.committedIndex(), LOG_READ_BYTES).decode();
+            if (entries.isEmpty()) {
+                return;
+            }
+            entries.forEach(conversion::replayEntry);
+            index += entries.size();
+        }
+        conversion.requireRoomFor(log.tail());
     }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Reads the checkpoint and executes the entries of an earlier format version, which the engine cannot. Such a state
  * becomes a checkpoint just before the first entry of the current version, with the same bytes on every replica.
  */
-public interface Migration {
+public interface Migration extends AutoCloseable {
     /** For a state machine that has no earlier format. */
     Migration NONE = new Migration() {
         @Override
@@ -37,6 +37,9 @@ public interface Migration {
 
         @Override
         public void deleteFiles() {}
+
+        @Override
+        public void close() {}
     };
 
     /** Returns the point of the old checkpoint, or {@link LogPoint#ORIGIN} if there is none that is usable. */
@@ -49,15 +52,22 @@ public interface Migration {
     /** Throws {@link StorageException} if replaying the whole log would fail. It blocks, and changes no file. */
     void checkLog(OpenedLog log);
 
-    /** Returns the state at {@link #getPoint}. It blocks. */
+    /** Returns the state at {@link #getPoint}, or at a later committed entry. It blocks. */
     Conversion startConversion();
 
     /** Deletes the old checkpoint, once a later one is durable. It blocks. */
     void deleteFiles();
 
+    @Override
+    void close();
+
     /** A state of an earlier format version. Its methods block, and may throw {@link DamagedFileException}. */
     interface Conversion extends AutoCloseable {
-        /** @throws UncertainReplayException if the entry's outcome cannot be reproduced */
+        /**
+         * Executes the next entry, and ignores one that the state has passed.
+         *
+         * @throws UncertainReplayException if the entry's outcome cannot be reproduced
+         */
         void replayEntry(LogEntry entry);
 
         /** Stores the state at the last replayed entry. It does nothing if the stored checkpoint is newer. */

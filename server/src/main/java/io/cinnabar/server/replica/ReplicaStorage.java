@@ -157,6 +157,7 @@ public record ReplicaStorage(
     @Override
     public void close() {
         log.close();
+        migration.close();
         checkpoints.close();
         directory.close();
     }

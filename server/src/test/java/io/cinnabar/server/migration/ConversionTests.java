@@ -57,6 +57,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConversionTests {
     private static final DirectoryIdentity IDENTITY = new DirectoryIdentity(new UUID(1, 2), 1, 1);
@@ -188,16 +189,24 @@ class ConversionTests {
         }
     }
 
-    @Test
-    void aLogThatMayHaveMetAFullTableIsRefusedBeforeAnyChange() {
-        MemoryFileSystem files = createOldDirectory(HISTORIES.getFirst());
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLogThatMayHaveMetAFullTableIsRefusedBeforeAnyChange(boolean isCommitted) {
+        RecordedHistory history = HISTORIES.getFirst();
+        MemoryFileSystem files =
+                createOldDirectory(history, isCommitted ? history.entries().size() : 0);
         Map<String, ByteBuffer> content = readContent(files);
 
         assertThatThrownBy(() -> openStorage(files, /* maxTableBytes= */ 1000))
                 .hasMessageContainingAll("is unchanged", "for lack of room", "cinnabar checkpoint");
         assertThat(readContent(files)).isEqualTo(content);
 
-        openStorage(files, CapacityGuard.MAX_TABLE_BYTES).close();
+        try (ReplicaStorage storage = openStorage(files, CapacityGuard.MAX_TABLE_BYTES);
+                Conversion conversion = storage.migration().startConversion()) {
+            history.entries().forEach(conversion::replayEntry);
+            conversion.storeCheckpoint(storage.checkpoints());
+        }
+        assertAnswers(files, history);
         try (DataDirectory upgraded = DataDirectory.open(files, IDENTITY)) {
             assertThat(upgraded.isOutdated()).isFalse();
         }
@@ -215,7 +224,7 @@ class ConversionTests {
 
     @Test
     void aDamagedManifestMakesTheReplicaStale() {
-        MemoryFileSystem files = createOldDirectory(HISTORIES.getFirst());
+        MemoryFileSystem files = createOldDirectory(HISTORIES.getFirst(), /* commitIndex= */ 0);
         files.flipBit(OldManifest.NAME, 1000);
 
         try (ReplicaStorage storage = openStorage(files, CapacityGuard.MAX_TABLE_BYTES)) {
@@ -311,14 +320,14 @@ class ConversionTests {
         }
     }
 
-    /** Returns a directory of version 2 with the first checkpoint and the whole log, whose end is not committed. */
-    private static MemoryFileSystem createOldDirectory(RecordedHistory history) {
+    /** Returns a directory of version 2 with the first checkpoint and the whole log. */
+    private static MemoryFileSystem createOldDirectory(RecordedHistory history, long commitIndex) {
         MemoryFileSystem files = new MemoryFileSystem(1);
         ReplicaStorage.format(files, IDENTITY);
         try (Log log = Log.open(files, LogSettings.DEFAULT, LogPoint.ORIGIN).log()) {
             ArrayDeque<Runnable> tasks = new ArrayDeque<>();
             log.start(tasks::add, tasks::add, _ -> {});
-            log.append(1, history.entries(), history.entries().size() - 10);
+            log.append(1, history.entries(), commitIndex);
             while (!tasks.isEmpty()) {
                 tasks.remove().run();
             }

@@ -1,0 +1,109 @@
+package io.cinnabar.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.client.CinnabarClient;
+import io.cinnabar.client.ClientSettings;
+import io.cinnabar.client.admin.ClusterAdministrator;
+import io.cinnabar.client.admin.ClusterAdministrator.DigestComparison;
+import io.cinnabar.client.admin.MemberStatus;
+import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.localcluster.Directories;
+import io.cinnabar.localcluster.EmbeddedCluster;
+import io.cinnabar.server.config.ReplicaAddress;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Starts five replicas of release 0.1.2 that were killed. Replicas 1 to 3 have a checkpoint of 40 bookings and a log of
+ * 50, replica 4 has a checkpoint of 20 and a log of 30, and replica 5 has only a log of 10.
+ */
+class UpgradeTests {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final int REPLICA_COUNT = 5;
+    private static final int BOOKING_COUNT = 50;
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void unpackCluster() throws IOException {
+        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/upgrade/five-replicas-0.1.2.zip"))) {
+            Directories.copy(zip.getPath("/"), directory);
+        }
+        String addresses = EmbeddedCluster.findFreeAddresses(REPLICA_COUNT).stream()
+                .map(ReplicaAddress::toString)
+                .collect(Collectors.joining(","));
+        for (Path file : findFiles(".*\\.properties")) {
+            Files.writeString(
+                    file, Files.readString(file).replaceAll("(?m)^(addresses|replicas)=.*$", "$1=" + addresses));
+        }
+    }
+
+    @Test
+    void replicasAtDifferentCheckpointsEndWithOneDigest() throws IOException, InterruptedException {
+        assertUpgrades();
+    }
+
+    @Test
+    void anEmptyReplicaCatchesUp() throws IOException, InterruptedException {
+        Directories.clear(directory.resolve("replica-5/data"));
+
+        assertUpgrades();
+    }
+
+    /** The two data files have the heads and the details. */
+    @ParameterizedTest
+    @ValueSource(strings = {"checkpoint.manifest", "checkpoint-1.data", "checkpoint-2.data"})
+    void aDamagedCheckpointIsRepairedFromPeers(String name) throws IOException, InterruptedException {
+        Path file = directory.resolve("replica-4/data").resolve(name);
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[25] ^= 1;
+        Files.write(file, bytes);
+
+        assertUpgrades();
+    }
+
+    private void assertUpgrades() throws IOException, InterruptedException {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(directory, InventoryStateMachine::create).startAll();
+                CinnabarClient client =
+                        CinnabarClient.connect(ClientSettings.load(cluster.getClientPropertiesFile()).toBuilder()
+                                .requestTimeout(TIMEOUT)
+                                .build())) {
+            SoldSeats.assertSoldExactly(client, BOOKING_COUNT);
+            SoldSeats.sell(client, BOOKING_COUNT, BOOKING_COUNT + 4);
+            ClusterAdministrator administrator = new ClusterAdministrator(client, TIMEOUT);
+            administrator.waitUntilHealthy();
+
+            DigestComparison comparison = administrator.compareDigests();
+
+            assertThat(comparison.digests()).hasSize(REPLICA_COUNT);
+            assertThat(comparison.hasMismatch()).isFalse();
+            assertThat(administrator.storeCheckpoint()).isEmpty();
+            // A mismatch would have been repaired too, so the intact replicas must have needed no repair.
+            assertThat(administrator.getStatuses().stream().map(MemberStatus::status))
+                    .filteredOn(status -> status.replicaId() != 4)
+                    .allMatch(status -> status.repairCount() == 0);
+        }
+        assertThat(findFiles("checkpoint(\\.manifest|-[0-9]+\\.data)")).isEmpty();
+    }
+
+    private List<Path> findFiles(String namePattern) throws IOException {
+        try (Stream<Path> files = Files.walk(directory)) {
+            return files.filter(file -> file.getFileName().toString().matches(namePattern))
+                    .toList();
+        }
+    }
+}
