@@ -4,7 +4,10 @@ import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.EngineExecutors;
 import io.cinnabar.engine.EngineSettings;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.SchedulerKind;
+import io.cinnabar.engine.details.MemoryDetailsStore;
+import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Envelope;
@@ -37,7 +40,7 @@ final class EngineFixture {
 
     static EngineFixture startEmpty(SchedulerKind scheduler, int workerCount) {
         EngineFixture fixture = new EngineFixture(scheduler, workerCount);
-        fixture.engine.start(LogPoint.ORIGIN);
+        fixture.engine.start(LogPoint.ORIGIN, FormatVersion.CURRENT, new MemoryDetailsStore());
         return fixture;
     }
 
@@ -45,7 +48,7 @@ final class EngineFixture {
         ByteWriter writer = new ByteWriter();
         int offset = Envelope.begin(writer, keys.length);
         for (long key : keys) {
-            Envelope.writeKey(writer, key, 1L << DigitMachine.PART);
+            Envelope.writeKey(writer, key, Envelope.ALL_PARTS);
         }
         Envelope.writeCommandFields(writer, offset, 0, 0, 0);
         Envelope.end(writer.writeByte(digit), offset);
@@ -64,6 +67,13 @@ final class EngineFixture {
         engine.dispatch(entry, null);
     }
 
+    /** Returns a ready snapshot. */
+    Snapshot openSnapshot() {
+        Snapshot snapshot = engine.openSnapshot();
+        runUntilIdle();
+        return snapshot;
+    }
+
     /** Runs every executor on the calling thread, until all are idle. */
     void runUntilIdle() {
         int taskCount;
@@ -80,7 +90,7 @@ final class EngineFixture {
         }
         ByteWriter writer = new ByteWriter();
         int offset = Envelope.begin(writer, 1);
-        Envelope.writeKey(writer, key, 1L << DigitMachine.PART);
+        Envelope.writeKey(writer, key, Envelope.ALL_PARTS);
         Envelope.end(writer, offset);
         long[] number = {STALLED};
         engine.dispatchReads(writer.toByteArray(), 0, 1, results -> number[0] = Bytes.getLong(results.getResult(0), 0));

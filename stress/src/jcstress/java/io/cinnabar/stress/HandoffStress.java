@@ -11,16 +11,17 @@ import io.cinnabar.engine.SchedulerKind;
 import io.cinnabar.storage.LogEntry;
 import org.openjdk.jcstress.annotations.Actor;
 import org.openjdk.jcstress.annotations.Arbiter;
-import org.openjdk.jcstress.annotations.JCStressMeta;
 import org.openjdk.jcstress.annotations.JCStressTest;
 import org.openjdk.jcstress.annotations.Outcome;
 import org.openjdk.jcstress.annotations.State;
 import org.openjdk.jcstress.infra.results.JJ_Result;
 
-/** Two workers pass commands that span both their segments to each other. Outcome: the two numbers. */
+/** Two workers pass commands that span both their partitions to each other. Outcome: the two numbers. */
 @Outcome(id = "13467, 23567", expect = ACCEPTABLE, desc = "Each command ran once, in log order.")
 @Outcome(expect = FORBIDDEN, desc = "A command was lost, repeated or reordered.")
-public final class HandoffStress {
+@JCStressTest
+@State
+public class HandoffStress {
     private static final LogEntry FIRST_ENTRY = createEntry(
             1,
             encodeCommand(1, FIRST_KEY),
@@ -33,17 +34,19 @@ public final class HandoffStress {
 
     private final EngineFixture fixture;
 
-    private HandoffStress(SchedulerKind scheduler) {
-        fixture = EngineFixture.startEmpty(scheduler, 2);
+    public HandoffStress() {
+        fixture = EngineFixture.startEmpty(SchedulerKind.EARLY, 2);
         fixture.dispatch(FIRST_ENTRY);
         fixture.dispatch(SECOND_ENTRY);
     }
 
-    private void runFirstWorker() {
+    @Actor
+    public void runFirstWorker() {
         pollTasks(fixture.firstWorker);
     }
 
-    private void runSecondWorker() {
+    @Actor
+    public void runSecondWorker() {
         pollTasks(fixture.secondWorker);
     }
 
@@ -55,75 +58,10 @@ public final class HandoffStress {
         }
     }
 
-    private void observe(JJ_Result result) {
+    @Arbiter
+    public void observe(JJ_Result result) {
         result.r1 = fixture.readNumber(FIRST_KEY);
         result.r2 = fixture.readNumber(SECOND_KEY);
         fixture.engine.close();
-    }
-
-    @JCStressTest
-    @JCStressMeta(HandoffStress.class)
-    @State
-    public static class Early {
-        private final HandoffStress race = new HandoffStress(SchedulerKind.EARLY);
-
-        @Actor
-        public void runFirstWorker() {
-            race.runFirstWorker();
-        }
-
-        @Actor
-        public void runSecondWorker() {
-            race.runSecondWorker();
-        }
-
-        @Arbiter
-        public void observe(JJ_Result result) {
-            race.observe(result);
-        }
-    }
-
-    @JCStressTest
-    @JCStressMeta(HandoffStress.class)
-    @State
-    public static class Late {
-        private final HandoffStress race = new HandoffStress(SchedulerKind.LATE);
-
-        @Actor
-        public void runFirstWorker() {
-            race.runFirstWorker();
-        }
-
-        @Actor
-        public void runSecondWorker() {
-            race.runSecondWorker();
-        }
-
-        @Arbiter
-        public void observe(JJ_Result result) {
-            race.observe(result);
-        }
-    }
-
-    @JCStressTest
-    @JCStressMeta(HandoffStress.class)
-    @State
-    public static class Chain {
-        private final HandoffStress race = new HandoffStress(SchedulerKind.CHAIN);
-
-        @Actor
-        public void runFirstWorker() {
-            race.runFirstWorker();
-        }
-
-        @Actor
-        public void runSecondWorker() {
-            race.runSecondWorker();
-        }
-
-        @Arbiter
-        public void observe(JJ_Result result) {
-            race.observe(result);
-        }
     }
 }

@@ -7,60 +7,54 @@ import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
 import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 
 import io.cinnabar.engine.SchedulerKind;
-import io.cinnabar.engine.snapshot.HashMode;
+import io.cinnabar.engine.image.ImageVersion;
+import io.cinnabar.engine.image.VersionClosedException;
+import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.snapshot.Snapshot;
-import io.cinnabar.engine.snapshot.SnapshotReleasedException;
 import io.cinnabar.storage.LogEntry;
 import org.openjdk.jcstress.annotations.Actor;
 import org.openjdk.jcstress.annotations.Arbiter;
 import org.openjdk.jcstress.annotations.JCStressTest;
 import org.openjdk.jcstress.annotations.Outcome;
 import org.openjdk.jcstress.annotations.State;
-import org.openjdk.jcstress.infra.results.JJJ_Result;
 import org.openjdk.jcstress.infra.results.JJ_Result;
 
 /** A snapshot of one segment, whose first command after the snapshot is dispatched but has not run. */
 public final class SnapshotStress {
     private static final LogEntry FIRST_ENTRY = createEntry(1, encodeCommand(1, FIRST_KEY));
     private static final LogEntry SECOND_ENTRY = createEntry(2, encodeCommand(2, FIRST_KEY));
-    private static final long RELEASED = 0;
+    private static final long CLOSED = 0;
     private static final long EXACT = 1;
     private static final long WRONG = -1;
 
     private final EngineFixture fixture = EngineFixture.startEmpty(SchedulerKind.EARLY, 1);
     private final Snapshot snapshot;
-    private final long expectedHash;
 
     private SnapshotStress() {
         fixture.dispatch(FIRST_ENTRY);
-        fixture.runUntilIdle();
-        snapshot = fixture.engine.openSnapshot();
-        expectedHash = snapshot.getHash(FIRST_KEY, HashMode.FULL);
+        snapshot = fixture.openSnapshot();
         fixture.dispatch(SECOND_ENTRY);
     }
 
-    private long compareHash(HashMode mode) {
+    private static long compareHash(Snapshot source) {
         try {
-            return snapshot.getHash(FIRST_KEY, mode) == expectedHash ? EXACT : WRONG;
-        } catch (SnapshotReleasedException expected) {
-            return RELEASED;
+            ImageVersion version = source.getVersion(Partition.getNumber(FIRST_KEY));
+            return version.computeHash() == version.getHash() ? EXACT : WRONG;
+        } catch (VersionClosedException expected) {
+            return CLOSED;
         }
     }
 
     @JCStressTest
     @State
-    @Outcome(
-            id = "1, 1, 1",
-            expect = ACCEPTABLE,
-            desc = "The snapshot is exact, and the write invalidated the cached hash.")
+    @Outcome(id = "1, 1", expect = ACCEPTABLE, desc = "The snapshot is exact, and the next hash has the write.")
     @Outcome(expect = FORBIDDEN, desc = "The snapshot saw the write, or left a stale hash.")
     public static class ReadAgainstWrite {
         private final SnapshotStress race = new SnapshotStress();
 
         @Actor
-        public void read(JJJ_Result result) {
-            result.r1 = race.compareHash(HashMode.CACHED);
-            result.r2 = race.compareHash(HashMode.FULL);
+        public void read(JJ_Result result) {
+            result.r1 = compareHash(race.snapshot);
         }
 
         @Actor
@@ -69,18 +63,16 @@ public final class SnapshotStress {
         }
 
         @Arbiter
-        public void observe(JJJ_Result result) {
-            race.fixture.runUntilIdle();
-            Snapshot next = race.fixture.engine.openSnapshot();
-            result.r3 = next.getHash(FIRST_KEY) == next.getHash(FIRST_KEY, HashMode.FULL) ? EXACT : WRONG;
+        public void observe(JJ_Result result) {
+            result.r2 = compareHash(race.fixture.openSnapshot());
             race.fixture.engine.close();
         }
     }
 
     @JCStressTest
     @State
-    @Outcome(id = "12, 0", expect = ACCEPTABLE, desc = "The copy was freed or never made.")
-    @Outcome(expect = FORBIDDEN, desc = "The copy leaked.")
+    @Outcome(id = "12, 0", expect = ACCEPTABLE, desc = "The undo log was freed or never made.")
+    @Outcome(expect = FORBIDDEN, desc = "The undo log leaked.")
     public static class CloseAgainstWrite {
         private final SnapshotStress race = new SnapshotStress();
 
@@ -115,7 +107,7 @@ public final class SnapshotStress {
         @Actor
         public void writeAndRead(JJ_Result result) {
             race.fixture.firstWorker.runAll();
-            result.r1 = race.compareHash(HashMode.FULL);
+            result.r1 = compareHash(race.snapshot);
         }
 
         @Actor

@@ -77,50 +77,6 @@ public final class WakeUpStress {
     @JCStressTest
     @JCStressMeta(WakeUpStress.class)
     @State
-    public static class Late {
-        private final WakeUpStress race = new WakeUpStress(SchedulerKind.LATE);
-
-        @Actor
-        public void dispatch() {
-            race.dispatch();
-        }
-
-        @Actor
-        public void runWorker() {
-            race.runWorker();
-        }
-
-        @Arbiter
-        public void observe(JJ_Result result) {
-            race.observe(result);
-        }
-    }
-
-    @JCStressTest
-    @JCStressMeta(WakeUpStress.class)
-    @State
-    public static class Chain {
-        private final WakeUpStress race = new WakeUpStress(SchedulerKind.CHAIN);
-
-        @Actor
-        public void dispatch() {
-            race.dispatch();
-        }
-
-        @Actor
-        public void runWorker() {
-            race.runWorker();
-        }
-
-        @Arbiter
-        public void observe(JJ_Result result) {
-            race.observe(result);
-        }
-    }
-
-    @JCStressTest
-    @JCStressMeta(WakeUpStress.class)
-    @State
     public static class Sequential {
         private final WakeUpStress race = new WakeUpStress(SchedulerKind.SEQUENTIAL);
 
