@@ -17,7 +17,8 @@ a received batch, a restore and a collection all write runs by the same code. Th
 
 - A run holds every referenced id between its first and its last. "Missing" then means "in no run's range", with no set
   of ids. An urgently fetched id would break this, so it answers its read and is not stored; the bulk fetch brings it again.
-- The same rule repairs damage: the runs of a damaged file are left out of the base, and a transfer fetches their ids.
+- The runs of a damaged file are left out of a reusable base, so a transfer could fetch just their ids. A repair does
+  not use that yet: it distrusts the whole checkpoint, as it must after a divergence.
 - A buffer is written whole, also when it has ids above the checkpoint's position. The manifest cuts the run's range.
 
 ## Dropping young details
