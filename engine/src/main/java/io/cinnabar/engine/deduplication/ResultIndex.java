@@ -228,7 +228,7 @@ final class ResultIndex {
     }
 
     private static int getHomeBucket(IndexBuffer table, int hash) {
-        int bucketNumber = (int) (Integer.toUnsignedLong(hash) * getBucketCount(table) >>> Integer.SIZE);
+        int bucketNumber = (int) ((Integer.toUnsignedLong(hash) * getBucketCount(table)) >>> Integer.SIZE);
         return HEADER_BYTES + bucketNumber * BUCKET_BYTES;
     }
 

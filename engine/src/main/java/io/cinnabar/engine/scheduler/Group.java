@@ -1,11 +1,10 @@
 package io.cinnabar.engine.scheduler;
 
 import io.cinnabar.engine.partition.Partition;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,16 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Group {
     private static final int OPERATION_BITS = 16;
-    private static final VarHandle DEPENDENCY_COUNT;
-
-    static {
-        try {
-            DEPENDENCY_COUNT = MethodHandles.lookup().findVarHandle(Group.class, "dependencyCount", int.class);
-        } catch (ReflectiveOperationException e) {
-            throw new ExceptionInInitializerError(e);
-        }
-    }
-
     static final int MAX_BATCH_COUNT = 1 << (Integer.SIZE - OPERATION_BITS);
 
     /** The worker whose cache probably has the partitions. */
@@ -39,7 +28,7 @@ final class Group {
     private int count;
 
     /** Includes one for the planner, until it releases the group. */
-    private int dependencyCount = 1;
+    private final AtomicInteger dependencyCount = new AtomicInteger(1);
 
     /** Null once this group has completed. Guarded by this object's monitor. */
     private @Nullable List<Group> successors = new ArrayList<>();
@@ -121,11 +110,11 @@ final class Group {
     private synchronized void addSuccessor(Group successor) {
         if (successors != null) {
             successors.add(successor);
-            DEPENDENCY_COUNT.getAndAdd(successor, 1);
+            successor.dependencyCount.incrementAndGet();
         }
     }
 
     private boolean resolveDependency() {
-        return (int) DEPENDENCY_COUNT.getAndAdd(this, -1) == 1;
+        return dependencyCount.decrementAndGet() == 0;
     }
 }
