@@ -2,6 +2,7 @@ package io.cinnabar.engine.scheduler;
 
 import io.cinnabar.engine.partition.State;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,14 +10,12 @@ import org.jspecify.annotations.Nullable;
  * {@link #wake}, so an idle worker costs nothing.
  */
 abstract class Worker {
-    private static final int IS_SUBMITTED = 0;
-
     final int workerIndex;
 
     private final WorkerEnvironment environment;
     private final Executor executor;
     private final State state;
-    private final PaddedCounters flags = new PaddedCounters(1);
+    private final AtomicBoolean isSubmitted = new AtomicBoolean();
     private final Runnable task = this::runQuantum;
 
     /** Is created by the worker's thread, so that it shares no cache line with that of another. */
@@ -37,7 +36,7 @@ abstract class Worker {
 
     /** Submits the task unless it is. The caller's work must be visible: after a volatile write or a full fence. */
     final boolean wake() {
-        if (isAwake() || !flags.compareAndSet(IS_SUBMITTED, 0, 1)) {
+        if (isAwake() || !isSubmitted.compareAndSet(false, true)) {
             return false;
         }
         if (!state.isClosed()) {
@@ -48,7 +47,7 @@ abstract class Worker {
 
     /** Returns whether the task is submitted or running. It then calls {@link #hasWork} again before it ends. */
     final boolean isAwake() {
-        return flags.getVolatile(IS_SUBMITTED) != 0;
+        return isSubmitted.get();
     }
 
     private void runQuantum() {
@@ -67,7 +66,7 @@ abstract class Worker {
         } finally {
             state.exit();
         }
-        flags.setVolatile(IS_SUBMITTED, 0);
+        isSubmitted.set(false);
         if (hasWork()) {
             wake();
         }
