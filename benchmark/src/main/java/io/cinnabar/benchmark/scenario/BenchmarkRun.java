@@ -164,10 +164,10 @@ public final class BenchmarkRun implements AutoCloseable {
         generator.setReadRate(readsPerSecond);
     }
 
-    /** From now on each generator thread sends to one of {@code replicaIds}, in turn, and does not retry. */
+    /** From now on each generator thread sends to only one of {@code replicaIds}, which they take in turn. */
     void redirectLoad(List<Integer> replicaIds) {
         for (int index = 0; index < sessions.size(); index++) {
-            sessions.get(index).redirect(system.openReplicaSession(replicaIds.get(index % replicaIds.size())));
+            sessions.get(index).redirect(system.openRestrictedSession(replicaIds.get(index % replicaIds.size())));
         }
     }
 

@@ -64,6 +64,17 @@ public final class CinnabarSystem implements SystemUnderTests {
         return new ReplicaSession(CinnabarClient.connect(settings), replicaId);
     }
 
+    @Override
+    public Session openRestrictedSession(int replicaId) {
+        String address = adminClient.getMembers().join().get(replicaId - 1);
+        return new ClusterSession(
+                settings.toBuilder()
+                        .addresses(List.of(address))
+                        .discoverMembers(false)
+                        .build(),
+                1);
+    }
+
     /** A running cluster may be preloaded by other generators too, whose common start time leaves room instead. */
     @Override
     public void finishPreload() {

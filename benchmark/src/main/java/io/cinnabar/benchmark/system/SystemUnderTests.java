@@ -18,6 +18,11 @@ public interface SystemUnderTests extends AutoCloseable {
     /** Opens a session whose requests go to one replica, once, and are answered from that replica's own state. */
     Session openReplicaSession(int replicaId);
 
+    /** Opens a session that batches and retries as usual, but reaches only one replica. */
+    default Session openRestrictedSession(int replicaId) {
+        throw new UnsupportedOperationException("this system's clients cannot be restricted to replicaId=" + replicaId);
+    }
+
     /** Returns false if only the leader answers, so that {@link #openReplicaSession} is unsupported. */
     boolean canFollowersAnswer();
 

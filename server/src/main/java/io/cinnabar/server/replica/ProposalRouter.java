@@ -19,6 +19,12 @@ import java.util.Set;
 final class ProposalRouter {
     private static final long MAX_QUEUED_BYTES = 64L << 20;
 
+    /**
+     * The leader shares payloads down to this fraction of the size from which origins do. It has to send them anyway,
+     * and together they can exceed what one path carries.
+     */
+    private static final int LEADER_SHARING_DIVISOR = 8;
+
     private final int replicaId;
     private final int replicaCount;
     private final long incarnation;
@@ -60,12 +66,7 @@ final class ProposalRouter {
         }
         Proposal proposal = new Proposal(replicaId, raft.getTerm(), incarnation, ++sentCount, type, payload);
         if (type == EntryType.COMMANDS && payload.length >= sharedPayloadBytes) {
-            payloads.addSharedPayload(payload);
-            payloads.getDistributor()
-                    .distribute(
-                            proposal,
-                            peerId -> peerId == leaderId
-                                    || payloads.getRecipients().isRecipient(peerId));
+            share(proposal);
         } else if (leaderId != replicaId) {
             ByteWriter header = proposal.encodeHeader(new ByteWriter().writeEnum(PeerMessageType.PROPOSAL));
             transport.sendControlParts(leaderId, header.finish(), payload);
@@ -116,9 +117,22 @@ final class ProposalRouter {
             }
             if (next.type() == EntryType.COMMANDS) {
                 queuedPayloadIds.remove(new PayloadId(next.payload()));
+                int length = next.payload().length;
+                if (length < sharedPayloadBytes && length >= sharedPayloadBytes / LEADER_SHARING_DIVISOR) {
+                    share(next);
+                }
             }
             queuedBytes -= LogEntry.HEADER_BYTES + queue.remove().payload().length;
         }
+    }
+
+    private void share(Proposal proposal) {
+        payloads.addSharedPayload(proposal.payload());
+        payloads.getDistributor()
+                .distribute(
+                        proposal,
+                        peerId -> peerId == raft.getLeaderId()
+                                || payloads.getRecipients().isRecipient(peerId));
     }
 
     /** Origins resend a payload that waits here for long. Queuing those copies would keep the wait long for ever. */

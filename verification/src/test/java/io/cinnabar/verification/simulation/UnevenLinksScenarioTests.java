@@ -14,20 +14,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One replica takes every command, while paths carry half of the log's byte rate. Times are simulated. */
 class UnevenLinksScenarioTests {
-    private static final int DETAILS_BYTES = RequestSettings.DEFAULT.sharedPayloadBytes();
     private static final int INTERVAL_MILLIS = 4;
-    private static final long PATH_BYTES_PER_SECOND = DETAILS_BYTES * 1000L / INTERVAL_MILLIS / 2;
-    private static final int COMMAND_COUNT = 500;
+    private static final int COMMAND_COUNT = 400;
 
     /** A quarter of the backlog that {@link #COMMAND_COUNT} commands leave on a path that has to carry them all. */
     private static final int MAX_LAG_COUNT = COMMAND_COUNT / 8;
+
+    private int detailsBytes = RequestSettings.DEFAULT.sharedPayloadBytes();
 
     @Test
     void followerBehindOneSlowPathKeepsUp() {
         try (Scenario scenario = createScenario()) {
             SimulatedMachine leader = scenario.getLeader();
             scenario.network.setPathBytesPerSecond(
-                    leader.getId(), scenario.listFollowers().getFirst().getId(), PATH_BYTES_PER_SECOND);
+                    leader.getId(), scenario.listFollowers().getFirst().getId(), getPathBytesPerSecond());
 
             checkSales(scenario, leader);
         }
@@ -48,6 +48,19 @@ class UnevenLinksScenarioTests {
     }
 
     @Test
+    void payloadsThatTheirOriginDoesNotShareAreRelayedToo() {
+        detailsBytes /= 4;
+        try (Scenario scenario = createScenario()) {
+            for (SimulatedMachine follower : scenario.listFollowers()) {
+                scenario.network.setPathBytesPerSecond(
+                        scenario.getLeader().getId(), follower.getId(), getPathBytesPerSecond());
+            }
+
+            checkSales(scenario, scenario.listFollowers().getFirst());
+        }
+    }
+
+    @Test
     void salesContinueWhenARelayIsCutOff() {
         try (Scenario scenario = createScenario()) {
             limitEveryPath(scenario);
@@ -60,28 +73,32 @@ class UnevenLinksScenarioTests {
         }
     }
 
+    private long getPathBytesPerSecond() {
+        return detailsBytes * 1000L / INTERVAL_MILLIS / 2;
+    }
+
     private static Scenario createScenario() {
         return new Scenario(5, new TestProfile().setCacheKib(1024).setRetentionKib(64 * 1024));
     }
 
-    private static void limitEveryPath(Scenario scenario) {
+    private void limitEveryPath(Scenario scenario) {
         for (SimulatedMachine sender : scenario.getMachines()) {
             for (SimulatedMachine receiver : scenario.getMachines()) {
-                scenario.network.setPathBytesPerSecond(sender.getId(), receiver.getId(), PATH_BYTES_PER_SECOND);
+                scenario.network.setPathBytesPerSecond(sender.getId(), receiver.getId(), getPathBytesPerSecond());
             }
         }
     }
 
-    private static void checkSales(Scenario scenario, SimulatedMachine origin) {
+    private void checkSales(Scenario scenario, SimulatedMachine origin) {
         checkSales(scenario, origin, scenario.getMachines());
     }
 
     /** Only the first purchase gets the seat, but the others are in the log too. */
-    private static void checkSales(Scenario scenario, SimulatedMachine origin, List<SimulatedMachine> members) {
+    private void checkSales(Scenario scenario, SimulatedMachine origin, List<SimulatedMachine> members) {
         List<Attempt> attempts = new ArrayList<>();
         while (attempts.size() < COMMAND_COUNT) {
             Command.Buy purchase =
-                    new Command.Buy(scenario.createBookingId(), Scenario.createLines(0), new byte[DETAILS_BYTES]);
+                    new Command.Buy(scenario.createBookingId(), Scenario.createLines(0), new byte[detailsBytes]);
             attempts.add(scenario.send(origin, scenario.track(purchase)));
             scenario.runMillis(INTERVAL_MILLIS);
             if (attempts.size() > MAX_LAG_COUNT) {
