@@ -69,7 +69,7 @@ final class LogCatchUp {
 
     /** Pulls and appends entries while the leader cannot supply them. */
     void pull(LogView log) {
-        if (mode == Mode.SUSPENDED) {
+        if (mode == Mode.SUSPENDED || (mode == Mode.FOLLOWING && isAwaitingElection(log))) {
             return;
         }
         if (!isWithinReach(log)) {
@@ -99,6 +99,14 @@ final class LogCatchUp {
             puller.stop();
         }
         mode = newMode;
+    }
+
+    /**
+     * Returns whether there is no leader and the log is as long as any peer's committed log. It then lacks only the news
+     * of a commit, or loses the election to a peer with a more recent log. A pull would end its campaign.
+     */
+    private boolean isAwaitingElection(LogView log) {
+        return !log.hasLeader() && sources.getHighestCommitIndex() <= log.syncedIndex();
     }
 
     /**
