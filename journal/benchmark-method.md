@@ -53,3 +53,14 @@ The kill came 20 s after the preload, often before any checkpoint held all of it
 of 1.3 to 1.5, and rejoined in 5.3 to 8.0 s (three first cycles), and that checkpoint also fell into `latency`. A local run now
 stores a checkpoint before the load starts. This changes the measurement and not the product, so figures from before it do not
 compare directly. The first version requested it while another was running, and waited a minute for the periodic one.
+
+## Missing bytes, the voting instant and failures
+
+- `changed_bytes` was the share of bookings added or removed, times the state's size. That counted cancelled bookings, which
+  need not move, and shrank with the format under test. It now has fixed sizes for the live bookings, matrices and results.
+- The quorum variant kills at the first status that says "voting". A running cluster needs a trigger on each machine that
+  stops, which polls the restarted replica: a remote shell would add its own delay, and is not always there.
+- A failed command has no latency. Leaving it out improved the p99 of an overloaded cluster, and its own time to failure
+  would do the same for a fast refusal, so it counts as the client's timeout.
+- The first `restart` measured until 5 s after all replicas were back. Only 70% of its commands changed state, because the
+  generator sends only holds while no replies arrive. It now measures a minute.

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A cluster with a load generator: what a {@link Scenario} acts on. Confined to the scenario's thread. */
@@ -180,6 +181,20 @@ public final class BenchmarkRun implements AutoCloseable {
                 Duration.ofNanos(window.endNanos() - window.startNanos()).plusMinutes(1),
                 () -> EpochClock.getNanos() >= publishedNanos);
         return window;
+    }
+
+    /** Returns the end of a new second with sales. A gap is recorded when it ends, so every earlier one is by then. */
+    long waitForSales() {
+        return observer.waitForValue("commands succeed again", ClusterObserver.RECOVERY_TIMEOUT, () -> {
+            long nowNanos = EpochClock.getNanos();
+            Window window = waitForWindow(nowNanos, nowNanos + EpochClock.NANOS_PER_SECOND);
+            return Optional.of(window.endNanos()).filter(this::hasSalesBefore);
+        });
+    }
+
+    /** Returns whether a command changed state in the second before {@code endNanos}. */
+    boolean hasSalesBefore(long endNanos) {
+        return timeline.getThroughput(new Window(endNanos - EpochClock.NANOS_PER_SECOND, endNanos, 0)) > 0;
     }
 
     /** Retires closed departures, and confirms the deletion of the bookings that an earlier run left on them. */

@@ -54,7 +54,7 @@ final class QuorumProof {
                             .formatted(replica.replicaId(), commandCount, electionCount));
         }
         Interval sinceVoting =
-                run.getTimeline().summarize(new Window(votingNanos - Timeline.INTERVAL_NANOS, window.endNanos(), 0));
+                run.getTimeline().summarize(new Window(votingNanos - Timeline.INTERVAL_NANOS, run.waitForSales(), 0));
         return new Report()
                 .putValue("quorum_commits_continued", haveCommitsContinued)
                 .put("quorum_elections", electionCount)

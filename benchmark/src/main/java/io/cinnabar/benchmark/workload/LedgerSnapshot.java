@@ -46,7 +46,7 @@ public final class LedgerSnapshot {
         for (int departure = 0; departure < commandCounts.length; departure++) {
             if (changedDepartures.get(departure) || commandCounts[departure] != commandCountsByDeparture[departure]) {
                 DepartureLayout layout = workload.getCatalog().getLayout(departure);
-                long legCount = layout.boundaryStops().length - 1;
+                long legCount = layout.boundaryStops().length - 1L;
                 byteCount += Math.ceilDiv(legCount * layout.seatPlan().getSeatCount(), Byte.SIZE);
             }
         }

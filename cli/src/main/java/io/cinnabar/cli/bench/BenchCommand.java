@@ -94,7 +94,7 @@ public final class BenchCommand {
                 names = "--duration",
                 converter = Quantities.Time.class,
                 defaultValue = "60s",
-                description = "With --cluster: the load after the warm-up, during which you restart all replicas.")
+                description = "The measured time. With --cluster, restart all replicas within it.")
         Duration duration;
 
         @Override
