@@ -225,13 +225,15 @@ class RecoveryScenarioTests {
             SimulatedMachine follower = stopFollowerUnderLoad(scenario, 6000);
             follower.getDisk().erase();
             scenario.network.setBulkBytesPerSecond(20_000);
+            long restartIndex = scenario.getLastIndex();
             follower.start();
             scenario.waitUntil(() -> Scenario.hasReached(follower, "engine_started"));
             long startIndex = scenario.getLastIndex();
             scenario.waitUntil(() -> follower.getStatus().isVoting());
 
             RecoveryStatus recovery = follower.getStatus().recovery();
-            assertThat(Scenario.hasReached(follower, "checkpoint_committed")).isTrue();
+            // The timeline reports the checkpoint one core task after it is durable.
+            assertThat(follower.getStatus().checkpointIndex()).isGreaterThanOrEqualTo(restartIndex);
             assertThat(recovery.getBytesReceived() - recovery.changedBytes())
                     .isLessThan(countLogBytes(scenario, startIndex) / 2);
             scenario.checkProgress();
