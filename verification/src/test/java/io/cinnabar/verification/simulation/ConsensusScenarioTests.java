@@ -216,8 +216,7 @@ class ConsensusScenarioTests {
         }
     }
 
-    /** Returns the simulated time of 200 commands in a row. */
-    /** Takes enough commits that the few slow syncs among them do not decide the result. */
+    /** Returns the simulated time of commands in a row: enough that the few slow syncs among them do not decide the result. */
     private static long measureCommitNanos(Scenario scenario, SimulatedMachine machine) {
         long startNanos = scenario.context.events().getNanos();
         for (int index = 0; index < 1000; index++) {

@@ -10,15 +10,16 @@ import io.cinnabar.verification.faults.workload.ClusterMonitor;
 import io.cinnabar.verification.faults.workload.Polling;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Injects faults that a seed chooses. A round has every {@link Fault} once, in random order. The whole cluster recovers
+ * Injects faults that a seed chooses. A round has every {@link Fault}, in random order. The whole cluster recovers
  * after each, so at most a minority has lost data at any time, as the guarantees require.
  */
 public final class FaultSchedule {
@@ -35,12 +36,17 @@ public final class FaultSchedule {
         ROLLBACK_BY_REPLACING,
         ROLLBACK_IN_PLACE,
         KILL_DURING_RECOVERY,
-        KILL_BEFORE_DETAILS,
+        INTERRUPT_REJOIN,
         KILL_DURING_CHECKPOINT
     }
 
     private static final int MAX_CHECKPOINT_POLL_COUNT = 200;
-    private static final int MAX_SERVING_POLL_COUNT = 250;
+    private static final int EXTRA_REJOIN_FAULT_COUNT = 8;
+
+    /** These restart their victims themselves, and may have used up the minority that can lose data. */
+    private static final Set<Fault> FAULTS_WITH_OWN_REJOIN =
+            EnumSet.of(Fault.ERASE, Fault.ROLLBACK_BY_REPLACING, Fault.ROLLBACK_IN_PLACE, Fault.KILL_DURING_RECOVERY);
+
     private static final int SLOW_RECOVERY_BYTES_PER_SECOND = 8_000_000;
 
     private final FaultCluster cluster;
@@ -49,6 +55,7 @@ public final class FaultSchedule {
     private final Findings findings;
     private final Consumer<String> eventLog;
     private final Random random;
+    private final RejoinFaults rejoinFaults;
     private final int maxMinoritySize;
     private final List<Fault> remainingFaults = new ArrayList<>();
 
@@ -60,6 +67,7 @@ public final class FaultSchedule {
         this.eventLog = eventLog;
         monitor = cluster.getMonitor();
         random = new Random(Hashes.mixBits(seed));
+        rejoinFaults = new RejoinFaults(cluster, load, findings, random);
         maxMinoritySize = monitor.listReplicaIds().size() / 2;
     }
 
@@ -67,6 +75,7 @@ public final class FaultSchedule {
     public void injectNextFault() {
         if (remainingFaults.isEmpty()) {
             remainingFaults.addAll(List.of(Fault.values()));
+            remainingFaults.addAll(Collections.nCopies(EXTRA_REJOIN_FAULT_COUNT, Fault.INTERRUPT_REJOIN));
             Collections.shuffle(remainingFaults, random);
         }
         Fault fault = remainingFaults.removeLast();
@@ -75,7 +84,7 @@ public final class FaultSchedule {
         findings.incrementCounter("fault_" + fault.name().toLowerCase(Locale.ROOT));
         List<Integer> minority = chooseReplicas(random.nextInt(3) == 0 ? 1 : maxMinoritySize, leaderId);
         switch (fault) {
-            case KILL_MINORITY -> requireProgressAfter(() -> cluster.killReplicas(minority));
+            case KILL_MINORITY, INTERRUPT_REJOIN -> requireProgressAfter(() -> cluster.killReplicas(minority));
             case KILL_MAJORITY -> killAndRestartMajority(chooseReplicas(maxMinoritySize + 1, leaderId));
             case KILL_ALL -> killAndRestartMajority(chooseReplicas(2 * maxMinoritySize + 1, leaderId));
             case PAUSE_MINORITY -> requireProgressAfter(() -> cluster.pauseReplicas(minority));
@@ -91,9 +100,9 @@ public final class FaultSchedule {
             case ROLLBACK_BY_REPLACING -> rollBackData(minority, RestoreMethod.REPLACING_DIRECTORY);
             case ROLLBACK_IN_PLACE -> rollBackData(minority, RestoreMethod.OVERWRITING_FILES);
             case KILL_DURING_RECOVERY -> interruptRecovery(minority);
-            case KILL_BEFORE_DETAILS -> interruptHeadsFirstTransfer(minority);
             case KILL_DURING_CHECKPOINT -> killDuringCheckpoint(minority);
         }
+        rejoinStoppedReplicas(fault);
         cluster.recoverAll();
         load.waitForAcknowledgement();
         sleepUpTo(500);
@@ -200,29 +209,19 @@ public final class FaultSchedule {
         }
     }
 
-    /** Lets a replica serve while its details arrive, and then kills it or another one. */
-    private void interruptHeadsFirstTransfer(List<Integer> victims) {
-        requireProgressAfter(() -> cluster.killReplicas(victims));
-        Polling.sleepMillis(2000);
-        int replicaId = victims.getFirst();
-        cluster.getNetwork().limitBandwidth(replicaId, SLOW_RECOVERY_BYTES_PER_SECOND / 4);
-        cluster.startReplicas(victims, "--route", "heads_first");
-        waitForStart(replicaId);
-        for (int pollCount = 0; pollCount < MAX_SERVING_POLL_COUNT; pollCount++) {
-            Optional<ReplicaStatus> serving = monitor.fetchStatus(replicaId).filter(ReplicaStatus::isServing);
-            if (serving.isPresent()) {
-                if (!serving.get().health().isComplete()) {
-                    findings.incrementCounter("served_before_complete");
-                }
-                break;
-            }
-            Polling.sleepMillis(20);
+    /** Aims a further fault at most rejoins of killed replicas. The others take the route that they choose. */
+    private void rejoinStoppedReplicas(Fault fault) {
+        List<Integer> stoppedIds = monitor.listReplicaIds().stream()
+                .filter(replicaId ->
+                        !cluster.getProcesses().getReplica(replicaId).isRunning())
+                .toList();
+        if (stoppedIds.isEmpty() && !FAULTS_WITH_OWN_REJOIN.contains(fault)) {
+            return;
         }
-        sleepUpTo(1500);
-        cluster.killReplicas(
-                random.nextBoolean()
-                        ? List.of(replicaId)
-                        : chooseReplicas(1, monitor.waitForLeader().replicaId()));
+        findings.incrementCounter("rejoins");
+        if (fault == Fault.INTERRUPT_REJOIN || (!FAULTS_WITH_OWN_REJOIN.contains(fault) && random.nextInt(3) > 0)) {
+            rejoinFaults.interruptRejoin(stoppedIds);
+        }
     }
 
     private void killDuringCheckpoint(List<Integer> victims) {

@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 /** Load on a cluster whose every reply is checked. It runs from construction until {@link #stopAndAudit}. */
 public final class CheckedLoad implements AutoCloseable {
     private static final int MAX_REQUESTS_PER_SECOND_PER_CLIENT = 20_000;
+    private static final int LIFECYCLES_PER_CLIENT = 16;
     private static final Executor NEW_THREAD =
             task -> Thread.ofPlatform().daemon().name("checked-load").start(task);
 
@@ -20,11 +21,14 @@ public final class CheckedLoad implements AutoCloseable {
     private final List<Session> sessions = new ArrayList<>();
     private final List<LoadDriver> drivers = new ArrayList<>();
     private final List<CompletableFuture<Void>> runs = new ArrayList<>();
+    private final int requestsPerSecond;
+    private final BulkSales bulkSales;
     private volatile boolean isStopped;
 
     public CheckedLoad(
             ClientSettings settings, ClusterMonitor monitor, int requestsPerSecond, long seed, Findings findings) {
         this.monitor = monitor;
+        this.requestsPerSecond = requestsPerSecond;
         SplittableRandom random = new SplittableRandom(seed);
         int clientCount = Math.ceilDiv(requestsPerSecond, MAX_REQUESTS_PER_SECOND_PER_CLIENT);
         for (int index = 0; index < clientCount; index++) {
@@ -36,7 +40,22 @@ public final class CheckedLoad implements AutoCloseable {
             sessions.forEach(Session::close);
             throw e;
         }
+        bulkSales = new BulkSales(sessions.getFirst());
+        for (Session session : sessions) {
+            for (int index = 0; index < LIFECYCLES_PER_CLIENT; index++) {
+                BookingLifecycle lifecycle = new BookingLifecycle(session);
+                runs.add(CompletableFuture.runAsync(() -> lifecycle.runCycles(() -> isStopped), NEW_THREAD));
+            }
+        }
         drivers.forEach(driver -> runs.add(CompletableFuture.runAsync(() -> runDriver(driver), NEW_THREAD)));
+    }
+
+    public BulkSales getBulkSales() {
+        return bulkSales;
+    }
+
+    public int getRequestsPerSecond() {
+        return requestsPerSecond;
     }
 
     /** Returns whether a command that was first sent after {@code startNanos} has a result. */

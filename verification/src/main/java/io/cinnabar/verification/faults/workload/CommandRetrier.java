@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  */
 final class CommandRetrier {
     /** After the retention a retry may execute again, so no attempt starts in its second half. */
-    private static final Duration RETENTION = Polling.PROGRESS_TIMEOUT.multipliedBy(2);
+    static final Duration RETENTION = Polling.PROGRESS_TIMEOUT.multipliedBy(2);
 
     private static final long RETRY_WINDOW_NANOS = Polling.PROGRESS_TIMEOUT.toNanos();
     private static final long REPEAT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);

@@ -57,9 +57,14 @@ final class Session implements AutoCloseable {
         this.findings = findings;
     }
 
-    /** Loads a departure whose name no other session or run uses. Coach {@code i} has class {@code i}. */
+    /** Returns an id that no other session or run uses. */
+    DepartureId createDepartureId() {
+        return new DepartureId("verify-" + trainPrefix + "-" + departureCount++, LocalDate.of(2100, 1, 1));
+    }
+
+    /** Loads a new departure. Coach {@code i} has class {@code i}. */
     DepartureId loadDeparture(int legCount, int coachCount, int seatCount) {
-        DepartureId id = new DepartureId("verify-" + trainPrefix + "-" + departureCount++, LocalDate.of(2100, 1, 1));
+        DepartureId id = createDepartureId();
         Command.LoadDeparture load = new Command.LoadDeparture(new DepartureDefinition(
                 id,
                 IntStream.rangeClosed(0, legCount)
@@ -98,6 +103,11 @@ final class Session implements AutoCloseable {
             completion.run();
             completion = remainingCount > 0 ? completions.poll() : null;
         }
+    }
+
+    /** Thread-safe. */
+    boolean isClosed() {
+        return isClosed;
     }
 
     boolean isIdle() {

@@ -16,11 +16,15 @@ public enum Invariant {
     /** A read is the oracle's result at a position that was the latest at some time while the read was open. */
     READ_MATCHES_ORACLE,
     DIGEST_MATCHES_ORACLE,
-    /** Every execution of a request id has the result of the first. */
+    /** A request id has its first result while that is retained, and no later retry creates a booking again. */
     APPLIED_ONCE,
     /** A command whose attempts were all refused as not applied never reaches the log. */
     REFUSAL_IS_FINAL,
     NO_SEAT_SOLD_TWICE,
+    /** Every reference ever issued leads to the booking, with the version and details that its receipts imply. */
+    BOOKING_MATCHES_RECEIPTS,
+    /** The list has each departure once, with the status and definition that the accepted commands imply. */
+    LIST_MATCHES_COMMANDS,
     /** Crashes, power losses and I/O errors never damage synced data, which a repair would otherwise hide. */
     NO_UNEXPLAINED_DAMAGE,
     /** A replica stops only for an injected crash, I/O error or full disk. */

@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 public final class Oracle implements AutoCloseable {
     private final Counters counters;
     private final SynchronousEngine engine = new SynchronousEngine(InventoryStateMachine.create());
-    private final SeatLedger ledger;
+    private final InventoryLedger ledger;
     private final List<LogEntry> log = new ArrayList<>();
     private final Map<Long, Integer> leaderIdsByTerm = new HashMap<>();
     private final Map<Long, StateDigest> digestsByIndex = new HashMap<>();
@@ -39,7 +39,7 @@ public final class Oracle implements AutoCloseable {
 
     public Oracle(Counters counters) {
         this.counters = counters;
-        ledger = new SeatLedger(counters);
+        ledger = new InventoryLedger(counters, this::readState);
     }
 
     /** Sets what receives each entry when the first replica executes it. */
@@ -61,9 +61,12 @@ public final class Oracle implements AutoCloseable {
 
     /** Gives the command a request id, and a deadline {@code windowMillis} after the current log time. */
     public TrackedCommand trackCommand(Command<?> command, long windowMillis) {
-        ByteWriter writer = new ByteWriter();
-        command.encode(writer, 1, commands.size(), getLogTime() + windowMillis);
-        commands.add(new TrackedCommand(command, writer.finish()));
+        return trackCommand(command, false, windowMillis);
+    }
+
+    /** Is {@link #trackCommand(Command, long)}, for a booking command in a {@link KeyedCommand} if {@code isKeyed}. */
+    public TrackedCommand trackCommand(Command<?> command, boolean isKeyed, long windowMillis) {
+        commands.add(new TrackedCommand(command, isKeyed, commands.size(), getLogTime() + windowMillis));
         return commands.getLast();
     }
 
@@ -138,23 +141,34 @@ public final class Oracle implements AutoCloseable {
         for (int commandIndex = 0; commandIndex < CommandBatch.getCount(payload); commandIndex++) {
             result.truncate(0);
             engine.executeCommand(payload, offset, entry.logTime(), entry.index(), commandIndex, result);
-            recordResult(commands.get((int) Envelope.getRequestIdLow(payload, offset)), entry, result.toByteArray());
+            recordResult(
+                    commands.get((int) Envelope.getRequestIdLow(payload, offset)),
+                    entry,
+                    Envelope.getDeadline(payload, offset),
+                    result.toByteArray());
             offset += Envelope.getLength(payload, offset);
             position++;
         }
     }
 
-    private void recordResult(TrackedCommand tracked, LogEntry entry, byte[] resultBytes) {
-        ByteReader reader = new ByteReader(resultBytes);
-        ResultCode code = ResultCode.read(reader);
-        if (tracked.recordExecution(entry.index(), resultBytes)) {
-            Result<?> decoded = tracked.getCommand().decodeResult(reader);
-            if (decoded.isAccepted()) {
-                ledger.recordCommand(tracked.getCommand(), decoded.getValue(), entry.logTime());
-            }
-        } else if (code == ResultCode.EXECUTED) {
-            counters.increment(Counter.DEDUPLICATED_COMMANDS);
+    private void recordResult(TrackedCommand tracked, LogEntry entry, long deadline, byte[] resultBytes) {
+        switch (tracked.recordExecution(entry, deadline, resultBytes)) {
+            case NONE -> {}
+            case EXECUTED ->
+                ledger.recordResult(tracked.getCommand(), tracked.decodeResult(resultBytes), entry.logTime());
+            case DEDUPLICATED -> counters.increment(Counter.DEDUPLICATED_COMMANDS);
+            case DEDUPLICATED_LATE -> counters.increment(Counter.LATE_KEYED_RETRIES);
         }
+    }
+
+    private <T> Result<T> readState(Query<T> query) {
+        ByteWriter envelope = new ByteWriter();
+        query.encode(envelope, 0, 0, 0);
+        ByteWriter reply = new ByteWriter();
+        engine.executeRead(envelope.finish(), 0, getLogTime(), reply);
+        ByteReader reader = new ByteReader(reply.finish());
+        ResultCode.read(reader);
+        return query.decodeResult(reader);
     }
 
     private void executeRead(TrackedRead read) {

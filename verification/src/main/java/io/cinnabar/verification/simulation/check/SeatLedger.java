@@ -3,18 +3,25 @@ package io.cinnabar.verification.simulation.check;
 import io.cinnabar.protocol.inventory.BookedLine;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Receipt;
+import io.cinnabar.protocol.inventory.Seat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** Who has which seat, derived from receipts alone, so that it shares no logic with the inventory. */
 final class SeatLedger {
-    private record Claim(BookingId bookingId, BookedLine line) {}
+    /** By names, because a new definition changes the indexes. */
+    private record Claim(BookingId bookingId, String fromCode, String toCode, List<SeatName> seats) {}
+
+    private record SeatName(String coachLabel, String seatLabel) {}
 
     private final Map<DepartureId, List<Claim>> claimsByDeparture = new HashMap<>();
     private final Map<BookingId, Long> expiryTimes = new HashMap<>();
@@ -24,40 +31,65 @@ final class SeatLedger {
         this.counters = counters;
     }
 
-    /** Records an accepted command. Simulated clients cancel and exchange only whole bookings. */
-    void recordCommand(Command<?> command, Object value, long logTime) {
-        if (command instanceof Command.RetireDeparture(DepartureId departure, int _)) {
-            claimsByDeparture.remove(departure);
-        } else if (value instanceof Receipt receipt) {
-            BookingId id = receipt.reference().id();
-            boolean isLive = receipt.status() == BookingStatus.HELD || receipt.status() == BookingStatus.PURCHASED;
-            if (expiryTimes.containsKey(id) && expiryTimes.get(id) <= logTime) {
-                throw Invariant.NO_SEAT_SOLD_TWICE.createViolation(
-                        "command=%s changed a booking that had ended by logTime=%d", command, logTime);
+    /** Simulated clients cancel and exchange only whole bookings. */
+    void recordReceipt(
+            Command.BookingCommand command,
+            Receipt receipt,
+            Function<DepartureId, DepartureDefinition> definitions,
+            long logTime) {
+        BookingId id = command.getBookingId();
+        boolean isLive = receipt.status() == BookingStatus.HELD || receipt.status() == BookingStatus.PURCHASED;
+        if (!isLive || command instanceof Command.Exchange) {
+            claimsByDeparture
+                    .values()
+                    .forEach(
+                            claims -> claims.removeIf(claim -> claim.bookingId().equals(id)));
+        }
+        expiryTimes.put(id, receipt.status() == BookingStatus.PURCHASED ? Long.MAX_VALUE : receipt.expiryTime());
+        receipt.addedLines().forEach(line -> addClaim(id, line, definitions.apply(line.departure()), logTime));
+    }
+
+    void removeDeparture(DepartureId departure) {
+        claimsByDeparture.remove(departure);
+    }
+
+    /** Checks that an accepted definition has the seats of all live bookings. */
+    void checkDefinition(DepartureDefinition definition, long logTime) {
+        for (Claim claim : getLiveClaims(definition.id(), logTime)) {
+            if (claim.seats.stream().anyMatch(seat -> definition.findSeat(seat.coachLabel, seat.seatLabel) == null)) {
+                throw Invariant.BOOKING_MATCHES_RECEIPTS.createViolation(
+                        "the new definition of departure=%s drops a seat of %s", definition.id(), claim);
             }
-            if (!isLive || command instanceof Command.Exchange) {
-                claimsByDeparture
-                        .values()
-                        .forEach(claims ->
-                                claims.removeIf(claim -> claim.bookingId().equals(id)));
-            }
-            expiryTimes.put(id, receipt.status() == BookingStatus.PURCHASED ? Long.MAX_VALUE : receipt.expiryTime());
-            receipt.addedLines().forEach(line -> addClaim(new Claim(id, line), logTime));
         }
     }
 
-    private void addClaim(Claim claim, long logTime) {
-        BookedLine line = claim.line();
-        List<Claim> claims = claimsByDeparture.computeIfAbsent(line.departure(), _ -> new ArrayList<>());
-        claims.removeIf(other -> expiryTimes.getOrDefault(other.bookingId(), 0L) <= logTime);
+    private void addClaim(BookingId id, BookedLine line, DepartureDefinition definition, long logTime) {
+        Claim claim = new Claim(
+                id,
+                definition.stops().get(line.fromStop()).code(),
+                definition.stops().get(line.toStop()).code(),
+                line.seats().stream().map(seat -> getSeatName(definition, seat)).toList());
+        List<Claim> claims = getLiveClaims(line.departure(), logTime);
         for (Claim other : claims) {
-            if (other.line().fromStop() < line.toStop()
-                    && line.fromStop() < other.line().toStop()
-                    && !Collections.disjoint(other.line().seats(), line.seats())) {
-                throw Invariant.NO_SEAT_SOLD_TWICE.createViolation("%s overlaps %s", claim, other);
+            if (!Collections.disjoint(other.seats, claim.seats)
+                    && definition.findStop(other.fromCode, 0) < line.toStop()
+                    && line.fromStop() < definition.findStop(other.toCode, 0)) {
+                throw Invariant.NO_SEAT_SOLD_TWICE.createViolation(
+                        "%s overlaps %s on departure=%s", claim, other, line.departure());
             }
         }
         claims.add(claim);
         counters.add(Counter.SEATS_SOLD, line.seats().size());
+    }
+
+    private List<Claim> getLiveClaims(DepartureId departure, long logTime) {
+        List<Claim> claims = claimsByDeparture.computeIfAbsent(departure, _ -> new ArrayList<>());
+        claims.removeIf(claim -> expiryTimes.getOrDefault(claim.bookingId(), 0L) <= logTime);
+        return claims;
+    }
+
+    private static SeatName getSeatName(DepartureDefinition definition, Seat seat) {
+        Coach coach = definition.coaches().get(seat.coachIndex());
+        return new SeatName(coach.label(), coach.seatLabels().get(seat.seatIndex()));
     }
 }

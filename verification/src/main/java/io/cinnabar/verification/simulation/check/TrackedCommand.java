@@ -1,30 +1,73 @@
 package io.cinnabar.verification.simulation.check;
 
 import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DescribedReceipt;
+import io.cinnabar.protocol.inventory.KeyedCommand;
+import io.cinnabar.protocol.inventory.Result;
+import io.cinnabar.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One request id with everything that happened to it. Every attempt sends the same envelope. */
+/** One request id with everything that happened to it. Its attempts differ at most in their deadlines. */
 public final class TrackedCommand {
+    /** What a committed copy of the command did. */
+    enum Effect {
+        NONE,
+        EXECUTED,
+        DEDUPLICATED,
+        /** It got the stored result of a keyed command after every earlier deadline. */
+        DEDUPLICATED_LATE
+    }
+
     private record Execution(long index, byte[] result) {}
 
     private final Command<?> command;
-    private final byte[] envelope;
+    private final @Nullable KeyedCommand<DescribedReceipt> keyedCommand;
+    private final long requestId;
     private final List<Execution> executions = new ArrayList<>(1);
-    private byte @Nullable [] firstResult;
+    private byte[] envelope;
+    private byte @Nullable [] storedResult;
+
+    /** The latest deadline among the executions that returned {@link #storedResult}. */
+    private long latestDeadline;
 
     /** The attempts that were not refused as not applied. */
     private int possibleAttemptCount;
 
-    TrackedCommand(Command<?> command, byte[] envelope) {
+    /** {@code isKeyed} wraps a booking command as the front ends do when their caller has chosen the request id. */
+    TrackedCommand(Command<?> command, boolean isKeyed, long requestId, long deadline) {
         this.command = command;
-        this.envelope = envelope;
+        this.requestId = requestId;
+        keyedCommand = isKeyed ? KeyedCommand.Request.forBooking(0, true).createExecution(command) : null;
+        envelope = encodeEnvelope(deadline);
+    }
+
+    public long getDeadline() {
+        return Envelope.getDeadline(envelope, 0);
+    }
+
+    /** Gives later attempts a new deadline, as a caller does that retries long afterwards. */
+    public void renewDeadline(long deadline) {
+        envelope = encodeEnvelope(deadline);
+    }
+
+    /** Returns the command as it is sent. */
+    public Operation<?> getOperation() {
+        return keyedCommand == null ? command : keyedCommand;
+    }
+
+    /** Returns the result in a reply that {@link #getOperation} has decoded. */
+    public static Result<?> unwrapResult(Object reply) {
+        return reply instanceof KeyedCommand.Outcome<?> outcome ? outcome.result() : (Result<?>) reply;
     }
 
     public Command<?> getCommand() {
@@ -70,21 +113,42 @@ public final class TrackedCommand {
                         .toList());
     }
 
-    /** Records the oracle's result, and returns whether this execution is the one that took effect. */
-    boolean recordExecution(long index, byte[] result) {
-        executions.add(new Execution(index, result));
+    /** Records the oracle's result for a copy with {@code deadline}. */
+    Effect recordExecution(LogEntry entry, long deadline, byte[] result) {
+        executions.add(new Execution(entry.index(), result));
         checkRefusals();
         if (ResultCode.read(new ByteReader(result)) != ResultCode.EXECUTED) {
-            return false;
+            return Effect.NONE;
         }
-        if (firstResult == null) {
-            firstResult = result;
-            return true;
+        boolean isLate = entry.logTime() > latestDeadline;
+        latestDeadline = Math.max(latestDeadline, deadline);
+        // A simulation is far shorter than the retention of a keyed result.
+        if (storedResult == null || (isLate && keyedCommand == null)) {
+            Result<?> decoded = decodeResult(result);
+            boolean isFinal = keyedCommand == null
+                    || decoded.isAccepted()
+                    || !decoded.getRejection().cause().isResolvedByCaller();
+            storedResult = isFinal ? result : null;
+            return Effect.EXECUTED;
         }
-        if (!Arrays.equals(firstResult, result)) {
-            throw Invariant.APPLIED_ONCE.createViolation("command=%s has another result at index=%d", command, index);
+        if (!Arrays.equals(storedResult, result)) {
+            throw Invariant.APPLIED_ONCE.createViolation(
+                    "command=%s has another result at index=%d", command, entry.index());
         }
-        return false;
+        return isLate ? Effect.DEDUPLICATED_LATE : Effect.DEDUPLICATED;
+    }
+
+    /** Decodes a result whose code is {@link ResultCode#EXECUTED}. */
+    Result<?> decodeResult(byte[] result) {
+        ByteReader reader = new ByteReader(result);
+        ResultCode.read(reader);
+        return unwrapResult(getOperation().decodeResult(reader));
+    }
+
+    private byte[] encodeEnvelope(long deadline) {
+        ByteWriter writer = new ByteWriter();
+        getOperation().encode(writer, 1, requestId, deadline);
+        return writer.finish();
     }
 
     private void checkRefusals() {

@@ -1,9 +1,13 @@
 package io.cinnabar.verification.simulation.check;
 
+import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.ResultCode;
+import io.cinnabar.protocol.inventory.DeparturePage;
 import io.cinnabar.protocol.inventory.Query;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 
 /** One attempt of a read, with the oracle's result at every position since the attempt began. */
@@ -25,8 +29,12 @@ public final class TrackedRead {
         return envelope;
     }
 
+    public boolean isList() {
+        return query instanceof Query.ListDepartures;
+    }
+
     public void checkReply(int replicaId, byte[] reply) {
-        if (!isAllowed(reply)) {
+        if (!isAllowed(reply) && !(isList() && isAllowedList(reply))) {
             throw Invariant.READ_MATCHES_ORACLE.createViolation(
                     "replicaId=%d answered query=%s with a result that the oracle had at no index from %d on",
                     replicaId, query, startIndex);
@@ -37,6 +45,28 @@ public final class TrackedRead {
         if (!isAllowed(result)) {
             allowedResults.add(result);
         }
+    }
+
+    /**
+     * Replicas differ in the empty segments that they visit, so lists are compared by their rows. A replica may end a
+     * page early, and answers a second list in one batch with no bytes, which tells the client to send it again.
+     */
+    private boolean isAllowedList(byte[] reply) {
+        if (reply.length == 0) {
+            return true;
+        }
+        DeparturePage page = decodePage(reply);
+        return allowedResults.stream()
+                .map(this::decodePage)
+                .anyMatch(expected -> page.nextCursor() == null
+                        ? page.equals(expected)
+                        : Collections.indexOfSubList(expected.departures(), page.departures()) == 0);
+    }
+
+    private DeparturePage decodePage(byte[] result) {
+        ByteReader reader = new ByteReader(result);
+        ResultCode.read(reader);
+        return (DeparturePage) query.decodeResult(reader).getValue();
     }
 
     private boolean isAllowed(byte[] result) {

@@ -98,6 +98,7 @@ public final class Attempt implements RequestBatch.Callback {
         for (TrackedRead read : reads) {
             results.add(reader.readSizedBytes());
             read.checkReply(replicaId, results.getLast());
+            context.counters().add(Counter.DEPARTURE_LISTS, read.isList() && results.getLast().length > 0 ? 1 : 0);
         }
         reader.requireEnd();
         context.counters().add(Counter.REPLIES, commands.size());

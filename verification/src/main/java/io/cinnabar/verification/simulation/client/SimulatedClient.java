@@ -1,6 +1,5 @@
 package io.cinnabar.verification.simulation.client;
 
-import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.verification.simulation.check.Counter;
 import io.cinnabar.verification.simulation.check.TrackedCommand;
 import io.cinnabar.verification.simulation.cluster.EventQueue;
@@ -67,7 +66,7 @@ public final class SimulatedClient {
                     Stream.generate(workload::drawQuery).limit(1 + count / 2).toList());
         } else {
             long windowMillis = context.drawLogUniform(500, 10_000);
-            commands = Stream.generate(() -> context.oracle().trackCommand(workload.drawCommand(), windowMillis))
+            commands = Stream.generate(() -> workload.drawTrackedCommand(windowMillis))
                     .limit(count)
                     .toList();
             attemptCount = 0;
@@ -86,9 +85,9 @@ public final class SimulatedClient {
         }
         currentAttempt = null;
         for (int index = 0; hasResults && index < commands.size(); index++) {
-            Result<?> result = attempt.decodeResult(index, commands.get(index).getCommand());
-            if (result != null) {
-                workload.recordResult(result);
+            Object reply = attempt.decodeResult(index, commands.get(index).getOperation());
+            if (reply != null) {
+                workload.recordResult(TrackedCommand.unwrapResult(reply));
             }
         }
         if (hasResults || ++attemptCount >= MAX_ATTEMPT_COUNT) {

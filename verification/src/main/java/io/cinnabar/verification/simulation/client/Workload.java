@@ -7,19 +7,28 @@ import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureFilter;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.DeparturePage;
+import io.cinnabar.protocol.inventory.DescribedReceipt;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Receipt;
+import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.Stop;
+import io.cinnabar.verification.simulation.check.Oracle;
+import io.cinnabar.verification.simulation.check.TrackedCommand;
 import io.cinnabar.verification.simulation.cluster.SimulationContext;
 import java.time.LocalDate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,11 +50,19 @@ public final class Workload {
             Coach.createNumbered("2", "second", SEATS_PER_COACH),
             Coach.createNumbered("3", "second", SEATS_PER_COACH));
 
+    private static final double KEYED_PROBABILITY = 0.2;
+    private static final double LATE_RETRY_PROBABILITY = 0.15;
+
+    /** What a client remembers of a booking, which may be outdated. */
+    private record KnownBooking(BookingReference reference, BookingStatus status, int version) {}
+
     private final SimulationContext context;
     private final SplittableRandom random;
     private final List<DepartureId> departures;
     private final ArrayDeque<Command<?>> plannedCommands = new ArrayDeque<>();
-    private final List<Receipt> receipts = new ArrayList<>();
+    private final List<KnownBooking> bookings = new ArrayList<>();
+    private final PriorityQueue<TrackedCommand> lateRetries =
+            new PriorityQueue<>(Comparator.comparingLong(TrackedCommand::getDeadline));
     private final int maxDetailsBytes;
     private DepartureId lastRetiredDeparture;
 
@@ -71,7 +88,25 @@ public final class Workload {
         return new Command.LoadDeparture(new DepartureDefinition(departure, STOPS, COACHES));
     }
 
-    Command<?> drawCommand() {
+    /** Returns a new command, or an earlier one whose deadline has passed, with a deadline {@code windowMillis} ahead. */
+    TrackedCommand drawTrackedCommand(long windowMillis) {
+        Oracle oracle = context.oracle();
+        if (!lateRetries.isEmpty() && lateRetries.element().getDeadline() < oracle.getLogTime()) {
+            TrackedCommand retry = lateRetries.remove();
+            retry.renewDeadline(oracle.getLogTime() + windowMillis);
+            return retry;
+        }
+        Command<?> command = drawCommand();
+        boolean isBookingCommand = command instanceof Command.BookingCommand;
+        TrackedCommand tracked =
+                oracle.trackCommand(command, isBookingCommand && context.drawChance(KEYED_PROBABILITY), windowMillis);
+        if (isBookingCommand && context.drawChance(LATE_RETRY_PROBABILITY)) {
+            lateRetries.add(tracked);
+        }
+        return tracked;
+    }
+
+    private Command<?> drawCommand() {
         if (!plannedCommands.isEmpty()) {
             return plannedCommands.remove();
         }
@@ -79,8 +114,10 @@ public final class Workload {
         if (percentile < 3) {
             return drawDepartureCommand();
         }
-        if (percentile < 50 && !receipts.isEmpty()) {
-            return drawUpdate(receipts.remove(random.nextInt(receipts.size())));
+        if (percentile < 50 && !bookings.isEmpty()) {
+            // One that stays in the list is used again later, with a reference that may be old by then.
+            int index = random.nextInt(bookings.size());
+            return drawUpdate(random.nextInt(5) == 0 ? bookings.get(index) : bookings.remove(index));
         }
         BookingId id = new BookingId(random.nextLong(), random.nextLong());
         return random.nextBoolean()
@@ -89,11 +126,17 @@ public final class Workload {
     }
 
     Query<?> drawQuery() {
-        return switch (random.nextInt(receipts.isEmpty() ? 3 : 5)) {
+        return switch (random.nextInt(bookings.isEmpty() ? 4 : 6)) {
             case 0 -> new Query.GetAvailability(List.of(drawRange(), drawRange(), drawRange()));
             case 1 -> new Query.GetSeatMap(drawRange());
             case 2 -> new Query.GetManifest(drawDeparture(), null, 8, random.nextBoolean());
-            default -> new Query.GetBooking(context.drawElement(receipts).reference());
+            case 3 ->
+                new Query.ListDepartures(
+                        DepartureFilter.ALL,
+                        random.nextBoolean()
+                                ? DeparturePage.FIRST_CURSOR
+                                : drawDeparture().getSegmentKey());
+            default -> new Query.GetBooking(context.drawElement(bookings).reference());
         };
     }
 
@@ -103,10 +146,24 @@ public final class Workload {
             plannedCommands.add(new Command.RetireDeparture(
                     lastRetiredDeparture, result.getRejection().bookingCount()));
         }
-        if (result.isAccepted()
-                && result.getValue() instanceof Receipt receipt
-                && (receipt.status() == BookingStatus.HELD || receipt.status() == BookingStatus.PURCHASED)) {
-            receipts.add(receipt);
+        if (!result.isAccepted()) {
+            BookingReference reference = result.getRejection().currentReference();
+            if (reference != null && result.getRejection().cause() == Rejection.Cause.STALE_REFERENCE) {
+                addBooking(
+                        reference,
+                        BookingStatus.PURCHASED,
+                        result.getRejection().currentVersion());
+            }
+        } else if (result.getValue() instanceof Receipt receipt) {
+            addBooking(receipt.reference(), receipt.status(), receipt.version());
+        } else if (result.getValue() instanceof DescribedReceipt receipt && receipt.reference() != null) {
+            addBooking(receipt.reference(), receipt.status(), receipt.version());
+        }
+    }
+
+    private void addBooking(BookingReference reference, BookingStatus status, int version) {
+        if (status == BookingStatus.HELD || status == BookingStatus.PURCHASED) {
+            bookings.add(new KnownBooking(reference, status, version));
         }
     }
 
@@ -121,17 +178,31 @@ public final class Workload {
             case 1 -> new Command.SetSeatsBlocked(departure, List.of(drawSeat()), random.nextBoolean());
             default -> {
                 plannedCommands.add(new Command.SetSalesOpen(departure, true));
-                yield createLoadCommand(departure);
+                yield new Command.LoadDeparture(drawDefinition(departure));
             }
         };
     }
 
+    /** Returns the usual definition, or one that shifts the indexes of stops or coaches, or that lacks some seats. */
+    private DepartureDefinition drawDefinition(DepartureId departure) {
+        List<Stop> stops = new ArrayList<>(STOPS);
+        List<Coach> coaches = new ArrayList<>(COACHES);
+        if (random.nextInt(3) == 0) {
+            stops.add(random.nextInt(STOP_COUNT), new Stop("X", "Extra stop"));
+        }
+        if (random.nextInt(4) == 0) {
+            coaches.set(2, Coach.createNumbered("3", "second", SEATS_PER_COACH - 2));
+        }
+        Collections.rotate(coaches, random.nextInt(2));
+        return new DepartureDefinition(departure, stops, coaches);
+    }
+
     @SuppressWarnings("NullAway") // It misses the annotation on the array of details in the constructor of Exchange.
-    private Command<?> drawUpdate(Receipt receipt) {
-        BookingReference reference = receipt.reference();
-        int version = random.nextBoolean() ? receipt.version() : Command.ANY_VERSION;
+    private Command<?> drawUpdate(KnownBooking booking) {
+        BookingReference reference = booking.reference();
+        int version = random.nextBoolean() ? booking.version() : Command.ANY_VERSION;
         int choice = random.nextInt(5);
-        if (receipt.status() == BookingStatus.HELD) {
+        if (booking.status() == BookingStatus.HELD) {
             return switch (choice) {
                 case 0 -> new Command.Release(reference, version);
                 case 1 -> new Command.Extend(reference, version, drawHoldMillis());

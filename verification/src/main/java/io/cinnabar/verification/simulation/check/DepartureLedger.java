@@ -1,0 +1,80 @@
+package io.cinnabar.verification.simulation.check;
+
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureFilter;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.DeparturePage;
+import io.cinnabar.protocol.inventory.DepartureState.Status;
+import io.cinnabar.protocol.inventory.DepartureSummary;
+import io.cinnabar.protocol.inventory.Query;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** The departures that the accepted commands imply, which it compares with the list after each of them. */
+final class DepartureLedger {
+    private record Row(Status status, int definitionHash) {}
+
+    private final Map<DepartureId, DepartureDefinition> definitions = new HashMap<>();
+    private final Map<DepartureId, Row> rows = new HashMap<>();
+    private final Counters counters;
+    private final StateReader state;
+
+    DepartureLedger(Counters counters, StateReader state) {
+        this.counters = counters;
+        this.state = state;
+    }
+
+    DepartureDefinition getDefinition(DepartureId departure) {
+        return Objects.requireNonNull(definitions.get(departure));
+    }
+
+    void recordCommand(Command.DepartureCommand command) {
+        switch (command) {
+            case Command.LoadDeparture(DepartureDefinition definition) -> recordDefinition(definition);
+            case Command.SetSalesOpen(DepartureId departure, boolean isOpen) ->
+                setStatus(departure, isOpen ? Status.OPEN : Status.CLOSED);
+            case Command.RetireDeparture _ -> setStatus(command.departure(), Status.RETIRED);
+            default -> {}
+        }
+        checkList();
+    }
+
+    private void recordDefinition(DepartureDefinition definition) {
+        Row previous = rows.get(definition.id());
+        Row row = new Row(Status.OPEN, definition.computeHash());
+        if (previous != null && previous.status == Status.RETIRED) {
+            counters.increment(Counter.RELOADED_DEPARTURES);
+        } else if (previous != null) {
+            counters.add(Counter.REPLACED_DEFINITIONS, previous.definitionHash == row.definitionHash ? 0 : 1);
+            row = new Row(previous.status, row.definitionHash);
+        }
+        definitions.put(definition.id(), definition);
+        rows.put(definition.id(), row);
+    }
+
+    private void setStatus(DepartureId departure, Status status) {
+        rows.put(departure, new Row(status, getDefinition(departure).computeHash()));
+    }
+
+    private void checkList() {
+        Map<DepartureId, Row> listedRows = new HashMap<>();
+        int rowCount = 0;
+        for (Long cursor = DeparturePage.FIRST_CURSOR; cursor != null; ) {
+            DeparturePage page = state.read(new Query.ListDepartures(DepartureFilter.ALL, cursor))
+                    .getValue();
+            for (DepartureSummary summary : page.departures()) {
+                listedRows.put(
+                        summary.id(),
+                        new Row(summary.state().status(), summary.state().definitionHash()));
+                rowCount++;
+            }
+            cursor = page.nextCursor();
+        }
+        if (rowCount != rows.size() || !listedRows.equals(rows)) {
+            throw Invariant.LIST_MATCHES_COMMANDS.createViolation(
+                    "the list has rowCount=%d with rows=%s, expected %s", rowCount, listedRows, rows);
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package io.cinnabar.verification.simulation.check;
+
+import io.cinnabar.protocol.inventory.BookedLine;
+import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DescribedReceipt;
+import io.cinnabar.protocol.inventory.Receipt;
+import io.cinnabar.protocol.inventory.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Checks the inventory's own promises, which a comparison with the oracle cannot, since both run the same code. The
+ * ledgers derive the expected state from commands and results alone.
+ */
+final class InventoryLedger {
+    private final DepartureLedger departures;
+    private final SeatLedger seats;
+    private final BookingLedger bookings;
+
+    InventoryLedger(Counters counters, StateReader state) {
+        departures = new DepartureLedger(counters, state);
+        seats = new SeatLedger(counters);
+        bookings = new BookingLedger(counters, state);
+    }
+
+    /** Records a command that was executed, and not answered from a stored result. */
+    void recordResult(Command<?> command, Result<?> result, long logTime) {
+        if (command instanceof Command.BookingCommand bookingCommand) {
+            if (result.isAccepted()) {
+                Receipt receipt = toReceipt(bookingCommand, result.getValue());
+                bookings.recordReceipt(bookingCommand, receipt, logTime);
+                seats.recordReceipt(bookingCommand, receipt, departures::getDefinition, logTime);
+            } else {
+                bookings.recordRejection(bookingCommand, result.getRejection().cause());
+            }
+        } else if (command instanceof Command.DepartureCommand departureCommand && result.isAccepted()) {
+            departures.recordCommand(departureCommand);
+            if (command instanceof Command.RetireDeparture) {
+                seats.removeDeparture(departureCommand.departure());
+                bookings.removeDeparture(departureCommand.departure());
+            } else if (command instanceof Command.LoadDeparture(DepartureDefinition definition)) {
+                seats.checkDefinition(definition, logTime);
+            }
+        }
+    }
+
+    /** Resolves the names in the receipt of a keyed command. */
+    private Receipt toReceipt(Command.BookingCommand command, Object value) {
+        if (!(value instanceof DescribedReceipt described)) {
+            return (Receipt) value;
+        }
+        List<BookedLine> lines = new ArrayList<>();
+        for (DescribedReceipt.Line line : described.addedLines()) {
+            DepartureDefinition definition =
+                    departures.getDefinition(command.lines().get(lines.size()).departure());
+            lines.add(new BookedLine(
+                    line.lineNumber(),
+                    definition.id(),
+                    definition.findStop(line.from().code(), 0),
+                    definition.findStop(line.to().code(), 0),
+                    line.seats().stream()
+                            .map(seat -> Objects.requireNonNull(definition.findSeat(seat.coach(), seat.seat())))
+                            .toList(),
+                    definition.computeHash()));
+        }
+        BookingReference reference = described.reference();
+        return new Receipt(
+                reference == null ? ((Command.BookingUpdate) command).reference() : reference,
+                described.status(),
+                described.version(),
+                described.expiryTime(),
+                lines);
+    }
+}
