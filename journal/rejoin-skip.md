@@ -21,6 +21,20 @@ The rule has no state, so it also covers a replica that falls behind while it pu
 Stale replicas skip too, and still count in no quorum. An empty disk thus takes the live log from the leader during its transfer,
 instead of pulling it afterwards.
 
+## Result
+
+One run each of `bench rejoin --state 1GB --backlog 8000000 --backlog-rate 400k`, on one machine that other work overloaded, unevenly.
+They show the order of the stages, and are no comparison of speed.
+
+| Version, disk | Normal p99, ms | Peer connected, s | Skipped, s | Voting, s | Checkpoint stored, s | Serving, s |
+|---|---|---|---|---|---|---|
+| 0.1.2, intact | 23 | 0.9 | | 5.1 | 4.7 | 5.5 |
+| Skip, intact | 109 | 1.9 | 3.0 | 3.6 | 12.0 | 17.3 |
+| 0.1.2, empty | 15 | 1.4 | | 6.6 | 6.2 | 7.0 |
+| Skip, empty | 12 | 1.3 | 1.4 | 6.4 | 6.3 | 7.3 |
+
+In the second row the leader's connection arrived a second after the others'.
+
 ## What failed
 
 - The checkpoint that closes a gap after a replay is not at a marker. Its digest was published like any other, and the simulator's
