@@ -33,7 +33,7 @@ class ElectionTests {
         "5, 1, false, 600",
         "5, 25, false, 800"
     })
-    void failoverTakesOneElection(int replicaCount, int delayMillis, boolean isDisconnected, int maxGapMillis) {
+    void failoverTakesOneElection(int replicaCount, int delayMillis, boolean isDisconnected, int maxFailoverMillis) {
         for (int seed = 0; seed < 50; seed++) {
             TestCluster cluster = new TestCluster(replicaCount, seed, RaftSettings.DEFAULT);
             cluster.delayMillis = delayMillis;
@@ -51,10 +51,10 @@ class ElectionTests {
             } else {
                 leader.losePower();
             }
-            long gapMillis = cluster.runUntil(() ->
+            long failoverMillis = cluster.runUntil(() ->
                     cluster.history.getEntry(cluster.history.getCommitIndex()).term() > term);
 
-            assertThat(gapMillis).as("seed=%d", seed).isLessThan(maxGapMillis);
+            assertThat(failoverMillis).as("seed=%d", seed).isLessThan(maxFailoverMillis);
             assertThat(cluster.getLeader().raft.getTerm()).isEqualTo(term + 1);
         }
     }
