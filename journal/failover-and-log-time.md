@@ -30,6 +30,25 @@ At 50 ms the gap is the disconnect's half round trip plus pre-vote, vote and com
 - **Pauses:** timeouts use a clock that advances by at most 100 ms per tick, so a replica that was itself paused does
   not suspect its peers.
 
+### Toward 50 ms after a kill
+
+Not reached, and not yet measured on an idle machine. One run with 290 MB of state at 50,000 commands/s, on 32 cores at a
+load average of 58, gave 125, 131 and 171 ms.
+
+A part of that passes before Raft hears anything: Linux frees a killed process's memory before it closes its sockets. From
+`SIGKILL` to the end of the stream on a local socket, for a process that only holds memory (three runs each, at a load
+average above 100, so only the proportions mean much):
+
+| Resident | 4 KiB pages | Huge pages |
+|---|---|---|
+| 10 MB | 7-15 ms | 3 ms |
+| 1.7 GB | 439-881 ms | 12-19 ms |
+| 4 GB | 1,080-1,336 ms | 28-49 ms |
+
+So the next step is to count a replica's 4 KiB pages. Within Raft, three delays remain, none measured: a campaign starts at
+the next tick (4 ms) and not at the disconnect; a voter that sees the disconnect later refuses the first pre-vote (10 ms);
+and the candidate's and the voters' metadata syncs run one after the other.
+
 ## Log time
 
 One wrong clock must neither expire all holds nor freeze expiry, and the cluster must come back from hours of downtime
