@@ -190,3 +190,33 @@ No request was refused with `BACKPRESSURE` there, so it does not measure what C 
 The bold times miss the promised 30 s, with 2.8 GB instead of 2 GB. In the 66 s case 2.6 GB of segments took 52 s although no source
 paced them; the cause was not found. Run 14201 had 16.5 s without a sale: the copy for the old disk kept one replica stopped during a
 partition, so there was no majority for 9 s, and that replica then replayed 677 MB. The 80% throughput was not judged, because the faults overlapped.
+
+## Late retries, references and the list
+
+The simulator's oracle runs the production inventory, so it agreed with any bug in it. Ledgers now derive bookings and
+departures from results alone, and the fault harness has sequential clients whose every reply has one correct value. Adding
+these steps to the linearizability model was the alternative; a retry after its deadline has two legal results there.
+
+Each bug below was planted alone. The simulator ran seeds 1 to 60.
+
+| Planted bug | Seeds that fail | Fault harness |
+|---|---|---|
+| An ended booking's id is accepted | 25, `APPLIED_ONCE` | `LATE_RETRY_HAS_NO_EFFECT` |
+| A moved booking's id is accepted | 23, `APPLIED_ONCE` | `LATE_RETRY_HAS_NO_EFFECT` |
+| A keyed result ends at its deadline | 39, `APPLIED_ONCE` | `RETRY_RETURNS_FIRST_RESULT` |
+| A retirement records no ids | 2, `APPLIED_ONCE` | `LATE_RETRY_HAS_NO_EFFECT` |
+| An old reference is not forwarded | 56, `BOOKING_MATCHES_RECEIPTS` | `REFERENCE_LEADS_TO_BOOKING` |
+| An erasure keeps the details | 57, `BOOKING_MATCHES_RECEIPTS` | `ERASED_DETAILS_ARE_GONE` |
+| A new definition frees sold seats | 30, mostly `NO_SEAT_SOLD_TWICE` | `NO_DOUBLE_SALE` |
+| The list omits retired departures | 36, `LIST_MATCHES_COMMANDS` | `LIST_MATCHES_COMMANDS` |
+
+Comparing a list's bytes with the oracle's failed in most seeds, wrongly: replicas differ in their empty segments.
+
+The new traffic also exposed a bug. A rejoining replica that lost its leader began to pull whenever a peer had committed
+more, even entries that it already held, and that ended its campaign. A leadership transfer to it then cost 500 ms.
+
+## Aiming at a gap
+
+With a 2 MB/s link after an outage of 2 to 6 s, 0 of 7 rejoins had a gap and 1 served before it was complete. The missed log
+still fitted the leader's 8 MiB tail, and the live log starved on that link. With 48 MiB of details bought during the outage
+and a link of 21 MB/s, 6 of 6 were hit with a gap.

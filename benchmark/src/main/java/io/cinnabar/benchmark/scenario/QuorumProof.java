@@ -46,7 +46,8 @@ final class QuorumProof {
         ReplicaStatus leader = run.getObserver().fetchLeaderStatus();
         long commandCount = run.getTimeline().summarize(window).getThroughputCount();
         boolean haveCommitsContinued = commandCount > 0 && leader.commitIndex() > commitIndex;
-        long electionCount = leader.term() - term;
+        long salesNanos = run.waitForSales();
+        long electionCount = run.getObserver().fetchLeaderStatus().term() - term;
         if (!haveCommitsContinued || electionCount > 1) {
             run.getWorkload()
                     .getViolations()
@@ -54,7 +55,7 @@ final class QuorumProof {
                             .formatted(replica.replicaId(), commandCount, electionCount));
         }
         Interval sinceVoting =
-                run.getTimeline().summarize(new Window(votingNanos - Timeline.INTERVAL_NANOS, run.waitForSales(), 0));
+                run.getTimeline().summarize(new Window(votingNanos - Timeline.INTERVAL_NANOS, salesNanos, 0));
         return new Report()
                 .putValue("quorum_commits_continued", haveCommitsContinued)
                 .put("quorum_elections", electionCount)

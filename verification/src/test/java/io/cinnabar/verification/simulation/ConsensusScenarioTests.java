@@ -15,6 +15,7 @@ import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import io.cinnabar.verification.simulation.cluster.SimulatedNetwork.LinkState;
 import java.util.BitSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -179,14 +180,18 @@ class ConsensusScenarioTests {
             SimulatedMachine leader = scenario.getLeader();
             SimulatedMachine follower = scenario.listFollowers().getFirst();
             scenario.startLoad(new Workload(scenario.context, 16, 4000));
-            long baselineNanos = measureCommitNanos(scenario, leader);
+            long baselineNanos = measureCommitNanos(scenario, leader).getSum();
             if (isPaused) {
                 follower.pause();
             } else {
                 follower.kill();
             }
 
-            assertThat(measureCommitNanos(scenario, leader)).isLessThan(2 * baselineNanos);
+            LongSummaryStatistics commitNanos = measureCommitNanos(scenario, leader);
+            assertThat(commitNanos.getSum()).isLessThan(2 * baselineNanos);
+            assertThat(commitNanos.getMax())
+                    .as("a single stall, which the sum would hide")
+                    .isLessThan(baselineNanos / 5);
             follower.resume();
             follower.start();
             scenario.checkProgress();
@@ -217,11 +222,13 @@ class ConsensusScenarioTests {
     }
 
     /** Returns the simulated time of commands in a row: enough that the few slow syncs among them do not decide the result. */
-    private static long measureCommitNanos(Scenario scenario, SimulatedMachine machine) {
-        long startNanos = scenario.context.events().getNanos();
+    private static LongSummaryStatistics measureCommitNanos(Scenario scenario, SimulatedMachine machine) {
+        LongSummaryStatistics commitNanos = new LongSummaryStatistics();
         for (int index = 0; index < 1000; index++) {
+            long startNanos = scenario.context.events().getNanos();
             scenario.execute(machine, scenario.createPurchase(0));
+            commitNanos.accept(scenario.context.events().getNanos() - startNanos);
         }
-        return scenario.context.events().getNanos() - startNanos;
+        return commitNanos;
     }
 }

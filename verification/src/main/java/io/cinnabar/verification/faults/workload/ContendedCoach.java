@@ -1,6 +1,5 @@
 package io.cinnabar.verification.faults.workload;
 
-import io.cinnabar.protocol.inventory.Booking;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Command;
@@ -96,15 +95,19 @@ final class ContendedCoach {
                 });
     }
 
-    /** Reads every booking from {@code replicaId}. No other call may be open. */
+    /** Reads every booking from {@code replicaId}, and the seats that an ended one would hold. No other call may be open. */
     void readFinalState(int replicaId) {
         for (int bookingIndex = 0; bookingIndex < BOOKING_COUNT; bookingIndex++) {
-            Query.GetBooking query = new Query.GetBooking(createReference(bookingIndex));
-            LinearizabilityChecker.Call call = checker.recordInvocation(query, replicaId);
-            Result<Booking> result = Polling.waitForResult(
-                    "replica " + replicaId + " answers a read", () -> session.client.submitTo(replicaId, query));
-            checker.recordReturn(call, Observation.projectResult(result, coachIndex));
+            readAndCheck(replicaId, new Query.GetBooking(createReference(bookingIndex)));
         }
+        readAndCheck(replicaId, availabilityQuery);
+    }
+
+    private <T> void readAndCheck(int replicaId, Query<T> query) {
+        LinearizabilityChecker.Call call = checker.recordInvocation(query, replicaId);
+        Result<T> result = Polling.waitForResult(
+                "replica " + replicaId + " answers a read", () -> session.client.submitTo(replicaId, query));
+        checker.recordReturn(call, Observation.projectResult(result, coachIndex));
     }
 
     private void sendRead(Query<?> query) {
