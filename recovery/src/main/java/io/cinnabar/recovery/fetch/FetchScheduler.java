@@ -122,7 +122,6 @@ public final class FetchScheduler {
         }
         job.isAnswered = true;
         processingCount++;
-        request.source.addProcessingCount(1);
         context.background().execute(() -> processResponse(request, response, latencyNanos));
     }
 
@@ -149,7 +148,6 @@ public final class FetchScheduler {
         Runnable outcome = completion;
         context.core().execute(() -> {
             processingCount--;
-            request.source.addProcessingCount(-1);
             outcome.run();
         });
     }

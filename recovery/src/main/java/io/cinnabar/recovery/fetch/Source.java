@@ -32,7 +32,6 @@ public final class Source {
     private long commitIndex;
     private int window = INITIAL_WINDOW;
     private int inFlightCount;
-    private int processingCount;
     private int nextStreamIndex;
     private long receivedBytes;
     private long latencyNanos;
@@ -80,15 +79,6 @@ public final class Source {
 
     long getReceivedBytes() {
         return receivedBytes;
-    }
-
-    /** Returns whether more of this source's work waits for the local disk and processors than for the network. */
-    public boolean isLocallyBound() {
-        return processingCount > inFlightCount;
-    }
-
-    void addProcessingCount(int delta) {
-        processingCount += delta;
     }
 
     /** Returns the smoothed response time, or 0 before the first response. */

@@ -22,6 +22,7 @@ import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -97,7 +98,7 @@ class DashboardTests {
                 Browser browser = new Browser()) {
             server.listen(routes, (route, status) -> {});
             statuses = List.of(
-                    createRecovering("transfer", 75, 1000),
+                    createRecovering("transfer", 3, 1000),
                     createComplete(2, SalesState.RUNNING),
                     createComplete(3, SalesState.RUNNING));
             browser.openPage(URI.create(
@@ -105,12 +106,12 @@ class DashboardTests {
             String readCells =
                     "[...document.querySelectorAll('.segment-map div')].map(cell => cell.style.getPropertyValue('--loaded')).join()";
 
-            browser.waitForText("#recoveries", "transfer, 125 of 200 segments");
+            browser.waitForText("#recoveries", "transfer, 1 of 4 partitions loaded");
             browser.waitForText("#tolerance-note", "3 of 3 replicas vote\\s+2 of 3 are complete copies");
-            assertThat(browser.evaluateScript(readCells).asString()).isEqualTo("100%,25%");
-            setFirstStatus(createRecovering("transfer", 10, 1000));
-            browser.waitForText("#recoveries", "190 of 200");
-            assertThat(browser.evaluateScript(readCells).asString()).isEqualTo("100%,90%");
+            assertThat(browser.evaluateScript(readCells).asString()).isEqualTo("0%,0%,0%,100%");
+            setFirstStatus(createRecovering("transfer", 1, 1000));
+            browser.waitForText("#recoveries", "3 of 4");
+            assertThat(browser.evaluateScript(readCells).asString()).isEqualTo("0%,100%,100%,100%");
 
             setFirstStatus(createRecovering("replay", 0, 2000));
             browser.waitForText("#recoveries", "replay, 3,000 log entries to apply");
@@ -152,7 +153,8 @@ class DashboardTests {
         List<ReplicaStatus> answers = statuses;
         List<ClusterEndpoint.Member> members = new ArrayList<>();
         for (ReplicaStatus status : answers) {
-            byte[] segmentMap = {100, (byte) (100 - status.recovery().pendingSegmentCount())};
+            byte[] segmentMap = new byte[4];
+            Arrays.fill(segmentMap, status.recovery().pendingSegmentCount(), segmentMap.length, (byte) 100);
             members.add(new ClusterEndpoint.Member(
                     status.replicaId(), "a:1", StatusBody.from(status), List.of(), List.of(), segmentMap));
         }
