@@ -53,6 +53,10 @@ commits has not been compared with that of the other rows; `--checkpoint-log-byt
 | Standard | 104 | 254 | 29 |
 | `--details 500` | 420 | 208 | 267 |
 
+One `bench checkpoint` of 2 GB on five replicas shared its 32 cores with a load average of 70 to 130. It was invalid, at
+127,000 commands/s, so its times say nothing. Its digests and bookings verified, extra memory was 4.6%, and a replica
+ended with 1.8 GB of lines and 1.7 GB of details.
+
 ## What the tests found
 
 - A manifest with a valid checksum and a wrong image length loaded, since trailing zeros add nothing to a hash. The

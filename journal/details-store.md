@@ -21,6 +21,26 @@ a received batch, a restore and a collection all write runs by the same code. Th
   not use that yet: it distrusts the whole checkpoint, as it must after a divergence.
 - A buffer is written whole, also when it has ids above the checkpoint's position. The manifest cuts the run's range.
 
+## Files against memory
+
+Four million details of 500 bytes, read at random and checked, through `DetailsStore` alone. These are single runs on a
+32-core machine with a load average above 100, so only the ratios are useful. "Memory" is the benchmark's
+`NativeDetailsStore`, which has one monitor.
+
+| Store | Append, µs | Read by 1 thread, p50 / p99, µs | Reads/s of 8 threads | Memory for 2 GB |
+|---|---|---|---|---|
+| Memory | 0.8 | 3.5 / 7 | 155,000 | 2 GB |
+| Files, in the page cache | 1.6, with the writes | 8 / 16 | 277,000 to 347,000 | 24 MiB of buffers, 3 MB of indexes |
+| Files, not in it | | 157 / 903 | 23,600 | The same |
+
+Files were chosen. Even a cold read is a fraction of the millisecond that a read through the cluster takes, and a start
+loads nothing. The cost is the rate of cold reads, and that direct writes leave new details cold. The stores were not
+compared in a cluster with booking reads.
+
+Opening a manifest of 5,000 runs, as 20 GB have, took 190 to 230 ms in a new JVM without its AOT cache, against 55 to 70
+for an empty store, at a load average of 90. It took 12 to 26 ms once compiled. Looking files up by number instead of by
+name changed nothing, and was not kept.
+
 ## Dropping young details
 
 Details whose last reference is gone before their buffer is written are skipped. With a checkpoint every 4 s, this alone

@@ -211,7 +211,7 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
      */
     public int readRecords(long[] ids, int fromIndex, int toIndex, int maxBytes, ByteWriter target) {
         int minLength = target.getLength() + maxBytes;
-        ByteWriter scratch = new ByteWriter();
+        ByteWriter scratch = BLOCK_SCRATCH.get();
         int next = fromIndex;
         for (int previous = -1; next > previous && next < toIndex && target.getLength() < minLength; ) {
             previous = next;

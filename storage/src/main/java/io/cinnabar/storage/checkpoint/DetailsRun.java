@@ -27,6 +27,9 @@ public final class DetailsRun {
     /** A bulk read passes over this many unneeded blocks rather than start another read. */
     private static final int MAX_GAP_BLOCKS = 16;
 
+    /** Bounds the scratch space of a bulk read. */
+    private static final int MAX_READ_BYTES = 1 << 20;
+
     private final Extent extent;
     private final long firstId;
     private final long lastId;
@@ -143,7 +146,7 @@ public final class DetailsRun {
         while (next < toIndex && ids[next] <= lastId && target.getLength() < minLength) {
             int firstBlock = findBlock(index, ids[next]);
             int lastBlock = firstBlock;
-            int maxBlock = firstBlock + (minLength - target.getLength()) / BLOCK_BYTES;
+            int maxBlock = firstBlock + Math.min(minLength - target.getLength(), MAX_READ_BYTES) / BLOCK_BYTES;
             int end = next + 1;
             for (; end < toIndex && ids[end] <= lastId; end++) {
                 int block = lastBlock;
