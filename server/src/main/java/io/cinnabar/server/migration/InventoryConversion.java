@@ -94,7 +94,7 @@ final class InventoryConversion implements Migration.Conversion {
             CanonicalCopier copier =
                     new CanonicalCopier(engine.getState(), target.getState(), point.logTime(), (id, length) -> {
                         if (details.getBufferedBytes() > maxBufferedBytes) {
-                            throw new StorageException("the details cannot be written");
+                            throw new StorageException("writes of details keep failing, as on a full disk");
                         }
                         return copyDetails(id, length, details);
                     });

@@ -16,6 +16,7 @@ import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.DepartureState.Status;
 import io.cinnabar.protocol.inventory.Parts;
+import java.util.stream.IntStream;
 
 /**
  * Adds the departures and stored results of {@link OldSegment}s to a state. A share's details get their address as id.
@@ -57,6 +58,9 @@ final class SegmentImporter {
         }
         if (segment.getPartLength(Envelope.HEADER_PART) > 0) {
             importDeparture(segment);
+        } else if (IntStream.range(Envelope.FIRST_APPLICATION_PART, Long.SIZE)
+                .anyMatch(part -> segment.getPartLength(part) > 0)) {
+            throw new MalformedMessageException("segmentKey=%x has data, but no departure".formatted(segment.getKey()));
         }
     }
 

@@ -9,6 +9,7 @@ import io.cinnabar.engine.SynchronousEngine;
 import io.cinnabar.engine.checkpoint.CheckpointLoader;
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.partition.Partition;
+import io.cinnabar.engine.partition.State;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.inventory.state.BookingDraft;
 import io.cinnabar.inventory.state.StoredDeparture;
@@ -150,6 +151,34 @@ class ConversionTests {
         convert(files, history);
         assertAnswers(files, history);
         assertThat(files.listFiles()).noneMatch(name -> name.endsWith(".data") || name.endsWith(".manifest"));
+    }
+
+    @Test
+    void detailsThatCannotBeWrittenAreNotBufferedWithoutBound() {
+        RecordedHistory history = HISTORIES.getFirst();
+        MemoryFileSystem files = history.copyCheckpoint(history.checkpoints().size() - 1);
+        files.setCapacityBytes(files.getUsedBytes());
+        StoreSettings settings = new StoreSettings(1 << 20, 1 << 20, /* runBytes= */ 1, 25);
+
+        try (CheckpointStore store = CheckpointStore.open(files, settings, Runnable::run);
+                Conversion conversion = new InventoryMigration(files).startConversion()) {
+            assertThatThrownBy(() -> conversion.storeCheckpoint(store)).hasMessageContaining("keep failing");
+        }
+    }
+
+    @Test
+    void aSegmentOfAnotherStateMachineIsRefused() {
+        ByteWriter head = new ByteWriter()
+                .writeByte(FormatVersion.SECOND)
+                .writeLong(1L << 20)
+                .writeLong(0);
+        OldSegment segment =
+                new OldSegment(1, head.writeInt(Long.BYTES).writeLong(42).finish(), (_, _) -> 0);
+
+        try (State state = new State()) {
+            assertThatThrownBy(() -> new SegmentImporter(state, 0).importSegment(segment))
+                    .hasMessageContaining("no departure");
+        }
     }
 
     @Test
