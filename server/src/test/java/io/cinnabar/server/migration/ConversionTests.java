@@ -2,6 +2,7 @@ package io.cinnabar.server.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.engine.FormatVersion;
@@ -17,7 +18,7 @@ import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.ResultCode;
-import io.cinnabar.protocol.inventory.BookingReference.Key;
+import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.server.backup.BackupReader;
@@ -155,15 +156,21 @@ class ConversionTests {
 
     @Test
     void detailsThatCannotBeWrittenAreNotBufferedWithoutBound() {
-        RecordedHistory history = HISTORIES.getFirst();
-        MemoryFileSystem files = history.copyCheckpoint(history.checkpoints().size() - 1);
-        files.setCapacityBytes(files.getUsedBytes());
         StoreSettings settings = new StoreSettings(1 << 20, 1 << 20, /* runBytes= */ 1, 25);
-
-        try (CheckpointStore store = CheckpointStore.open(files, settings, Runnable::run);
-                Conversion conversion = new InventoryMigration(files).startConversion()) {
-            assertThatThrownBy(() -> conversion.storeCheckpoint(store)).hasMessageContaining("keep failing");
+        List<String> messages = new ArrayList<>();
+        for (RecordedHistory history : HISTORIES) {
+            MemoryFileSystem files =
+                    history.copyCheckpoint(history.checkpoints().size() - 1);
+            files.setCapacityBytes(files.getUsedBytes());
+            try (CheckpointStore store = CheckpointStore.open(files, settings, Runnable::run);
+                    Conversion conversion = new InventoryMigration(files).startConversion()) {
+                messages.add(
+                        catchThrowable(() -> conversion.storeCheckpoint(store)).getMessage());
+            }
         }
+
+        // A history with few details fails only at its images.
+        assertThat(messages).anyMatch(message -> message.contains("keep failing"));
     }
 
     @Test
@@ -329,7 +336,7 @@ class ConversionTests {
                     departure.getBookings().read(share, booking);
                     if (booking.getDetailsLength() > 0) {
                         List<Long> keys = booking.listReferenceKeys().stream()
-                                .map(Key::segmentKey)
+                                .map(BookingReference.Key::segmentKey)
                                 .sorted()
                                 .toList();
                         List<Object> identity = List.of(booking.getId(), keys);
