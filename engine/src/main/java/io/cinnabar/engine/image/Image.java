@@ -149,6 +149,14 @@ public final class Image {
         }
     }
 
+    /** As {@link #prefetch}, and also loads the dirty bit that a write to the line tests. */
+    public void prefetchForWrite(int offset, Prefetcher prefetcher) {
+        if (Integer.compareUnsigned(offset, length) < 0) {
+            prefetcher.addAddress(address + offset);
+            prefetcher.addAddress(dirtyBitsAddress + (offset >>> LINE_SHIFT) / Byte.SIZE);
+        }
+    }
+
     /** Makes every write throw, or allows writes again. */
     public void setWritable(boolean newIsWritable) {
         isWritable = newIsWritable;

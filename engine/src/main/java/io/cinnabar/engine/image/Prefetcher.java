@@ -7,7 +7,7 @@ import org.agrona.UnsafeApi;
  * instruction. The memory must not move between the two steps.
  */
 public final class Prefetcher {
-    private final long[] addresses = new long[1024];
+    private final long[] addresses = new long[2048];
     private int count;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Loads the memory that a group of requests will access, one level of references at a time: roots and index groups;
- * then slots, queues and the seats that a request names; then the seats that a slot names. It only predicts, because
+ * then slots, queues and the seats that a request names; then extensions; then the seats that a booking has. It only predicts, because
  * earlier requests of the group have yet to run.
  */
 public final class DeparturePrefetcher {
@@ -40,6 +40,7 @@ public final class DeparturePrefetcher {
         int classIndex;
         char firstSeat;
         int share;
+        int expiredShare;
     }
 
     private static final int SALE = 0;
@@ -49,6 +50,7 @@ public final class DeparturePrefetcher {
 
     private final Access[] accesses = new Access[MAX_ACCESS_COUNT];
     private final StoredDeparture departure = new StoredDeparture();
+    private final BookingDraft booking = new BookingDraft();
     private @Nullable RequestGroup group;
     private Prefetcher prefetcher = new Prefetcher();
     private int accessCount;
@@ -103,6 +105,10 @@ public final class DeparturePrefetcher {
         for (int index = 0; index < accessCount; index++) {
             addThirdLevel(accesses[index]);
         }
+        prefetcher.load();
+        for (int index = 0; index < accessCount; index++) {
+            addFourthLevel(accesses[index]);
+        }
     }
 
     private @Nullable Access addAccess(Segment segment, long logTime, int kind) {
@@ -116,8 +122,15 @@ public final class DeparturePrefetcher {
         access.root = root;
         access.logTime = logTime;
         access.share = Image.NULL;
-        for (int line = 0; line < ROOT_LINE_COUNT; line++) {
-            segment.getImage().prefetch(root + line * Image.LINE_BYTES, prefetcher);
+        access.expiredShare = Image.NULL;
+        Image image = segment.getImage();
+        if (kind == COUNT) {
+            image.prefetch(root, prefetcher);
+        } else {
+            image.prefetchForWrite(root, prefetcher);
+        }
+        for (int line = 1; line < ROOT_LINE_COUNT; line++) {
+            image.prefetch(root + line * Image.LINE_BYTES, prefetcher);
         }
         return access;
     }
@@ -151,7 +164,7 @@ public final class DeparturePrefetcher {
             addOffset(image, image.getInt(root + RootLayout.NEXT_USED_ID_OFFSET));
         }
         if (access.kind == SALE) {
-            addOffset(image, SlotPool.getFirstFreeSlot(image, root + RootLayout.BOOKING_POOL_OFFSET));
+            addOffset(image, SlotPool.locatePrediction(image, root + RootLayout.BOOKING_POOL_OFFSET));
             if (select(image, access)) {
                 addSaleColumns(access);
             }
@@ -168,25 +181,39 @@ public final class DeparturePrefetcher {
 
     private void addThirdLevel(Access access) {
         Image image = Objects.requireNonNull(group).getImage(access.partitionNumber);
-        addDueSlot(image, access.root + RootLayout.EXPIRY_QUEUE_OFFSET, access.logTime);
+        access.expiredShare = addDueSlot(image, access.root + RootLayout.EXPIRY_QUEUE_OFFSET, access.logTime);
         addDueSlot(image, access.root + RootLayout.DISCARD_QUEUE_OFFSET, access.logTime);
-        if (access.share == Image.NULL) {
-            return;
-        }
-        int extension = ShareCodec.getExtension(image, access.share);
-        if (extension != Image.NULL) {
-            addOffset(image, extension);
-        } else if (access.kind == REMOVAL && select(image, access)) {
-            access.fromStop = ShareCodec.getCompactFromStop(image, access.share);
-            access.toStop = ShareCodec.getCompactToStop(image, access.share);
-            addSeatColumn(access, ShareCodec.getCompactFirstSeat(image, access.share));
+        if (access.kind == SALE) {
+            addOffset(image, SlotPool.predictSlot(image, access.root + RootLayout.BOOKING_POOL_OFFSET));
+        } else if (access.share != Image.NULL) {
+            addOffset(image, ShareCodec.getExtension(image, access.share));
         }
     }
 
-    private void addDueSlot(Image image, int queue, long logTime) {
-        if (TimeQueue.isDue(image, queue, logTime)) {
-            addOffset(image, TimeQueue.getFirstSlot(image, queue));
+    private void addFourthLevel(Access access) {
+        if (access.kind == REMOVAL && access.share != Image.NULL) {
+            addShareColumn(access, access.share);
         }
+        if (access.kind != COUNT && access.expiredShare != Image.NULL) {
+            addShareColumn(access, access.expiredShare);
+        }
+    }
+
+    private void addShareColumn(Access access, int share) {
+        Image image = Objects.requireNonNull(group).getImage(access.partitionNumber);
+        if (SlotPool.getKind(image, share) != 0 && select(image, access)) {
+            departure.getBookings().read(share, booking);
+            Line line = booking.getFirstLine(booking.getLineMask());
+            access.fromStop = line.fromStop;
+            access.toStop = line.toStop;
+            addSeatColumn(access, line.seats[0]);
+        }
+    }
+
+    private int addDueSlot(Image image, int queue, long logTime) {
+        int slot = TimeQueue.isDue(image, queue, logTime) ? TimeQueue.getFirstSlot(image, queue) : Image.NULL;
+        addOffset(image, slot);
+        return slot;
     }
 
     private void addSaleColumns(Access access) {
@@ -217,7 +244,7 @@ public final class DeparturePrefetcher {
 
     private void addOffset(Image image, int offset) {
         if (offset != Image.NULL) {
-            image.prefetch(offset, prefetcher);
+            image.prefetchForWrite(offset, prefetcher);
         }
     }
 

@@ -17,7 +17,12 @@ final class PageList {
     }
 
     static int getPage(Image image, int field, int pageIndex) {
-        return image.getInt(image.getInt(field) + (1 + pageIndex) * Integer.BYTES);
+        return image.getInt(locatePage(image, field, pageIndex));
+    }
+
+    /** Returns where the list has the offset of a page. */
+    static int locatePage(Image image, int field, int pageIndex) {
+        return image.getInt(field) + (1 + pageIndex) * Integer.BYTES;
     }
 
     /** Appends a zeroed page, and returns its offset. */

@@ -64,19 +64,6 @@ final class ShareCodec {
         return (body & EXTENDED_FLAG) == 0 ? Image.NULL : (int) (body >>> Integer.SIZE);
     }
 
-    static int getCompactFromStop(Image image, int share) {
-        return (int) getBits(getBody(image, share), FROM_STOP_SHIFT, STOP_BITS);
-    }
-
-    static int getCompactToStop(Image image, int share) {
-        return (int) getBits(getBody(image, share), TO_STOP_SHIFT, STOP_BITS);
-    }
-
-    static char getCompactFirstSeat(Image image, int share) {
-        long body = getBody(image, share);
-        return Line.packSeat((int) body >>> COACH_SHIFT, (int) getBits(body, Integer.SIZE, Byte.SIZE));
-    }
-
     /** Requires a purchased share. */
     static long getDetailsId(Image image, int share) {
         boolean isCompact = getExtension(image, share) == Image.NULL;

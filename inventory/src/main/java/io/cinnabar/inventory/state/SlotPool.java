@@ -32,8 +32,26 @@ final class SlotPool {
 
     private SlotPool() {}
 
-    static int getFirstFreeSlot(Image image, int pool) {
+    private static int getFirstFreeSlot(Image image, int pool) {
         return image.getInt(pool);
+    }
+
+    /** Returns the offset that {@link #predictSlot} reads beyond the pool's fields, or {@link Image#NULL}. */
+    static int locatePrediction(Image image, int pool) {
+        int slot = getFirstFreeSlot(image, pool);
+        return slot != Image.NULL
+                ? slot
+                : PageList.locatePage(image, pool + PAGES_OFFSET, getUsedCount(image, pool) / SLOTS_PER_PAGE);
+    }
+
+    /** Returns the second free slot, or else the first that was never used, or {@link Image#NULL}. */
+    static int predictSlot(Image image, int pool) {
+        int slot = getFirstFreeSlot(image, pool);
+        if (slot != Image.NULL) {
+            return getLink(image, slot);
+        }
+        int usedCount = getUsedCount(image, pool);
+        return usedCount % SLOTS_PER_PAGE == 0 ? Image.NULL : getSlot(image, pool, usedCount);
     }
 
     static int getUsedCount(Image image, int pool) {
