@@ -6,6 +6,7 @@ import io.cinnabar.engine.ExecutionContext;
 import io.cinnabar.engine.ForwardingStateMachine;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.image.Image;
+import io.cinnabar.engine.image.Prefetcher;
 import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.protocol.ByteWriter;
@@ -31,6 +32,11 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     private final int capacityBytes;
     private final ResultStore results = new ResultStore();
 
+    /** Per command of a group: its partition, and the queue or chunk that its result will probably join. */
+    private final int[] prefetchedPartitions = new int[RequestGroup.MAX_COUNT];
+
+    private final int[] prefetchedOffsets = new int[RequestGroup.MAX_COUNT];
+
     public DeduplicatingStateMachine(StateMachine delegate) {
         this(delegate, ResultPolicy.DEFAULT);
     }
@@ -48,19 +54,36 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
 
     @Override
     public void prefetch(RequestGroup group) {
+        Prefetcher prefetcher = group.getPrefetcher();
+        int count = 0;
         for (int index = 0; index < group.getCount(); index++) {
             if (group.isCommand(index)) {
                 byte[] array = group.getArray(index);
                 int offset = group.getOffset(index);
-                results.prefetch(
-                        group.getSharedSegment(index),
+                Segment shared = group.getSharedSegment(index);
+                prefetchedPartitions[count] = shared.getPartitionNumber();
+                prefetchedOffsets[count] = results.prefetch(
+                        shared,
                         Envelope.getSegmentKey(array, offset, 0),
                         Envelope.getRequestIdHigh(array, offset),
                         Envelope.getRequestIdLow(array, offset),
-                        group.getPrefetcher());
+                        Envelope.getDeadline(array, offset) - group.getLogTime(index),
+                        prefetcher);
+                count += prefetchedOffsets[count] == Image.NULL ? 0 : 1;
             }
         }
         delegate.prefetch(group);
+        for (int index = 0; index < count; index++) {
+            prefetchedOffsets[index] = ResultStore.prefetchLastChunk(
+                    group.getImage(prefetchedPartitions[index]), prefetchedOffsets[index], prefetcher);
+        }
+        prefetcher.load();
+        for (int index = 0; index < count; index++) {
+            if (prefetchedOffsets[index] != Image.NULL) {
+                ResultStore.prefetchChunkEnd(
+                        group.getImage(prefetchedPartitions[index]), prefetchedOffsets[index], prefetcher);
+            }
+        }
     }
 
     @Override

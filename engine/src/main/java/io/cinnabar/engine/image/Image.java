@@ -157,6 +157,12 @@ public final class Image {
         }
     }
 
+    /** Has {@code prefetcher} load the header and the free lists of small blocks, which most commands write. */
+    public void prefetchHeader(Prefetcher prefetcher) {
+        prefetchForWrite(0, prefetcher);
+        prefetch(HEADER_BYTES, prefetcher);
+    }
+
     /** Makes every write throw, or allows writes again. */
     public void setWritable(boolean newIsWritable) {
         isWritable = newIsWritable;

@@ -86,8 +86,12 @@ public final class RequestGroup {
         count++;
         for (int keyIndex = 0; keyIndex < Envelope.getKeyCount(array, offset); keyIndex++) {
             long key = Envelope.getSegmentKey(array, offset, keyIndex);
-            prefetcher.addAddress(
-                    state.getPartition(Partition.getNumber(key)).getMap().getHomeEntry(key));
+            Partition partition = state.getPartition(Partition.getNumber(key));
+            prefetcher.addAddress(partition.getMap().getHomeEntry(key));
+            if (isCommand) {
+                prefetcher.addAddress(partition.getMap().getSharedEntry());
+                partition.getImage().prefetchHeader(prefetcher);
+            }
         }
     }
 
