@@ -83,6 +83,7 @@ final class ResultIndex {
         wrapTables(segment);
         for (IndexBuffer table : tables) {
             if (table.getLength() > 0) {
+                table.prefetch(BASE_TICK_OFFSET, prefetcher);
                 table.prefetch(getHomeBucket(table, hash), prefetcher);
             }
         }

@@ -25,7 +25,7 @@ public final class DeparturePrefetcher {
     /** A search for the best available seats mostly ends within this many columns. */
     private static final int SEARCHED_COLUMN_COUNT = 3;
 
-    /** What one request does on one departure. It has no references, whose stores would cost a barrier. */
+    /** What one request does on one departure. Filling it stores no reference, which would cost a barrier. */
     private static final class Access {
         final HashIndex bookingIndex = new HashIndex(RootLayout.BOOKING_INDEX_NUMBER);
         final HashIndex historyIndex = new HashIndex(RootLayout.HISTORY_INDEX_NUMBER);
@@ -39,10 +39,12 @@ public final class DeparturePrefetcher {
         int toStop;
         int classIndex;
         char firstSeat;
+        boolean hasDueHolds;
         int share;
         int expiredShare;
     }
 
+    // The kinds of access.
     private static final int SALE = 0;
     private static final int LOOKUP = 1;
     private static final int REMOVAL = 2;
@@ -129,7 +131,7 @@ public final class DeparturePrefetcher {
         } else {
             image.prefetchForWrite(root, prefetcher);
         }
-        for (int line = 1; line < ROOT_LINE_COUNT; line++) {
+        for (int line = 1; line < (kind == LOOKUP ? ROOT_LINE_COUNT - 1 : ROOT_LINE_COUNT); line++) {
             image.prefetch(root + line * Image.LINE_BYTES, prefetcher);
         }
         return access;
@@ -150,8 +152,13 @@ public final class DeparturePrefetcher {
     private void addSecondLevel(Access access) {
         Image image = Objects.requireNonNull(group).getImage(access.partitionNumber);
         int root = access.root;
-        addOffset(image, TimeQueue.getBlock(image, root + RootLayout.EXPIRY_QUEUE_OFFSET));
-        if (TimeQueue.isDue(image, root + RootLayout.DISCARD_QUEUE_OFFSET, access.logTime)) {
+        if (access.kind != COUNT || TimeQueue.isDue(image, root + RootLayout.EXPIRY_QUEUE_OFFSET, access.logTime)) {
+            addOffset(image, TimeQueue.getBlock(image, root + RootLayout.EXPIRY_QUEUE_OFFSET));
+        }
+        access.hasDueHolds = access.kind != COUNT
+                && (TimeQueue.isDue(image, root + RootLayout.DISCARD_QUEUE_OFFSET, access.logTime)
+                        || TimeQueue.isDue(image, root + RootLayout.EXPIRY_QUEUE_OFFSET, access.logTime));
+        if (access.hasDueHolds) {
             addOffset(image, TimeQueue.getBlock(image, root + RootLayout.DISCARD_QUEUE_OFFSET));
         }
         if (access.kind == COUNT) {
@@ -182,7 +189,14 @@ public final class DeparturePrefetcher {
     private void addThirdLevel(Access access) {
         Image image = Objects.requireNonNull(group).getImage(access.partitionNumber);
         access.expiredShare = addDueSlot(image, access.root + RootLayout.EXPIRY_QUEUE_OFFSET, access.logTime);
-        addDueSlot(image, access.root + RootLayout.DISCARD_QUEUE_OFFSET, access.logTime);
+        if (access.kind != COUNT) {
+            TimeQueue.prefetchEntries(
+                    image, access.root + RootLayout.EXPIRY_QUEUE_OFFSET, access.hasDueHolds, prefetcher);
+        }
+        if (access.hasDueHolds) {
+            addDueSlot(image, access.root + RootLayout.DISCARD_QUEUE_OFFSET, access.logTime);
+            TimeQueue.prefetchEntries(image, access.root + RootLayout.DISCARD_QUEUE_OFFSET, true, prefetcher);
+        }
         if (access.kind == SALE) {
             addOffset(image, SlotPool.predictSlot(image, access.root + RootLayout.BOOKING_POOL_OFFSET));
         } else if (access.share != Image.NULL) {
@@ -194,7 +208,7 @@ public final class DeparturePrefetcher {
         if (access.kind == REMOVAL && access.share != Image.NULL) {
             addShareColumn(access, access.share);
         }
-        if (access.kind != COUNT && access.expiredShare != Image.NULL) {
+        if (access.hasDueHolds && access.expiredShare != Image.NULL) {
             addShareColumn(access, access.expiredShare);
         }
     }

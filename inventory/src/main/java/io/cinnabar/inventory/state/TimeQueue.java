@@ -1,6 +1,7 @@
 package io.cinnabar.inventory.state;
 
 import io.cinnabar.engine.image.Image;
+import io.cinnabar.engine.image.Prefetcher;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -34,6 +35,9 @@ final class TimeQueue {
     /** A hold is mostly purchased or released while it is among the latest few. */
     private static final int MAX_SEARCHED_ENTRIES = 8;
 
+    /** The first five levels of the heap. */
+    private static final int PREFETCHED_LINE_COUNT = 5;
+
     private final StoredDeparture departure;
     private final int fieldsOffset;
     private final EntryPredicate predicate;
@@ -56,6 +60,19 @@ final class TimeQueue {
     /** Requires an entry, which may be stale. */
     static int getFirstSlot(Image image, int fields) {
         return getSlot(image.getLong(locateEntry(getBlock(image, fields), 0)));
+    }
+
+    /** Loads the end of a queue, and if it is due, the start. These are where entries are added and removed. */
+    static void prefetchEntries(Image image, int fields, boolean isDue, Prefetcher prefetcher) {
+        int block = getBlock(image, fields);
+        int count = block == Image.NULL ? 0 : image.getInt(block);
+        if (locateEntry(0, count) > Image.LINE_BYTES) {
+            image.prefetch(locateEntry(block, count - 1), prefetcher);
+            image.prefetch(locateEntry(block, (count - 1) / 2), prefetcher);
+            for (int line = 1; isDue && line < PREFETCHED_LINE_COUNT && line * Long.BYTES < count; line++) {
+                image.prefetch(block + line * Image.LINE_BYTES, prefetcher);
+            }
+        }
     }
 
     boolean isDue(long time) {
