@@ -238,7 +238,7 @@ public final class DepartureHeader {
     }
 
     boolean hasBlockedSeats() {
-        return counts >>> (BLOCKED_COUNT_OFFSET - COUNTS_OFFSET) * Byte.SIZE != 0;
+        return counts >>> ((BLOCKED_COUNT_OFFSET - COUNTS_OFFSET) * Byte.SIZE) != 0;
     }
 
     void addBlockedSeats(int delta) {
@@ -316,7 +316,7 @@ public final class DepartureHeader {
     }
 
     private int getCount(int byteIndex) {
-        return (int) (counts >>> byteIndex * Byte.SIZE) & 0xFF;
+        return (int) (counts >>> (byteIndex * Byte.SIZE)) & 0xFF;
     }
 
     private long getLong(int offset) {

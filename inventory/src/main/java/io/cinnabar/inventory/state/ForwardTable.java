@@ -166,7 +166,7 @@ final class ForwardTable {
     }
 
     private long getDiscardTime(int forward) {
-        return departure.image.getLong(forward + SlotPool.STATE_OFFSET) & (1L << SlotPool.KIND_SHIFT) - 1;
+        return departure.image.getLong(forward + SlotPool.STATE_OFFSET) & ((1L << SlotPool.KIND_SHIFT) - 1);
     }
 
     private int getBlock() {

@@ -118,7 +118,7 @@ final class HashIndex {
     }
 
     private int getHomeGroup(long hash) {
-        return (int) ((hash >>> Integer.SIZE) * buffer.getLength() >>> Integer.SIZE) & -GROUP_BYTES;
+        return (int) (((hash >>> Integer.SIZE) * buffer.getLength()) >>> Integer.SIZE) & -GROUP_BYTES;
     }
 
     private int getNextGroup(int offset) {
@@ -132,7 +132,7 @@ final class HashIndex {
     /** Returns the high bit of each of the six tags that is 0. */
     private static long findZeroTags(long tags) {
         long lowerBits = HIGH_BITS - LOW_BITS;
-        return ~((tags & lowerBits) + lowerBits | tags) & HIGH_BITS;
+        return ~(((tags & lowerBits) + lowerBits) | tags) & HIGH_BITS;
     }
 
     private static int locateValue(int groupOffset, long matches) {

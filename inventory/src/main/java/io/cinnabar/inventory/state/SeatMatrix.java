@@ -113,7 +113,7 @@ public final class SeatMatrix {
     void prefetch(int firstColumn, int endColumn, int fromStop, int toStop, Prefetcher prefetcher) {
         for (int column = firstColumn; column < endColumn; column++) {
             int end = locateColumn(column) + toStop * Long.BYTES;
-            for (int line = locateColumn(column) + fromStop * Long.BYTES & -Image.LINE_BYTES;
+            for (int line = (locateColumn(column) + fromStop * Long.BYTES) & -Image.LINE_BYTES;
                     line < end;
                     line += Image.LINE_BYTES) {
                 departure.image.prefetch(line, prefetcher);

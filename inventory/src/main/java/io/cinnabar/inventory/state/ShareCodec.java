@@ -239,6 +239,6 @@ final class ShareCodec {
     }
 
     private static long getBits(long word, int shift, int bitCount) {
-        return word >>> shift & (1L << bitCount) - 1;
+        return (word >>> shift) & ((1L << bitCount) - 1);
     }
 }

@@ -234,7 +234,7 @@ final class TimeQueue {
 
     private long getTime(long entry) {
         long firstTime = departure.image.getLong(getFields());
-        return firstTime + (entry - packEntry(0, firstTime) >>> TIME_SHIFT);
+        return firstTime + ((entry - packEntry(0, firstTime)) >>> TIME_SHIFT);
     }
 
     private int getBlock() {
