@@ -6,7 +6,6 @@ import io.cinnabar.engine.ExecutionContext;
 import io.cinnabar.engine.ForwardingStateMachine;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.image.Image;
-import io.cinnabar.engine.image.Prefetcher;
 import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.protocol.ByteWriter;
@@ -32,11 +31,6 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     private final int capacityBytes;
     private final ResultStore results = new ResultStore();
 
-    /** Per command of a group: its partition, and the queue or chunk that its result will probably join. */
-    private final int[] prefetchedPartitions = new int[RequestGroup.MAX_COUNT];
-
-    private final int[] prefetchedOffsets = new int[RequestGroup.MAX_COUNT];
-
     public DeduplicatingStateMachine(StateMachine delegate) {
         this(delegate, ResultPolicy.DEFAULT);
     }
@@ -54,36 +48,19 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
 
     @Override
     public void prefetch(RequestGroup group) {
-        Prefetcher prefetcher = group.getPrefetcher();
-        int count = 0;
         for (int index = 0; index < group.getCount(); index++) {
             if (group.isCommand(index)) {
                 byte[] array = group.getArray(index);
                 int offset = group.getOffset(index);
-                Segment shared = group.getSharedSegment(index);
-                prefetchedPartitions[count] = shared.getPartitionNumber();
-                prefetchedOffsets[count] = results.prefetch(
-                        shared,
+                results.prefetch(
+                        group.getSharedSegment(index),
                         Envelope.getSegmentKey(array, offset, 0),
                         Envelope.getRequestIdHigh(array, offset),
                         Envelope.getRequestIdLow(array, offset),
-                        Envelope.getDeadline(array, offset) - group.getLogTime(index),
-                        prefetcher);
-                count += prefetchedOffsets[count] == Image.NULL ? 0 : 1;
+                        group.getPrefetcher());
             }
         }
         delegate.prefetch(group);
-        for (int index = 0; index < count; index++) {
-            prefetchedOffsets[index] = ResultStore.prefetchLastChunk(
-                    group.getImage(prefetchedPartitions[index]), prefetchedOffsets[index], prefetcher);
-        }
-        prefetcher.load();
-        for (int index = 0; index < count; index++) {
-            if (prefetchedOffsets[index] != Image.NULL) {
-                ResultStore.prefetchChunkEnd(
-                        group.getImage(prefetchedPartitions[index]), prefetchedOffsets[index], prefetcher);
-            }
-        }
     }
 
     @Override

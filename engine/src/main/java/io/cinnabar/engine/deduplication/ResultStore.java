@@ -121,34 +121,9 @@ public final class ResultStore {
         return getRootField(segment, LONG_LIVED_BYTES_OFFSET);
     }
 
-    /**
-     * Loads the index entries of a command and the root, and returns the offset of the queue that its result will
-     * probably join, or {@link Image#NULL}.
-     */
-    int prefetch(Segment segment, long key, long idHigh, long idLow, long lifetimeMillis, Prefetcher prefetcher) {
-        int root = segment.getRoot();
-        if (root == Image.NULL) {
-            return Image.NULL;
-        }
+    /** Loads the index entries of a command. */
+    void prefetch(Segment segment, long key, long idHigh, long idLow, Prefetcher prefetcher) {
         index.prefetch(segment, ResultIndex.computeHash(key, idHigh, idLow), prefetcher);
-        int queue = locateQueue(root, lifetimeMillis);
-        segment.getImage().prefetch(root, prefetcher);
-        segment.getImage().prefetch(queue, prefetcher);
-        return queue;
-    }
-
-    /** Loads the header of the last chunk of a queue, and returns that chunk or {@link Image#NULL}. */
-    static int prefetchLastChunk(Image image, int queue, Prefetcher prefetcher) {
-        int chunk = image.getInt(queue + LAST_CHUNK_OFFSET);
-        image.prefetchForWrite(chunk, prefetcher);
-        return chunk;
-    }
-
-    /** Loads the lines that the next record of a chunk will probably take. */
-    static void prefetchChunkEnd(Image image, int chunk, Prefetcher prefetcher) {
-        int end = chunk + image.getChar(chunk + LENGTH_OFFSET);
-        image.prefetch(end, prefetcher);
-        image.prefetch(end + Image.LINE_BYTES / 2, prefetcher);
     }
 
     /** Frees a bounded number of expired chunks, if there may be any. */
@@ -251,7 +226,8 @@ public final class ResultStore {
     }
 
     private static int reserveRecord(Image image, int root, int recordBytes, long retentionEnd, long logTime) {
-        int queue = locateQueue(root, retentionEnd - logTime);
+        int lifetimeTicks = Math.clamp((retentionEnd - logTime) >> ResultIndex.TICK_SHIFT, 0, MAX_LIFETIME_TICKS);
+        int queue = root + getQueueOffset(lifetimeTicks);
         int chunk = image.getInt(queue + LAST_CHUNK_OFFSET);
         if (chunk == Image.NULL
                 || image.getChar(chunk + LENGTH_OFFSET) + recordBytes > image.getChar(chunk + CAPACITY_OFFSET)) {
@@ -262,10 +238,6 @@ public final class ResultStore {
         image.putLong(
                 chunk + RETENTION_END_OFFSET, Math.max(retentionEnd, image.getLong(chunk + RETENTION_END_OFFSET)));
         return chunk + length;
-    }
-
-    private static int locateQueue(int root, long lifetimeMillis) {
-        return root + getQueueOffset(Math.clamp(lifetimeMillis >> ResultIndex.TICK_SHIFT, 0, MAX_LIFETIME_TICKS));
     }
 
     private static int appendChunk(Image image, int root, int queue, int recordBytes) {

@@ -1,6 +1,5 @@
 package io.cinnabar.engine.image;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 
@@ -15,16 +14,6 @@ final class GrowingBlock {
     private static final int PAGE_BYTES = 4096;
     private static final int HUGE_PAGE_BYTES = 2 << 20;
 
-    /**
-     * Large blocks start at different distances from a huge page boundary. Otherwise the first lines of all images,
-     * which are the busiest, would compete for the same few sets of the processor's caches.
-     */
-    private static final int COLOR_STEP_BYTES = 5 * Image.LINE_BYTES;
-
-    private static final int COLOR_COUNT = 256;
-    private static final AtomicInteger INSTANCE_COUNT = new AtomicInteger();
-
-    private final int colorBytes = Math.floorMod(INSTANCE_COUNT.getAndIncrement(), COLOR_COUNT) * COLOR_STEP_BYTES;
     private long allocation;
     private long address;
     private int capacity;
@@ -45,11 +34,9 @@ final class GrowingBlock {
             long largerCapacity = newCapacity == MAX_SMALL_CAPACITY ? MIN_LARGE_CAPACITY : 4L * newCapacity;
             newCapacity = (int) Math.min(largerCapacity, Image.MAX_LENGTH);
         }
-        boolean isLarge = newCapacity > MAX_SMALL_CAPACITY;
-        long alignment = isLarge ? HUGE_PAGE_BYTES : Image.LINE_BYTES;
-        int skippedBytes = isLarge ? colorBytes : 0;
-        long newAllocation = UnsafeApi.allocateMemory(newCapacity + alignment + skippedBytes);
-        long newAddress = BitUtil.align(newAllocation, alignment) + skippedBytes;
+        long alignment = newCapacity > MAX_SMALL_CAPACITY ? HUGE_PAGE_BYTES : Image.LINE_BYTES;
+        long newAllocation = UnsafeApi.allocateMemory(newCapacity + alignment);
+        long newAddress = BitUtil.align(newAllocation, alignment);
         if (length > 0) {
             UnsafeApi.copyMemory(address, newAddress, length);
         }
