@@ -149,6 +149,20 @@ public final class Image {
         }
     }
 
+    /** As {@link #prefetch}, and also loads the dirty bit that a write to the line tests. */
+    public void prefetchForWrite(int offset, Prefetcher prefetcher) {
+        if (Integer.compareUnsigned(offset, length) < 0) {
+            prefetcher.addAddress(address + offset);
+            prefetcher.addAddress(dirtyBitsAddress + (offset >>> LINE_SHIFT) / Byte.SIZE);
+        }
+    }
+
+    /** Has {@code prefetcher} load the header and the free lists of small blocks, which most commands write. */
+    public void prefetchHeader(Prefetcher prefetcher) {
+        prefetchForWrite(0, prefetcher);
+        prefetch(HEADER_BYTES, prefetcher);
+    }
+
     /** Makes every write throw, or allows writes again. */
     public void setWritable(boolean newIsWritable) {
         isWritable = newIsWritable;

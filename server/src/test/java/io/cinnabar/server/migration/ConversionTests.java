@@ -2,6 +2,7 @@ package io.cinnabar.server.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.engine.FormatVersion;
@@ -9,6 +10,7 @@ import io.cinnabar.engine.SynchronousEngine;
 import io.cinnabar.engine.checkpoint.CheckpointLoader;
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.partition.Partition;
+import io.cinnabar.engine.partition.State;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.inventory.state.BookingDraft;
 import io.cinnabar.inventory.state.StoredDeparture;
@@ -16,7 +18,7 @@ import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.ResultCode;
-import io.cinnabar.protocol.inventory.BookingReference.Key;
+import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.server.backup.BackupReader;
@@ -150,6 +152,40 @@ class ConversionTests {
         convert(files, history);
         assertAnswers(files, history);
         assertThat(files.listFiles()).noneMatch(name -> name.endsWith(".data") || name.endsWith(".manifest"));
+    }
+
+    @Test
+    void detailsThatCannotBeWrittenAreNotBufferedWithoutBound() {
+        StoreSettings settings = new StoreSettings(1 << 20, 1 << 20, /* runBytes= */ 1, 25);
+        List<String> messages = new ArrayList<>();
+        for (RecordedHistory history : HISTORIES) {
+            MemoryFileSystem files =
+                    history.copyCheckpoint(history.checkpoints().size() - 1);
+            files.setCapacityBytes(files.getUsedBytes());
+            try (CheckpointStore store = CheckpointStore.open(files, settings, Runnable::run);
+                    Conversion conversion = new InventoryMigration(files).startConversion()) {
+                messages.add(
+                        catchThrowable(() -> conversion.storeCheckpoint(store)).getMessage());
+            }
+        }
+
+        // A history with few details fails only at its images.
+        assertThat(messages).anyMatch(message -> message.contains("keep failing"));
+    }
+
+    @Test
+    void aSegmentOfAnotherStateMachineIsRefused() {
+        ByteWriter head = new ByteWriter()
+                .writeByte(FormatVersion.SECOND)
+                .writeLong(1L << 20)
+                .writeLong(0);
+        OldSegment segment =
+                new OldSegment(1, head.writeInt(Long.BYTES).writeLong(42).finish(), (_, _) -> 0);
+
+        try (State state = new State()) {
+            assertThatThrownBy(() -> new SegmentImporter(state, 0).importSegment(segment))
+                    .hasMessageContaining("no departure");
+        }
     }
 
     @Test
@@ -300,7 +336,7 @@ class ConversionTests {
                     departure.getBookings().read(share, booking);
                     if (booking.getDetailsLength() > 0) {
                         List<Long> keys = booking.listReferenceKeys().stream()
-                                .map(Key::segmentKey)
+                                .map(BookingReference.Key::segmentKey)
                                 .sorted()
                                 .toList();
                         List<Object> identity = List.of(booking.getId(), keys);
