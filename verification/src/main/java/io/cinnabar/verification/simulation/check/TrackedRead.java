@@ -34,7 +34,8 @@ public final class TrackedRead {
     }
 
     public void checkReply(int replicaId, byte[] reply) {
-        if (!isAllowed(reply) && !(isList() && isAllowedList(reply))) {
+        boolean isValid = reply.length == 0 ? maySkip() : isAllowed(reply) || (isList() && isAllowedList(reply));
+        if (!isValid) {
             throw Invariant.READ_MATCHES_ORACLE.createViolation(
                     "replicaId=%d answered query=%s with a result that the oracle had at no index from %d on",
                     replicaId, query, startIndex);
@@ -48,13 +49,17 @@ public final class TrackedRead {
     }
 
     /**
-     * Replicas differ in the empty segments that they visit, so lists are compared by their rows. A replica may end a
-     * page early, and answers a second list in one batch with no bytes, which tells the client to send it again.
+     * An empty reply tells the client to send the read again. A replica gives it for a second list in one batch, and for
+     * details that are damaged or whose transfer has failed.
      */
+    private boolean maySkip() {
+        return isList()
+                || query instanceof Query.GetBooking
+                || (query instanceof Query.GetManifest manifest && manifest.includeDetails());
+    }
+
+    /** A replica may end a page early, so lists are compared by their rows. */
     private boolean isAllowedList(byte[] reply) {
-        if (reply.length == 0) {
-            return true;
-        }
         DeparturePage page = decodePage(reply);
         return allowedResults.stream()
                 .map(this::decodePage)
