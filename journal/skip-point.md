@@ -126,6 +126,19 @@ With faults at random times, gaps are too short to meet one. Half of the seeds n
 recovery data to keep it open. Hidden rollbacks beside a gap rose from 11 to 79 in 3,000 seeds once the disks were copied
 at the start and that fault was aimed too.
 
+No seed failed among 80,000 at commit 880d0f8 and 60,000 others at 65c89ce. The second set reached:
+
+| Event | Count |
+|---|---|
+| Skips | 83,563 |
+| Skips with a gap still open | 2,445 |
+| Skips undone by a crash | 1,873 |
+| Skips beside another gap | 17,270 |
+| Leaders with a gap | 3,104 |
+| Restarts with a gap | 79,118 |
+| Erased or restored disks beside a gap | 35,809 |
+| Hidden rollbacks beside a gap | 1,595 |
+
 A checkpoint that closes a gap after a replay is at no marker, so no peer has a digest for its index. Reporting that digest
 failed about a fifth of the first seeds; it is no longer reported.
 
