@@ -41,7 +41,7 @@ class StartArgumentsTests {
             strings = {
                 "",
                 "--exit-with-parent --state-memory-bytes 9000 --workers 5 --route REPLAY",
-                "--scheduler late --log-format json --data-directory other --replica-id 3",
+                "--scheduler sequential --log-format json --data-directory other --replica-id 3",
                 "--purge-interval-minutes 5 --checkpoint-log-bytes 1000 --log-retention-bytes 2000 --replicas a:1,b:2,c:3"
             })
     void agreesWithPicocli(String flags) {
