@@ -99,11 +99,27 @@ Each prefetch by itself, as the mean of three runs with it removed:
 
 Prefetching the ends of the heaps together with the header of the result index gave 2.64 against 2.77 µs, in two runs each.
 
+The whole engine on the same log, beside the old one and at a load average of about 70, as the median and range of seven
+slices of a million commands, in µs per command. CPU time includes the core and background threads. The old engine kept
+no used ids and hashed no lines.
+
+| Engine | Elapsed | CPU time |
+|---|---|---|
+| Old, sequential | 3.0 (2.5 to 3.3) | 3.2 |
+| Images, sequential | 2.6 (2.2 to 3.2) | 3.1 |
+| Old, 8 workers | 0.70 (0.58 to 1.18) | 3.8 |
+| Images, 8 workers | 2.1 (1.0 to 2.5); 1.3 in a second run | 5.3; 4.9 |
+
+So under that contention the layout is barely faster on one worker, and slower on eight. A guess, not measured: a command
+touches about a dozen lines of its partition besides those of its departure, and they miss when the third-level cache is
+taken. With eight workers, 16% of the samples were context switches and wake-ups.
+
 ### What failed
 
 - The dirty bitmap was assumed to stay in the cache. At 1.7 MB it does not, and marking a line took 18% of the profile.
 - Fewer instructions gained little or nothing: no bounds checks at all, 7%; one check for all legs of a range, nothing.
   Groups of 16 or 32 requests, and searching six columns ahead in place of three, were within the noise.
+- Avoiding the collector's write barrier when a view is bound to an image gained nothing, nor did the parallel collector.
 - The target was 0.9 µs. The profile is flat: loading prefetched lines is 16%, and no other method has over 4%.
 
 ### Open
