@@ -3,17 +3,18 @@ package io.cinnabar.engine;
 import io.cinnabar.protocol.MalformedMessageException;
 
 /**
- * The version of the state's format. Each COMMANDS and SWEEP entry names the one that it writes, so an old log replays
- * to the same bytes as ever, and all replicas convert a segment at the same entry. It never decreases along a log.
+ * The version of the state's format and rules. Each COMMANDS and SWEEP entry names the one that it follows, so an old log
+ * replays with the same replies. It never decreases along a log. Every replica converts an older state just before the
+ * first entry of {@link #CURRENT}.
  */
 public final class FormatVersion {
-    /** Tables store their slots. */
+    /** Release 0.1.0. Its stored bytes are read only by the migration. */
     public static final int FIRST = 1;
 
-    /** Tables store no slots. Replies are those of {@link #FIRST}. */
+    /** Releases 0.1.1 and 0.1.2, whose stored bytes differ from those of {@link #FIRST}, but not their replies. */
     public static final int SECOND = 2;
 
-    /** The rules of release 0.2.0, which remember the bookings that ended or moved. */
+    /** Release 0.2.0: the state is images and details, and remembers the bookings that ended or moved. */
     public static final int THIRD = 3;
 
     public static final int CURRENT = THIRD;

@@ -1,2 +1,2 @@
-/** State machine interface, schedulers, segments, checkpoints and digests. */
+/** State machine interface, schedulers, images, details, checkpoints and digests. */
 package io.cinnabar.engine;

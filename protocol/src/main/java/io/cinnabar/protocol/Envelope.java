@@ -12,7 +12,8 @@ package io.cinnabar.protocol;
  *     body
  * </pre>
  *
- * Segment keys are distinct. The first is the home segment, which stores the command's result for retries.
+ * Segment keys are distinct. The first is the home segment, whose partition stores the command's result for retries.
+ * Requests are ordered by the partitions of their keys. Only the state machine interprets the part masks.
  */
 public final class Envelope {
     public static final int MAX_LENGTH = 512 * 1024;
@@ -27,7 +28,7 @@ public final class Envelope {
      */
     public static final long LOOKUP_ONLY = Long.MIN_VALUE;
 
-    /** Readable under any mask; writable only under {@link #ALL_PARTS}. */
+    /** The part that a read of only the segment's definition declares. */
     public static final int HEADER_PART = 0;
 
     public static final int FIRST_RESULT_PART = 1;
@@ -84,7 +85,7 @@ public final class Envelope {
         return getKeysEnd(array, offset);
     }
 
-    /** Returns the part of the home segment that stores the result of the request. */
+    /** Returns the result part, which the request id selects and the home segment's mask must include. */
     public static int getResultPart(long requestIdLow) {
         return FIRST_RESULT_PART + (int) (requestIdLow & (RESULT_PART_COUNT - 1));
     }

@@ -11,10 +11,10 @@ public enum ResultCode {
     /** The deadline is more than {@link #MAX_DEADLINE_MILLIS} after the log time. */
     DEADLINE_TOO_FAR,
 
-    /** The home segment stores a result for the same request id and a different payload. */
+    /** The home segment has a stored result for the same request id and a different payload. */
     REQUEST_ID_REUSED,
 
-    /** The home segment cannot store another result until earlier deadlines pass. */
+    /** The home segment's partition cannot store another result until earlier deadlines pass. */
     RESULT_STORE_FULL;
 
     public static final long MAX_DEADLINE_MILLIS = 15 * 60 * 1000;

@@ -10,7 +10,7 @@ public enum EntryType {
     INCARNATION,
     /** A batch of commands. */
     COMMANDS,
-    /** Reclaims expired data in one bucket of segments. The engine defines the payload. */
+    /** Reclaims expired data in one partition. The engine defines the payload. */
     SWEEP,
     /** Every replica stores its state at this entry, and compares its digest. */
     CHECKPOINT,

@@ -11,7 +11,7 @@ import java.util.List;
 
 /** The {@code checkpoint} scenario: every replica stores {@code checkpointCount} checkpoints under load. */
 public record CheckpointUnderLoad(int checkpointCount) implements Scenario {
-    /** Lets the load change most segments before each checkpoint. */
+    /** Lets the load change most departures before each checkpoint. */
     private static final Duration PAUSE = Duration.ofSeconds(5);
 
     @Override

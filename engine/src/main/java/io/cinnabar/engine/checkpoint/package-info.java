@@ -1,2 +1,2 @@
-/** Writes snapshots to the checkpoint store, loads segments from it on demand, and verifies it in the background. */
+/** Writes snapshots to the checkpoint store, loads images from it on demand, and verifies it in the background. */
 package io.cinnabar.engine.checkpoint;

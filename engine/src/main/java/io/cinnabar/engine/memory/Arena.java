@@ -5,7 +5,7 @@ import org.agrona.UnsafeApi;
 
 /**
  * Allocates small blocks from chunks by best fit, in constant time, and merges adjacent free blocks so that the space
- * that growing parts leave behind serves any size. Thread-safe.
+ * that growing indexes leave behind serves any size. Thread-safe.
  *
  * <p>An allocated block has no header. A free one starts with its size and its list links, and ends with its size. A
  * chunk starts with one bit per granule, which is set for the first and last granule of each free block.

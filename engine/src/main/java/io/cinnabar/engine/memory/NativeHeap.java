@@ -74,8 +74,7 @@ public final class NativeHeap {
     }
 
     private Arena getArena(long ownerKey, Lifetime lifetime) {
-        // A sweep's segments share their lowest bits, and a transfer's their highest. A checkpoint frees copies in key
-        // order, so choosing by the highest bits empties one arena after another for the copies that are still to come.
+        // Owners have mixed keys, so any of their bits spread them over the arenas.
         int hash = lifetime == Lifetime.LONG ? Long.hashCode(ownerKey) : (int) (ownerKey >>> (Long.SIZE - ARENA_BITS));
         return arenas[lifetime.ordinal() * ARENA_COUNT + (hash & (ARENA_COUNT - 1))];
     }

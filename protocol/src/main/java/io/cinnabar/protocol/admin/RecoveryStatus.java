@@ -8,6 +8,7 @@ import java.util.List;
  * The progress of a replica's current or latest recovery.
  *
  * @param route "none", "replay" or "transfer"
+ * @param pendingSegmentCount the partitions that are not yet loaded
  * @param bytesByReplica bytes received from each replica; element 0 is replica 1
  * @param changedBytes bytes of state that differed from the local checkpoint
  */

@@ -13,7 +13,7 @@ import java.util.List;
  *     and syncs it
  * @param position the number of commands that it has applied
  * @param lagEntries committed entries, as far as it knows, that it has not applied
- * @param stateBytes the serialized size of its state
+ * @param stateBytes the size of its images and its live details
  * @param repairCount how often this process found its state damaged or diverged
  * @param startMillis the wall-clock time at which its process started
  * @param digests its latest digests, oldest first

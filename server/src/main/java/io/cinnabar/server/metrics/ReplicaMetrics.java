@@ -154,18 +154,18 @@ public final class ReplicaMetrics {
                         "Commands dispatched and not yet applied.",
                         diagnostics.scheduledCommandCount()),
                 createGauge("segments", "Segments in the state.", status.segmentCount()),
-                createGauge("state_bytes", "The serialized size of the state.", status.stateBytes()),
+                createGauge("state_bytes", "The size of the images and the live details.", status.stateBytes()),
                 createGauge(
                         "state_allocated_bytes",
                         "Native memory of the state.",
                         diagnostics.memory().allocatedBytes()),
                 createGauge(
                         "memory_limit_bytes",
-                        "The limit of the state's native memory, with a copy of every head.",
+                        "The limit of the memory for images, indexes and snapshots.",
                         diagnostics.memoryLimit().stateBytes()),
                 createGauge(
                         "memory_utilization_ratio",
-                        "The used fraction of the memory limit or of the segment limit, whichever is higher.",
+                        "The used fraction of the memory limit.",
                         diagnostics.memoryLimit().computeUtilization(diagnostics.memory())),
                 createFlag(
                         "is_memory_full",
@@ -177,7 +177,7 @@ public final class ReplicaMetrics {
                         checkpointLogTime == 0 ? Double.NaN : Math.max(0, status.logTime() - checkpointLogTime) / 1e3),
                 createGauge(
                         "recovery_pending_segments",
-                        "Segments that are not yet loaded.",
+                        "Partitions that are not yet loaded.",
                         status.recovery().pendingSegmentCount()),
                 createGauge(
                         "recovery_received_bytes",
