@@ -1,7 +1,8 @@
 # Journal
 
 One entry for each design decision: the problem, the options with their numbers, and what failed. The figures are those
-of their time; [performance](../docs/performance.md) has the current ones.
+of their time; [performance](../docs/performance.md) has the current ones. Entries that speak of heads and parts describe the
+state layout of release 0.1, which [images](state-images.md) replaced.
 
 ## Design
 
@@ -12,21 +13,30 @@ of their time; [performance](../docs/performance.md) has the current ones.
 ## Consensus and storage
 
 - [Restart rules](restart-rules.md)
+- [The skip point](skip-point.md)
 - [Failover and log time](failover-and-log-time.md)
 - [Log format and write path](log-format.md)
 - [Checkpoint layout, pacing and loading](checkpoint-store.md)
+- [Checkpoints as chains of lines](checkpoint-chains.md)
+- [Details in files](details-store.md)
 - [The stall at the end of a checkpoint](checkpoint-stalls.md)
 - [Stalls and the tail on one machine](tail-latency.md)
 - [What limits throughput on one machine](shared-disk.md)
 - [Backup, restore and replacing a machine](backup.md)
+- [Fencing a replaced machine](fencing.md)
+- [Converting the data of release 0.1](migration.md)
 
 ## Execution
 
 - [Segments and snapshots](segments-and-snapshots.md)
+- [The state as 256 deterministic images](state-images.md)
 - [Schedulers](schedulers.md)
 - [Storing results for retries](deduplication.md)
 - [Tables without a stored index](tables.md)
 - [The layout of a departure](inventory-layout.md)
+- [Remembering bookings that ended or moved](ended-bookings.md)
+- [Trains that have left](departed-trains.md)
+- [The list of departures](departure-list.md)
 - [The cost of a command](execution-cost.md)
 
 ## Recovery
@@ -35,12 +45,16 @@ of their time; [performance](../docs/performance.md) has the current ones.
 - [The baseline](baseline.md)
 - [A transfer at the speed of the disk](rejoin-transfer.md)
 - [Starting a replica quickly](rejoin-startup.md)
+- [The key of the AOT cache](aot-cache-key.md)
 - [Rejoin on separate machines](rejoin-network.md)
 - [Sending only the records that changed](rejoin-delta.md)
 - [Choosing between replay and transfer](rejoin-planner.md)
 - [Rejoin with a large state](rejoin-large-state.md)
 - [Lagging followers](lagging-followers.md)
 - [What each mechanism of a rejoin gains](rejoin-mechanisms.md)
+- [The structure of a rejoin](rejoin-structure.md)
+- [When a rejoin skips](rejoin-skip.md)
+- [A source's own sales come first](rejoin-survivors.md)
 
 ## Requests and interfaces
 
@@ -49,8 +63,12 @@ of their time; [performance](../docs/performance.md) has the current ones.
 - [Many clients](many-clients.md)
 - [Connections between replicas](peer-transport.md)
 - [Names and the command line](names-and-command-line.md)
+- [Retries of requests by names](keyed-requests.md)
 - [Timetable import](timetable-import.md)
 - [The HTTP API and monitoring](http-api.md)
+- [One health verdict](health-verdict.md)
+- [Blocked log output](blocked-output.md)
+- [Confirming a revoked token](token-revocation.md)
 
 ## Verification and measurement
 
