@@ -62,6 +62,7 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [Client batching and retries](client-retries.md)
 - [Many clients](many-clients.md)
 - [Connections between replicas](peer-transport.md)
+- [Uneven links](uneven-links.md)
 - [Names and the command line](names-and-command-line.md)
 - [Retries of requests by names](keyed-requests.md)
 - [Timetable import](timetable-import.md)
