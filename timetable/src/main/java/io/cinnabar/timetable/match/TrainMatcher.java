@@ -206,7 +206,8 @@ public final class TrainMatcher {
         Set<Candidate> identified = Stream.concat(
                         streamUndecidedTrains()
                                 .flatMap(train -> identifiers.findIdentified(train).stream())
-                                .filter(this::isInScope),
+                                // A unique number also follows its train from a date before or after the feed's.
+                                .filter(candidate -> isInScope(candidate) || candidate.hasSameNumber()),
                         nearby.stream().filter(Candidate::isIdentical))
                 .filter(this::isOpen)
                 .collect(Collectors.toCollection(LinkedHashSet::new));
@@ -302,7 +303,8 @@ public final class TrainMatcher {
         return candidate.shiftSeconds() <= Matching.MAX_SHIFT_SECONDS
                 || (candidate.hasSameDate()
                         && (candidate.hasSameName()
-                                || (candidate.hasCommonSection() && candidate.hasCompatibleNumber())));
+                                || (candidate.hasCommonSection()
+                                        && (candidate.hasCompatibleNumber() || candidate.hasSameTripId()))));
     }
 
     private void nameNewTrains() {

@@ -100,6 +100,26 @@ class TrainIdentityTests extends ImportTestBase {
     }
 
     @Test
+    void followsAUniqueNumberToTheFirstDateOfTheNextEdition() {
+        load("t1 412 A=23:55 B=24:55", "t2 7 C=23:10 D=23:50", "t3 7 C=23:40 D=24:20");
+        sell("412", "A", "B");
+        harness.dates = new DateRange(DATE.plusDays(1), DATE.plusDays(1));
+        harness.serviceDates = harness.dates;
+        // Number 7 names a line, whose next train is not the last one of the previous edition.
+        load("u1 412 A=0:05 B=1:05", "u2 7 C=0:10 D=0:50", "u3 7 C=0:40 D=1:20");
+        assertOnSale("412 AB 00:05", "7-2310 CD 23:10", "7-2340 CD 23:40", "7-0010 CD 00:10", "7-0040 CD 00:40");
+        assertSold("412", "A", "B");
+    }
+
+    @Test
+    void asksAboutADistantTrainOfAnotherNumberThatKeepsItsTripId() {
+        load("t1 412 A=8:00 B=9:00");
+        sell("412", "A", "B");
+        assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "t1 414 A=12:00 B=13:00"))
+                .contains("412: ", "'t1'");
+    }
+
+    @Test
     void mergesTripsThatOverlap() {
         load(
                 "t1 412 B=9:00 C=10:00 D=11:00",
