@@ -84,7 +84,7 @@ final class OverlappingTrips {
                         ? first.getRun().routeId().equals(second.getRun().routeId())
                         : first.getNumberKey().equals(second.getNumberKey());
         return alignment.isSimultaneous()
-                || (hasSameLine && alignment.hasCommonLeg() && alignment.getShiftSeconds() < MIN_HEADWAY_SECONDS);
+                || (hasSameLine && alignment.hasCommonLeg() && alignment.isCloserThan(MIN_HEADWAY_SECONDS));
     }
 
     /** Trains of different numbers that run coupled have coaches of their own. */

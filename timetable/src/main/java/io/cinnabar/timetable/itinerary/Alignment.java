@@ -70,6 +70,11 @@ public final class Alignment {
         return timedPairCount < 2 ? UNRELATED : Math.ceilDiv(totalShiftSeconds, timedPairCount);
     }
 
+    /** Returns whether any common call has times in both, and these differ by less than {@code seconds} on average. */
+    public boolean isCloserThan(long seconds) {
+        return timedPairCount > 0 && Math.ceilDiv(totalShiftSeconds, timedPairCount) < seconds;
+    }
+
     /** Returns the index in the first itinerary of the second's call {@code secondIndex}, or -1. */
     public int findFirstIndex(int secondIndex) {
         return pairs.stream()

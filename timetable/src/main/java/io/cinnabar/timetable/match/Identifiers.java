@@ -62,6 +62,11 @@ final class Identifiers {
         return Stream.concat(byNumber, byTripId).distinct().toList();
     }
 
+    /** Returns whether both have one number, which no other train or departure has on their dates. */
+    boolean hasUniqueNumber(Candidate candidate) {
+        return findUnique(candidate.train(), candidate.train().getNumberKey()).anyMatch(candidate::equals);
+    }
+
     private Stream<Candidate> findUnique(Train train, Object value) {
         if (trainCounts.getOrDefault(new Key(train.getDate(), value), 1) != 1) {
             return Stream.empty();

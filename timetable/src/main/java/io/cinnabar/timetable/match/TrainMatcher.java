@@ -207,7 +207,7 @@ public final class TrainMatcher {
                         streamUndecidedTrains()
                                 .flatMap(train -> identifiers.findIdentified(train).stream())
                                 // A unique number also follows its train from a date before or after the feed's.
-                                .filter(candidate -> isInScope(candidate) || candidate.hasSameNumber()),
+                                .filter(candidate -> isInScope(candidate) || identifiers.hasUniqueNumber(candidate)),
                         nearby.stream().filter(Candidate::isIdentical))
                 .filter(this::isOpen)
                 .collect(Collectors.toCollection(LinkedHashSet::new));

@@ -105,8 +105,8 @@ class TrainIdentityTests extends ImportTestBase {
         sell("412", "A", "B");
         harness.dates = new DateRange(DATE.plusDays(1), DATE.plusDays(1));
         harness.serviceDates = harness.dates;
-        // Number 7 names a line, whose next train is not the last one of the previous edition.
-        load("u1 412 A=0:05 B=1:05", "u2 7 C=0:10 D=0:50", "u3 7 C=0:40 D=1:20");
+        // Number 7 names a line and identifies no train, even if the edition reuses a trip id.
+        load("u1 412 A=0:05 B=1:05", "t3 7 C=0:10 D=0:50", "u3 7 C=0:40 D=1:20");
         assertOnSale("412 AB 00:05", "7-2310 CD 23:10", "7-2340 CD 23:40", "7-0010 CD 00:10", "7-0040 CD 00:40");
         assertSold("412", "A", "B");
     }
@@ -156,6 +156,15 @@ class TrainIdentityTests extends ImportTestBase {
         harness.trainNames = "trip_id,train\nt1,412\nt2,1412";
         load(dividing);
         assertOnSale("412 ABC 08:00", "1412 ABD 08:00");
+    }
+
+    @Test
+    void asksWhetherTripsWithOnlyOneTimedStopInCommonAreOneTrain() {
+        assertThatThrownBy(() -> load("t1 412 A=8:00 B= C= D=11:00", "t2 412 B=9:00 C=10:00 D=11:00"))
+                .hasMessageContainingAll("'t1'", "'t2'", "--train-names");
+        // The second trip continues the first, on a ring.
+        load("t1 412 A=8:00 B= C=10:00", "t2 412 C=10:00 A=11:00 B=12:00");
+        assertOnSale("412-A ABC 08:00", "412-C CAB 10:00");
     }
 
     @Test
