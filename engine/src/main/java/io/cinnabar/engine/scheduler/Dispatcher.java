@@ -94,6 +94,7 @@ public final class Dispatcher {
                 new WorkerEnvironment(settings, executors.workers(), stateMachines, state, installer, this::postRetire);
         scheduler = switch (settings.scheduler()) {
             case SEQUENTIAL -> new SequentialScheduler(environment);
+            case CHAIN -> new ChainScheduler(environment);
             case EARLY -> new EarlyScheduler(environment);
         };
     }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * larger rounds, which have fuller groups.
  */
 final class EarlyScheduler implements Scheduler {
-    private static final int ROUND_FACTOR = Integer.getInteger("roundFactor", 1);
+    private final int ROUND_FACTOR = Integer.getInteger("roundFactor", 1);
 
     private final EngineSettings settings;
     private final PartitionInstaller installer;

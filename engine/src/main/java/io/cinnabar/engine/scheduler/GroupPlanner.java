@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * list is equivalent to running the operations in order. Confined to core.
  */
 final class GroupPlanner {
-    private static final int MAX_OPERATIONS_PER_STEP = Integer.getInteger("groupSize", 48);
+    private final int MAX_OPERATIONS_PER_STEP = Integer.getInteger("groupSize", 48);
     private static final int LANE_BITS = 7;
     private static final int LANE_MASK = (1 << LANE_BITS) - 1;
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * takes it if that worker is busy or has lost its processor. Thread-safe.
  */
 final class GroupWorkers {
-    private static final int SPINS_BEFORE_STEALING = Integer.getInteger("stealSpins", 128);
+    private final int SPINS_BEFORE_STEALING = Integer.getInteger("stealSpins", 128);
 
     private final GroupWorker[] workers;
     private final int spinCount;
