@@ -27,10 +27,10 @@ public record EngineSettings(
     public static final int MAX_WORKER_COUNT = 127;
 
     public static final EngineSettings DEFAULT = new EngineSettings(
-            /* scheduler= */ SchedulerKind.EARLY,
+            /* scheduler= */ SchedulerKind.CHAIN,
             /* workerCount= */ 8,
             /* quantum= */ 4096,
-            /* spinCount= */ 500,
+            /* spinCount= */ 4000,
             /* requestsPerWorker= */ 256,
             /* windowBytes= */ 4L << 20,
             /* loadingWindowBytes= */ 128L << 20,
@@ -39,7 +39,7 @@ public record EngineSettings(
 
     /** For simulations: small allocations, every worker in use, and an interleaving point after each group. */
     public static final EngineSettings TINY = new EngineSettings(
-            /* scheduler= */ SchedulerKind.EARLY,
+            /* scheduler= */ SchedulerKind.CHAIN,
             /* workerCount= */ 3,
             /* quantum= */ 1,
             /* spinCount= */ 0,

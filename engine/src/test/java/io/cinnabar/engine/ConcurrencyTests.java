@@ -40,7 +40,7 @@ final class ConcurrencyTests {
 
     @Test
     void commandsOnDifferentPartitionsOverlap() {
-        startEngine(SchedulerKind.EARLY, tag -> awaitOtherCommand());
+        startEngine(SchedulerKind.CHAIN, tag -> awaitOtherCommand());
 
         dispatch(encodeCommand(0, 1), encodeCommand(0, 2)).join();
 
@@ -50,7 +50,7 @@ final class ConcurrencyTests {
     /** The snapshot's point must match its content although a two-segment command before it is half done. */
     @Test
     void snapshotWaitsForHalfExecutedCommandAndExcludesLaterOnes() {
-        SchedulerKind kind = SchedulerKind.EARLY;
+        SchedulerKind kind = SchedulerKind.CHAIN;
         startEngine(kind, this::blockIfTagged);
         byte[] twoSegments = encodeCommand(BLOCKING_TAG, 1, 2);
         byte[] beforeSnapshot = encodeCommand(1, 4);
@@ -91,7 +91,7 @@ final class ConcurrencyTests {
 
     @Test
     void anotherWorkerTakesTheGroupsOfOneThatHasLostItsProcessor() {
-        startEngine(SchedulerKind.EARLY, tag -> {});
+        startEngine(SchedulerKind.CHAIN, tag -> {});
         runner.getExecutors().workers().getFirst().execute(() -> blockIfTagged(BLOCKING_TAG));
         blocked.join();
 

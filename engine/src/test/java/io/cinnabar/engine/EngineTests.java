@@ -42,7 +42,7 @@ final class EngineTests {
 
     @Test
     void laterCommandCompletesWhileEarlierOnesWaitForTheirPartition() {
-        startLoading(EngineSettings.TINY.withScheduler(SchedulerKind.EARLY, 1));
+        startLoading(EngineSettings.TINY.withScheduler(SchedulerKind.CHAIN, 1));
         install(2);
         install(3);
         dispatch(encodeCommand(1, 1), encodeCommand(1, 2));

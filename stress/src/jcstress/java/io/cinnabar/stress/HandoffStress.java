@@ -35,7 +35,7 @@ public class HandoffStress {
     private final EngineFixture fixture;
 
     public HandoffStress() {
-        fixture = EngineFixture.startEmpty(SchedulerKind.EARLY, 2);
+        fixture = EngineFixture.startEmpty(SchedulerKind.CHAIN, 2);
         fixture.dispatch(FIRST_ENTRY);
         fixture.dispatch(SECOND_ENTRY);
     }

@@ -76,8 +76,8 @@ public final class InstallationStress {
         @JCStressTest
         @JCStressMeta(Waiter.class)
         @State
-        public static class Early {
-            private final Waiter race = new Waiter(SchedulerKind.EARLY);
+        public static class Chain {
+            private final Waiter race = new Waiter(SchedulerKind.CHAIN);
 
             @Actor
             public void install() {

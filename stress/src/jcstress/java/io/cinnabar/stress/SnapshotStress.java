@@ -27,7 +27,7 @@ public final class SnapshotStress {
     private static final long EXACT = 1;
     private static final long WRONG = -1;
 
-    private final EngineFixture fixture = EngineFixture.startEmpty(SchedulerKind.EARLY, 1);
+    private final EngineFixture fixture = EngineFixture.startEmpty(SchedulerKind.CHAIN, 1);
     private final Snapshot snapshot;
 
     private SnapshotStress() {

@@ -55,8 +55,8 @@ public final class WakeUpStress {
     @JCStressTest
     @JCStressMeta(WakeUpStress.class)
     @State
-    public static class Early {
-        private final WakeUpStress race = new WakeUpStress(SchedulerKind.EARLY);
+    public static class Chain {
+        private final WakeUpStress race = new WakeUpStress(SchedulerKind.CHAIN);
 
         @Actor
         public void dispatch() {

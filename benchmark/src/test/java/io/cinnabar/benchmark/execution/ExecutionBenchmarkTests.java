@@ -18,7 +18,7 @@ class ExecutionBenchmarkTests {
                 GeneratedTimetable.generate("T", 20, workload),
                 3_000_000,
                 10_000,
-                List.of(SchedulerKind.EARLY),
+                List.of(SchedulerKind.CHAIN),
                 List.of(2),
                 20_000,
                 128,

@@ -27,7 +27,7 @@ final class ExecutionCommand implements Callable<Integer> {
     @Mixin
     ReportOptions output;
 
-    @Option(names = "--scheduler", split = ",", description = "The schedulers to measure: early, sequential.")
+    @Option(names = "--scheduler", split = ",", description = "The schedulers to measure: chain, sequential.")
     List<SchedulerKind> schedulers = List.of(EngineSettings.DEFAULT.scheduler());
 
     @Option(names = "--workers", split = ",", description = "The worker counts to measure, such as 1,2,4,8,16,24.")

@@ -10,6 +10,8 @@ import io.cinnabar.engine.partition.SegmentScan;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.storage.LogPoint;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -17,8 +19,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The operations of one entry, run of reads or snapshot, and the partitions that each accesses. Workers change only its
- * output and its count of incomplete operations.
+ * The operations of one entry, run of reads or snapshot. Each has one access per partition, and is named by its first.
+ * An access is a record of two words in one array, so a worker finds all that it needs in one cache line.
+ *
+ * <p>The dispatcher fills a batch before a scheduler publishes it. Afterwards only dependency counts, links, the output
+ * and the count of incomplete operations change.
  */
 final class Batch {
     enum Kind {
@@ -34,6 +39,17 @@ final class Batch {
 
     /** In place of an envelope's offset: the operation has no request to execute. */
     static final int NO_ENVELOPE = -1;
+
+    static final long NO_REFERENCE = 0;
+
+    private static final VarHandle WORD = MethodHandles.arrayElementVarHandle(long[].class);
+    private static final int RECORD_WORDS = 2;
+
+    /** The word with a reference to the next operation on the access's partition. */
+    private static final int LINK = 0;
+
+    /** The word of a first access with: u8 dependency count, u8 access count, u16 index, i32 envelope offset. */
+    private static final int FIELDS = 1;
 
     /** An estimate of the scheduling records of one operation. */
     private static final int OPERATION_BYTES = 32;
@@ -51,14 +67,15 @@ final class Batch {
     final BatchOutput output;
 
     private final @Nullable Snapshot snapshot;
-    private final int[] envelopeOffsets;
-
-    /** An operation's accesses are from its element to before the next. */
-    private final int[] firstAccesses;
-
     private final AtomicInteger incompleteCount;
     private byte[] partitionsByAccess;
+    private long[] words;
+    private int accessCount;
     private int envelopeBytes;
+
+    // Set by the BatchTable.
+    int slot;
+    long sequence;
 
     /** Of reads. */
     private @Nullable ResultBudget budget;
@@ -80,9 +97,8 @@ final class Batch {
         this.count = output.getCount();
         this.output = output;
         this.snapshot = snapshot;
-        envelopeOffsets = new int[count];
-        firstAccesses = new int[count + 1];
-        partitionsByAccess = new byte[count + count / 2];
+        partitionsByAccess = new byte[count + count / 4];
+        words = new long[partitionsByAccess.length * RECORD_WORDS];
         incompleteCount = new AtomicInteger(count);
     }
 
@@ -130,18 +146,69 @@ final class Batch {
         return Objects.requireNonNull(snapshot);
     }
 
+    static int getSlot(long reference) {
+        return (int) (reference >>> Integer.SIZE);
+    }
+
+    static int getAccess(long reference) {
+        return (int) reference;
+    }
+
+    /** Returns a positive number that names an access across batches. */
+    long toReference(int access) {
+        return (long) slot << Integer.SIZE | access;
+    }
+
+    int getAccessCount() {
+        return accessCount;
+    }
+
+    /** Returns the access after the last of an operation, which is the next operation. */
+    int getEnd(int operation) {
+        return operation + Byte.toUnsignedInt((byte) (getFields(operation) >>> Byte.SIZE));
+    }
+
+    /** Returns how many operations precede this one. */
+    int getIndex(int operation) {
+        return (char) (getFields(operation) >>> Character.SIZE);
+    }
+
     int getEnvelopeOffset(int operation) {
-        return envelopeOffsets[operation];
+        return (int) (getFields(operation) >> Integer.SIZE);
     }
 
     /** Returns the log position of a command. */
     long getPosition(int operation) {
-        return point.position() - count + operation + 1;
+        return point.position() - count + getIndex(operation) + 1;
     }
 
-    /** Also accepts {@link #count}, for which it returns the number of accesses. */
-    int getFirstAccess(int operation) {
-        return firstAccesses[operation];
+    /** At first, each access is one dependency. */
+    int getDependencyCount(int operation) {
+        return (byte) (long) WORD.getVolatile(words, operation * RECORD_WORDS + FIELDS);
+    }
+
+    /** Returns whether the dependency was the last, which is not recorded, to save a write to a shared cache line. */
+    boolean resolveDependency(int operation) {
+        return getDependencyCount(operation) == 1
+                || (byte) (long) WORD.getAndAdd(words, operation * RECORD_WORDS + FIELDS, -1L) == 1;
+    }
+
+    long getLink(int access) {
+        return (long) WORD.getAcquire(words, access * RECORD_WORDS + LINK);
+    }
+
+    /** Is for a batch that is not yet published. */
+    void setLink(int access, long link) {
+        words[access * RECORD_WORDS + LINK] = link;
+    }
+
+    /** Returns false if the access already has a link. */
+    boolean trySetLink(int access, long link) {
+        return WORD.compareAndSet(words, access * RECORD_WORDS + LINK, NO_REFERENCE, link);
+    }
+
+    long getAndSetLink(int access, long link) {
+        return (long) WORD.getAndSet(words, access * RECORD_WORDS + LINK, link);
     }
 
     /** The accesses of one operation have distinct partitions. */
@@ -154,60 +221,63 @@ final class Batch {
         return incompleteCount.addAndGet(-operationCount) == 0;
     }
 
+    private long getFields(int operation) {
+        return words[operation * RECORD_WORDS + FIELDS];
+    }
+
     private void addPartitionOperations(int firstPartition) {
-        for (int operation = 0; operation < count; operation++) {
-            envelopeOffsets[operation] = NO_ENVELOPE;
-            partitionsByAccess[operation] = (byte) (firstPartition + operation);
-            firstAccesses[operation + 1] = operation + 1;
+        for (int index = 0; index < count; index++) {
+            addAccess(firstPartition + index);
+            endOperation(index, index, NO_ENVELOPE);
         }
     }
 
     /** With a {@code classifier}, the requests are reads. Only their first scan is executed, which bounds their work. */
     private void addRequests(int firstOffset, @Nullable StateMachine classifier) {
         int offset = firstOffset;
-        int accessCount = 0;
         boolean hasScan = false;
-        for (int operation = 0; operation < count; operation++) {
-            envelopeOffsets[operation] = offset;
+        for (int index = 0; index < count; index++) {
+            int operation = accessCount;
             long firstKey = Envelope.getSegmentKey(array, offset, 0);
-            int firstAccess = accessCount;
-            accessCount = addAccess(accessCount, Partition.getNumber(firstKey));
-            if (classifier == null || !classifier.isScan(array, offset)) {
+            boolean isScan = classifier != null && classifier.isScan(array, offset);
+            addAccess(Partition.getNumber(firstKey));
+            if (!isScan) {
                 for (int keyIndex = 1; keyIndex < Envelope.getKeyCount(array, offset); keyIndex++) {
-                    int partition = Partition.getNumber(Envelope.getSegmentKey(array, offset, keyIndex));
-                    if (!hasPartition(firstAccess, accessCount, partition)) {
-                        accessCount = addAccess(accessCount, partition);
-                    }
+                    addDistinctAccess(operation, Partition.getNumber(Envelope.getSegmentKey(array, offset, keyIndex)));
                 }
-            } else if (hasScan) {
-                envelopeOffsets[operation] = NO_ENVELOPE;
-            } else {
-                hasScan = true;
+            } else if (!hasScan) {
                 int endPartition = SegmentScan.getEndPartition(firstKey);
                 for (int partition = Partition.getNumber(firstKey) + 1; partition < endPartition; partition++) {
-                    accessCount = addAccess(accessCount, partition);
+                    addAccess(partition);
                 }
             }
-            firstAccesses[operation + 1] = accessCount;
+            endOperation(operation, index, isScan && hasScan ? NO_ENVELOPE : offset);
+            hasScan |= isScan;
             offset += Envelope.getLength(array, offset);
         }
         envelopeBytes = offset - firstOffset;
     }
 
-    private boolean hasPartition(int firstAccess, int endAccess, int partition) {
-        for (int access = firstAccess; access < endAccess; access++) {
-            if (getPartition(access) == partition) {
-                return true;
-            }
-        }
-        return false;
+    private void endOperation(int operation, int index, int envelopeOffset) {
+        long length = (long) accessCount - operation;
+        words[operation * RECORD_WORDS + FIELDS] =
+                (long) envelopeOffset << Integer.SIZE | (long) index << Character.SIZE | length << Byte.SIZE | length;
     }
 
-    private int addAccess(int accessCount, int partition) {
+    private void addDistinctAccess(int operation, int partition) {
+        for (int access = operation; access < accessCount; access++) {
+            if (getPartition(access) == partition) {
+                return;
+            }
+        }
+        addAccess(partition);
+    }
+
+    private void addAccess(int partition) {
         if (accessCount == partitionsByAccess.length) {
             partitionsByAccess = Arrays.copyOf(partitionsByAccess, 2 * accessCount);
+            words = Arrays.copyOf(words, 2 * words.length);
         }
-        partitionsByAccess[accessCount] = (byte) partition;
-        return accessCount + 1;
+        partitionsByAccess[accessCount++] = (byte) partition;
     }
 }

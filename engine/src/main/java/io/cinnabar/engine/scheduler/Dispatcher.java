@@ -95,7 +95,6 @@ public final class Dispatcher {
         scheduler = switch (settings.scheduler()) {
             case SEQUENTIAL -> new SequentialScheduler(environment);
             case CHAIN -> new ChainScheduler(environment);
-            case EARLY -> new EarlyScheduler(environment);
         };
     }
 
@@ -239,7 +238,7 @@ public final class Dispatcher {
 
     private void demandPartitions(Batch batch) {
         byte demand = batch.kind == Batch.Kind.READS ? DEMANDED_BY_READ : DEMANDED;
-        for (int access = 0; access < batch.getFirstAccess(batch.count); access++) {
+        for (int access = 0; access < batch.getAccessCount(); access++) {
             int partition = batch.getPartition(access);
             if (demands[partition] < demand && installer.isPending(partition)) {
                 demands[partition] = demand;
@@ -248,9 +247,11 @@ public final class Dispatcher {
         }
     }
 
-    /** Captures do not count, since one that waits for a slow request would make the workers look busy. */
-    private static int getLoad(Batch batch) {
-        return batch.kind == Batch.Kind.CAPTURE ? 0 : batch.count;
+    /** Captures take far longer than requests, and delay all later ones, so they get every worker. */
+    private long getLoad(Batch batch) {
+        return batch.kind == Batch.Kind.CAPTURE
+                ? (long) settings.workerCount() * settings.requestsPerWorker()
+                : batch.count;
     }
 
     /** Thread-safe. */
@@ -258,7 +259,9 @@ public final class Dispatcher {
         executors.core().execute(() -> {
             if (!state.isClosed()) {
                 inFlightCount -= getLoad(batch);
-                scheduler.reportProgress(inFlightCount);
+                if (batch.count > 0) {
+                    scheduler.retire(batch);
+                }
                 batch.completionCallback.run();
                 reportProgress();
             }

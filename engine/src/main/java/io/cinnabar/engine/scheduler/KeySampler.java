@@ -20,20 +20,22 @@ final class KeySampler {
     private long sampleCount;
 
     /** The index of the next sampled request, counted from the start of the next batch. */
-    private int nextOperation;
+    private int nextIndex;
 
     void sampleBatch(Batch batch) {
-        while (nextOperation < batch.count) {
-            int offset = batch.getEnvelopeOffset(nextOperation);
+        for (int operation = 0; nextIndex < batch.count; operation = batch.getEnd(operation)) {
+            if (batch.getIndex(operation) < nextIndex) {
+                continue;
+            }
+            int offset = batch.getEnvelopeOffset(operation);
             if (offset != Batch.NO_ENVELOPE) {
                 for (int keyIndex = 0; keyIndex < Envelope.getKeyCount(batch.array, offset); keyIndex++) {
                     addKey(Envelope.getSegmentKey(batch.array, offset, keyIndex));
                 }
             }
-            nextOperation +=
-                    sampleCount < MAX_SAMPLE_COUNT ? 1 : 1 + (int) (Hashes.mixBits(sampleCount) & (MAX_GAP - 1));
+            nextIndex += sampleCount < MAX_SAMPLE_COUNT ? 1 : 1 + (int) (Hashes.mixBits(sampleCount) & (MAX_GAP - 1));
         }
-        nextOperation -= batch.count;
+        nextIndex -= batch.count;
     }
 
     /** Returns the most frequent keys, the most frequent first. */

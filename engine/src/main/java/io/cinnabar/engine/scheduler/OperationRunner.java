@@ -27,7 +27,7 @@ final class OperationRunner implements DetailsAccess {
     /** The batch of the operations since the last {@link #flush}. */
     private @Nullable Batch currentBatch;
 
-    private int currentOperation;
+    private int currentIndex;
     private int executedCount;
     private int uncountedBytes;
 
@@ -55,7 +55,7 @@ final class OperationRunner implements DetailsAccess {
             flush();
             currentBatch = batch;
         }
-        currentOperation = operation;
+        currentIndex = batch.getIndex(operation);
         switch (batch.kind) {
             case COMMANDS -> executeCommand(batch, operation);
             case READS -> executeRead(batch, operation);
@@ -103,7 +103,7 @@ final class OperationRunner implements DetailsAccess {
         discardedResult.truncate(0);
         ByteWriter result =
                 batch.output.keepsResults ? batch.output.getWorkerOutput(workerIndex).results : discardedResult;
-        int lengthOffset = beginResult(result, operation);
+        int lengthOffset = beginResult(result);
         executor.executeCommand(
                 batch.array,
                 batch.getEnvelopeOffset(operation),
@@ -120,7 +120,7 @@ final class OperationRunner implements DetailsAccess {
             return;
         }
         ByteWriter result = batch.output.getWorkerOutput(workerIndex).results;
-        int lengthOffset = beginResult(result, operation);
+        int lengthOffset = beginResult(result);
         executor.executeRead(batch.array, offset, batch.point.logTime(), result);
         uncountedBytes += endResult(result, lengthOffset);
         if (uncountedBytes >= RESULT_UNIT_BYTES) {
@@ -136,15 +136,15 @@ final class OperationRunner implements DetailsAccess {
     }
 
     private void addNote(NoteKind kind, long id, int length, long argument) {
-        getOutput().addNote(kind, currentOperation, id, length, argument);
+        getOutput().addNote(kind, currentIndex, id, length, argument);
     }
 
     private WorkerOutput getOutput() {
         return Objects.requireNonNull(currentBatch).output.getWorkerOutput(workerIndex);
     }
 
-    private static int beginResult(ByteWriter result, int operation) {
-        return result.writeInt(operation).reserve(Integer.BYTES);
+    private int beginResult(ByteWriter result) {
+        return result.writeInt(currentIndex).reserve(Integer.BYTES);
     }
 
     private static int endResult(ByteWriter result, int lengthOffset) {

@@ -5,6 +5,6 @@ interface Scheduler {
     /** Adds a batch with at least one operation, with which {@code inFlightCount} operations are incomplete. */
     void schedule(Batch batch, long inFlightCount);
 
-    /** Reports that a batch has completed, and that {@code inFlightCount} operations remain. */
-    default void reportProgress(long inFlightCount) {}
+    /** Reports that a scheduled batch has completed. */
+    default void retire(Batch batch) {}
 }

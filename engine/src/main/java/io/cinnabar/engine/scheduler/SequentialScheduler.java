@@ -32,23 +32,26 @@ final class SequentialScheduler extends Worker implements Scheduler {
         if (batch == null || isWaiting()) {
             return 0;
         }
-        int firstOperation = nextOperation;
-        int maxEnd = Math.min(batch.count, firstOperation + OperationRunner.MAX_PREFETCH_COUNT);
-        int end = firstOperation;
-        for (; end < maxEnd && !awaitPartitions(batch, end); end++) {
-            runner.addPrefetch(batch, end);
+        int count = 0;
+        for (int operation = nextOperation;
+                count < OperationRunner.MAX_PREFETCH_COUNT
+                        && operation < batch.getAccessCount()
+                        && !awaitPartitions(batch, operation);
+                operation = batch.getEnd(operation)) {
+            runner.addPrefetch(batch, operation);
+            count++;
         }
         runner.prefetch();
-        for (int operation = firstOperation; operation < end; operation++) {
-            runner.execute(batch, operation);
+        for (int index = 0; index < count; index++) {
+            runner.execute(batch, nextOperation);
+            nextOperation = batch.getEnd(nextOperation);
         }
-        nextOperation = end;
-        if (end == batch.count) {
+        if (nextOperation == batch.getAccessCount()) {
             batches.remove();
             nextOperation = 0;
             runner.flush();
         }
-        return end - firstOperation;
+        return count;
     }
 
     @Override
@@ -65,7 +68,7 @@ final class SequentialScheduler extends Worker implements Scheduler {
         if (installer.getPendingCount() == 0) {
             return false;
         }
-        for (int access = batch.getFirstAccess(operation); access < batch.getFirstAccess(operation + 1); access++) {
+        for (int access = operation; access < batch.getEnd(operation); access++) {
             if (installer.isPending(batch.getPartition(access))) {
                 awaitedPartition = batch.getPartition(access);
                 installer.whenInstalled(awaitedPartition, this::wake);

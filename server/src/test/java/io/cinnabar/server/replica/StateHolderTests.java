@@ -83,7 +83,7 @@ class StateHolderTests {
                 () -> 0,
                 0,
                 1);
-        ReplicaSettings settings = ReplicaSettings.create(SchedulerKind.EARLY, 1, RouteChoice.AUTO, 1L << 28, 1L << 30);
+        ReplicaSettings settings = ReplicaSettings.create(SchedulerKind.CHAIN, 1, RouteChoice.AUTO, 1L << 28, 1L << 30);
         return new StateHolder(environment, settings, store, executor, ReplicaObserver.NONE, damageReports::add);
     }
 }

@@ -1,0 +1,124 @@
+package io.cinnabar.engine.scheduler;
+
+import org.agrona.collections.LongArrayList;
+
+/**
+ * Runs operations in groups, whose memory it prefetches together. A group has ready operations, each followed by the
+ * successors that wait for nothing else. So a busy partition's operations run back to back in one processor's cache,
+ * without synchronization between them.
+ */
+final class ChainWorker extends Worker {
+    static final int MAX_GROUP_LENGTH = 32;
+
+    private final BatchTable batches;
+    private final ChainPool pool;
+    private final int spinCount;
+
+    /** Operations that this worker has made ready or taken, and that are in no group yet. */
+    private final LongArrayList ready = new LongArrayList();
+
+    private final long[] group = new long[MAX_GROUP_LENGTH];
+
+    /** By index in the group: a bit per access whose successor is in the group too. */
+    private final long[] followedMasks = new long[MAX_GROUP_LENGTH];
+
+    private int groupLength;
+
+    ChainWorker(WorkerEnvironment environment, int workerIndex, BatchTable batches, ChainPool pool) {
+        super(environment, workerIndex);
+        this.batches = batches;
+        this.pool = pool;
+        spinCount = environment.settings().spinCount();
+    }
+
+    @Override
+    int step(OperationRunner runner) {
+        formGroup();
+        if (groupLength == 0 && pool.hasSeveralActive() && pool.isActive(workerIndex)) {
+            // Another worker is likely to supply work sooner than this one could be woken.
+            runner.flush();
+            for (int spin = 0; groupLength == 0 && spin < spinCount; spin++) {
+                Thread.onSpinWait();
+                formGroup();
+            }
+        }
+        if (groupLength == 0) {
+            return 0;
+        }
+        for (int index = 0; index < groupLength; index++) {
+            runner.addPrefetch(batches.getBatch(group[index]), Batch.getAccess(group[index]));
+        }
+        runner.prefetch();
+        for (int index = 0; index < groupLength; index++) {
+            Batch batch = batches.getBatch(group[index]);
+            int operation = Batch.getAccess(group[index]);
+            runner.execute(batch, operation);
+            for (int access = operation, end = batch.getEnd(operation); access < end; access++) {
+                if ((followedMasks[index] >>> (access - operation) & 1) == 0) {
+                    resolveSuccessor(batch, access);
+                }
+            }
+        }
+        return groupLength;
+    }
+
+    @Override
+    boolean hasWork() {
+        return !ready.isEmpty() || (pool.hasOperations() && pool.isActive(workerIndex));
+    }
+
+    private void resolveSuccessor(Batch batch, int access) {
+        long successor = batch.getLink(access);
+        if (successor == Batch.NO_REFERENCE) {
+            successor = batch.getAndSetLink(access, ChainScheduler.EXECUTED);
+        }
+        if (successor != Batch.NO_REFERENCE
+                && batches.getBatch(successor).resolveDependency(Batch.getAccess(successor))) {
+            ready.addLong(successor);
+        }
+    }
+
+    /** Continues this worker's chains and gives away those that do not fit, or else fills the group from the pool. */
+    private void formGroup() {
+        groupLength = 0;
+        int readyIndex = 0;
+        for (; readyIndex < ready.size() && groupLength < group.length; readyIndex++) {
+            group[groupLength++] = ready.getLong(readyIndex);
+            followChains(groupLength - 1);
+        }
+        if (readyIndex < ready.size()) {
+            pool.submitResumed(ready, readyIndex);
+        } else if (groupLength <= group.length / 2 && pool.hasOperations() && pool.isActive(workerIndex)) {
+            takeFromPool();
+        }
+        ready.clear();
+    }
+
+    private void takeFromPool() {
+        ready.clear();
+        pool.take(group.length - groupLength, ready);
+        int firstIndex = groupLength;
+        for (int index = 0; index < ready.size(); index++) {
+            group[groupLength++] = ready.getLong(index);
+        }
+        followChains(firstIndex);
+    }
+
+    /** Appends the successors that wait only for the group's operations from {@code firstIndex} on, while they fit. */
+    private void followChains(int firstIndex) {
+        for (int index = firstIndex; index < groupLength; index++) {
+            Batch batch = batches.getBatch(group[index]);
+            int operation = Batch.getAccess(group[index]);
+            long followedMask = 0;
+            for (int access = operation; groupLength < group.length && access < batch.getEnd(operation); access++) {
+                long successor = batch.getLink(access);
+                if (successor != Batch.NO_REFERENCE
+                        && batches.getBatch(successor).getDependencyCount(Batch.getAccess(successor)) == 1) {
+                    group[groupLength++] = successor;
+                    followedMask |= 1L << (access - operation);
+                }
+            }
+            followedMasks[index] = followedMask;
+        }
+    }
+}
