@@ -13,6 +13,7 @@ import io.cinnabar.storage.checkpoint.Checkpoint;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,11 @@ final class ImageFetcher implements Fetch.Supplier {
     private final BitSet unstarted = new BitSet();
     private final BitSet demanded = new BitSet();
     private final BitSet finished = new BitSet();
-    private final ArrayDeque<Fetch> rangeFetches = new ArrayDeque<>();
+    /** The partitions that have ranges in {@link #rangeFetches}. */
+    private final BitSet queued = new BitSet();
+
+    private final List<ArrayDeque<Fetch>> rangeFetches =
+            Stream.generate(ArrayDeque<Fetch>::new).limit(Partition.COUNT).toList();
     private int loadCount;
 
     ImageFetcher(RecoveryContext context, SnapshotFetch.Session session, ImageSink sink, ImageList imageList) {
@@ -52,7 +57,7 @@ final class ImageFetcher implements Fetch.Supplier {
     }
 
     void demand(int partitionNumber) {
-        demanded.set(partitionNumber, unstarted.get(partitionNumber));
+        demanded.set(partitionNumber);
     }
 
     /** Returns the lowest partition that is not both installed and written, or {@link Partition#COUNT}. */
@@ -66,14 +71,30 @@ final class ImageFetcher implements Fetch.Supplier {
 
     @Override
     public @Nullable Fetch pollFetch(Source source) {
-        return session.isHeldBy(source) ? rangeFetches.poll() : null;
+        if (queued.isEmpty() || !session.isHeldBy(source)) {
+            return null;
+        }
+        int partitionNumber = selectPartition(queued);
+        ArrayDeque<Fetch> fetches = rangeFetches.get(partitionNumber);
+        Fetch fetch = fetches.remove();
+        queued.set(partitionNumber, !fetches.isEmpty());
+        return fetch;
+    }
+
+    /** Prefers demanded partitions, and then the lowest, because saved progress ends at the first unfinished one. */
+    private int selectPartition(BitSet candidates) {
+        for (int number = demanded.nextSetBit(0); number >= 0; number = demanded.nextSetBit(number + 1)) {
+            if (candidates.get(number)) {
+                return number;
+            }
+        }
+        return candidates.nextSetBit(0);
     }
 
     private void startLoads() {
         while (loadCount < MAX_LOAD_COUNT && !unstarted.isEmpty()) {
-            int partitionNumber = (demanded.isEmpty() ? unstarted : demanded).nextSetBit(0);
+            int partitionNumber = selectPartition(unstarted);
             unstarted.clear(partitionNumber);
-            demanded.clear(partitionNumber);
             startLoad(() -> loadBase(images[partitionNumber]));
         }
     }
@@ -103,7 +124,8 @@ final class ImageFetcher implements Fetch.Supplier {
         List<ImageSink.Range> ranges = assembly.getRanges();
         return () -> {
             finished.set(image.partitionNumber(), ranges.isEmpty());
-            ranges.forEach(range -> rangeFetches.add(new RangeFetch(assembly, range)));
+            queued.set(image.partitionNumber(), !ranges.isEmpty());
+            ranges.forEach(range -> rangeFetches.get(image.partitionNumber()).add(new RangeFetch(assembly, range)));
         };
     }
 

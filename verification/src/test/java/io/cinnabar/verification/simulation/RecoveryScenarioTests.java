@@ -274,7 +274,11 @@ class RecoveryScenarioTests {
             scenario.waitUntil(() -> Scenario.hasReached(recovering, "engine_started"));
 
             ReplicaStatus status = getStatusAtNewCommand(scenario, recovering);
-            assertThat(status.recovery().pendingSegmentCount()).isGreaterThan(40);
+            assertThat(status.recovery().pendingSegmentCount()).isGreaterThan(50);
+            scenario.waitUntil(() -> Scenario.hasReached(recovering, "images_loaded"));
+            // Most partitions are nearly empty, so their count alone does not show that the command overtook the bytes.
+            assertThat(status.recovery().changedBytes())
+                    .isLessThan(recovering.getStatus().recovery().changedBytes() / 4);
             scenario.checkProgress();
         }
     }
