@@ -57,7 +57,7 @@ public final class Engine implements AutoCloseable {
     public PartitionInstaller start(
             LogPoint point, int stateFormatVersion, DetailsStore detailsStore, PartitionSource source) {
         PartitionInstaller pending = new PartitionInstaller(
-                state, point.index(), () -> executors.core().execute(this::reportInstalled));
+                state, point.index(), partition -> buildIndexes(partition, point.logTime()), () -> executors.core().execute(this::reportInstalled));
         start(new Dispatcher.Origin(point, state, detailsStore, pending, source), stateFormatVersion);
         return pending;
     }
@@ -186,6 +186,13 @@ public final class Engine implements AutoCloseable {
         details = origin.details();
         installer = origin.installer();
         dispatcher = new Dispatcher(origin, stateMachines, settings, executors, () -> progressListener.run());
+    }
+
+    /** Workers would build them in the order of a backlog's dependencies, and so mostly one at a time. */
+    private void buildIndexes(Partition partition, long logTime) {
+        StateMachine stateMachine = stateMachines.get();
+        partition.forEachSegment(stateMachine::buildIndexes);
+        stateMachine.buildSharedIndexes(partition.getSharedSegment(), logTime);
     }
 
     private void reportInstalled() {

@@ -69,6 +69,16 @@ public abstract class ForwardingStateMachine implements StateMachine {
     }
 
     @Override
+    public void buildIndexes(Segment segment) {
+        delegate.buildIndexes(segment);
+    }
+
+    @Override
+    public void buildSharedIndexes(Segment segment, long logTime) {
+        delegate.buildSharedIndexes(segment, logTime);
+    }
+
+    @Override
     public void listDetails(Segment segment, DetailsConsumer consumer) {
         delegate.listDetails(segment, consumer);
     }

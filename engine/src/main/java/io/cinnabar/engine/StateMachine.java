@@ -68,6 +68,12 @@ public interface StateMachine {
     /** Reclaims expired data in the shared segment of {@code context}, which has no other. */
     default void sweepShared(ExecutionContext context) {}
 
+    /** Builds the indexes of an existing segment that was just loaded, which its first request would otherwise do. */
+    default void buildIndexes(Segment segment) {}
+
+    /** Is {@link #buildIndexes} for the shared segment of a partition that was loaded as of {@code logTime}. */
+    default void buildSharedIndexes(Segment segment, long logTime) {}
+
     /** Passes all details that an existing segment refers to, in any order. It must change no state. */
     default void listDetails(Segment segment, DetailsConsumer consumer) {}
 }

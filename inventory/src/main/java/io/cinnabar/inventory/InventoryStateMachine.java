@@ -110,6 +110,11 @@ public final class InventoryStateMachine implements StateMachine {
     }
 
     @Override
+    public void buildIndexes(Segment segment) {
+        listedDeparture.bind(segment, 0, FormatVersion.CURRENT).buildIndexes();
+    }
+
+    @Override
     public void listDetails(Segment segment, DetailsConsumer consumer) {
         listedDeparture.bind(segment, 0, FormatVersion.CURRENT).getBookings().listDetails(consumer);
     }

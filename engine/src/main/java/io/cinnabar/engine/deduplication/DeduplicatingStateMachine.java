@@ -107,6 +107,13 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     }
 
     /** Keeps a share of the capacity for administrative commands, so that no load can prevent closing sales. */
+    @Override
+    public void buildSharedIndexes(Segment segment, long logTime) {
+        if (segment.getRoot() != Image.NULL) {
+            results.buildIndex(segment, logTime);
+        }
+    }
+
     private boolean hasRoom(byte[] array, int offset, Segment shared) {
         int chunkBytes = ResultStore.getChunkBytes(shared);
         int reserveBytes = capacityBytes / RESERVE_DIVISOR;

@@ -205,7 +205,7 @@ public final class ResultStore {
         image.free(chunk, capacity);
     }
 
-    private void buildIndex(Segment segment, long logTime) {
+    void buildIndex(Segment segment, long logTime) {
         Image image = segment.getImage();
         index.create(segment, logTime, getRootField(segment, RECORD_COUNT_OFFSET));
         forEachRecord(segment, record -> {

@@ -10,9 +10,7 @@ import org.agrona.UnsafeApi;
 final class GrowingBlock {
     private static final int MIN_CAPACITY = 2 << 10;
     private static final int MAX_SMALL_CAPACITY = 512 << 10;
-    private static final int MIN_LARGE_CAPACITY = 128 << 20;
     private static final int PAGE_BYTES = 4096;
-    private static final int HUGE_PAGE_BYTES = 2 << 20;
 
     private long allocation;
     private long address;
@@ -31,11 +29,13 @@ final class GrowingBlock {
     void grow(int length, int newLength) {
         int newCapacity = Math.max(capacity, MIN_CAPACITY);
         while (newCapacity < newLength) {
-            long largerCapacity = newCapacity == MAX_SMALL_CAPACITY ? MIN_LARGE_CAPACITY : 4L * newCapacity;
+            long largerCapacity = newCapacity == MAX_SMALL_CAPACITY ? AddressSlots.SLOT_BYTES : 4L * newCapacity;
             newCapacity = (int) Math.min(largerCapacity, Image.MAX_LENGTH);
         }
-        long alignment = newCapacity > MAX_SMALL_CAPACITY ? HUGE_PAGE_BYTES : Image.LINE_BYTES;
-        long newAllocation = UnsafeApi.allocateMemory(newCapacity + alignment);
+        long alignment = newCapacity > MAX_SMALL_CAPACITY ? AddressSlots.HUGE_PAGE_BYTES : Image.LINE_BYTES;
+        long newAllocation = newCapacity == AddressSlots.SLOT_BYTES
+                ? AddressSlots.SHARED.allocate()
+                : UnsafeApi.allocateMemory(newCapacity + alignment);
         long newAddress = BitUtil.align(newAllocation, alignment);
         if (length > 0) {
             UnsafeApi.copyMemory(address, newAddress, length);
@@ -56,7 +56,11 @@ final class GrowingBlock {
     }
 
     void free() {
-        UnsafeApi.freeMemory(allocation);
+        if (capacity == AddressSlots.SLOT_BYTES) {
+            AddressSlots.SHARED.free(allocation);
+        } else {
+            UnsafeApi.freeMemory(allocation);
+        }
         allocation = 0;
         address = 0;
         capacity = 0;

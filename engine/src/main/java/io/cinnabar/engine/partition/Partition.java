@@ -68,6 +68,11 @@ public final class Partition implements AutoCloseable {
         }
     }
 
+    /** Returns a new view of the shared segment. */
+    public Segment getSharedSegment() {
+        return new Segment(new Partition[] {this}).bindShared(0);
+    }
+
     /** Starts to replace the content. Lines follow through {@link Image#loadLines}. */
     public void beginLoad(int imageLength) {
         map.clear();

@@ -17,14 +17,20 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionInstaller {
     private final State state;
     private final long index;
+    private final Consumer<Partition> indexBuilder;
     private final Runnable completionListener;
     private final AtomicInteger pendingCount = new AtomicInteger(Partition.COUNT);
 
     /** By partition: what waits for it, or null once it is installed. Guarded by this object's monitor. */
     private final AtomicReferenceArray<@Nullable List<Runnable>> waiters = new AtomicReferenceArray<>(Partition.COUNT);
 
-    /** Installs the state at log index {@code index}, and runs {@code completionListener} after the last partition. */
-    public PartitionInstaller(State state, long index, Runnable completionListener) {
+    /**
+     * Installs the state at log index {@code index}, and runs {@code completionListener} after the last partition.
+     *
+     * @param indexBuilder gets each verified partition, on the thread that installs it
+     */
+    public PartitionInstaller(State state, long index, Consumer<Partition> indexBuilder, Runnable completionListener) {
+        this.indexBuilder = indexBuilder;
         this.state = state;
         this.index = index;
         this.completionListener = completionListener;
@@ -36,6 +42,7 @@ public final class PartitionInstaller {
     private PartitionInstaller(State state) {
         this.state = state;
         index = 0;
+        indexBuilder = _ -> {};
         completionListener = () -> {};
         pendingCount.set(0);
     }
@@ -77,6 +84,7 @@ public final class PartitionInstaller {
         accessPending(partitionNumber, partition -> {
             partition.endLoad(index, expectedHash);
             inspector.accept(partition);
+            indexBuilder.accept(partition);
             markInstalled(partitionNumber);
         });
     }

@@ -62,7 +62,7 @@ final class SimulatedReplica implements Checkpointer.Listener, AutoCloseable {
         }
         engine = new SynchronousEngine(new SlotMachine(), new RetainingStore());
         engine.setPosition(store.getPoint().position());
-        installer = new PartitionInstaller(engine.getState(), store.getPoint().index(), () -> {});
+        installer = new PartitionInstaller(engine.getState(), store.getPoint().index(), _ -> {}, () -> {});
         for (int number = 0; number < Partition.COUNT; number++) {
             int partitionNumber = number;
             installer.whenInstalled(number, () -> installedPartitions.add(partitionNumber));

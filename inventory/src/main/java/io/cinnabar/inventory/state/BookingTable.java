@@ -224,7 +224,7 @@ public final class BookingTable {
         SlotPool.free(image, getPool(), share);
     }
 
-    private void buildIndex() {
+    void buildIndex() {
         Image image = departure.image;
         index.reset(departure.getSegment(), SlotPool.getUsedCount(image, getPool()));
         forEachShare(share -> index.add(SlotPool.hashId(image, share), share));

@@ -33,6 +33,7 @@ public final class StoredDeparture {
     boolean hasCurrentRules;
 
     private final DepartureHeader header = new DepartureHeader(this);
+    private final HistoryIndex historyIndex = new HistoryIndex(this);
     private final SeatMatrix seats;
     private final BookingTable bookings;
     private final BookingDraft retiredShare;
@@ -45,7 +46,6 @@ public final class StoredDeparture {
 
     StoredDeparture(int keyIndex, Scratch scratch) {
         this.keyIndex = keyIndex;
-        HistoryIndex historyIndex = new HistoryIndex(this);
         usedIds = new UsedIds(this, historyIndex);
         forwards = new ForwardTable(this, historyIndex);
         seats = new SeatMatrix(this, header, scratch);
@@ -157,6 +157,14 @@ public final class StoredDeparture {
             bookings.expireHolds();
         } else if (hasCurrentRules && !header.isListed()) {
             clear(context);
+        }
+    }
+
+    /** Builds the indexes that are not empty. */
+    public void buildIndexes() {
+        bookings.buildIndex();
+        if (usedIds.getCount() > 0) {
+            historyIndex.open();
         }
     }
 

@@ -1,0 +1,58 @@
+package io.cinnabar.engine.image;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.agrona.BitUtil;
+import org.agrona.UnsafeApi;
+
+/**
+ * Reserves the addresses of large images, many with one allocation. The C library writes a header before each block
+ * while it holds its lock, which wastes a huge page and makes the threads that load images fault one at a time.
+ * Thread-safe.
+ */
+final class AddressSlots {
+    static final int SLOT_BYTES = 128 << 20;
+    static final int HUGE_PAGE_BYTES = 2 << 20;
+    static final AddressSlots SHARED = new AddressSlots();
+
+    /** Linux refuses one allocation that exceeds the machine's memory, even if it is never touched. */
+    private static final int SLOTS_PER_REGION = 8;
+
+    private final List<Region> regions = new ArrayList<>();
+
+    private record Region(long allocation, long address, BitSet usedSlots) {}
+
+    /** Returns the address of {@link #SLOT_BYTES} with any content, which starts a huge page. */
+    synchronized long allocate() {
+        Region region = regions.stream()
+                .filter(candidate -> candidate.usedSlots.cardinality() < SLOTS_PER_REGION)
+                .findFirst()
+                .orElseGet(this::addRegion);
+        int slot = region.usedSlots.nextClearBit(0);
+        region.usedSlots.set(slot);
+        return region.address + (long) slot * SLOT_BYTES;
+    }
+
+    /** The pages of a slot stay resident until all slots of its region are free. */
+    synchronized void free(long address) {
+        for (Region region : regions) {
+            long slot = Math.floorDiv(address - region.address, SLOT_BYTES);
+            if (slot >= 0 && slot < SLOTS_PER_REGION && region.usedSlots.get((int) slot)) {
+                region.usedSlots.clear((int) slot);
+                if (region.usedSlots.isEmpty()) {
+                    regions.remove(region);
+                    UnsafeApi.freeMemory(region.allocation);
+                }
+                return;
+            }
+        }
+        throw new IllegalArgumentException("address=%x is in no used slot".formatted(address));
+    }
+
+    private Region addRegion() {
+        long allocation = UnsafeApi.allocateMemory((long) SLOTS_PER_REGION * SLOT_BYTES + HUGE_PAGE_BYTES);
+        regions.add(new Region(allocation, BitUtil.align(allocation, (long) HUGE_PAGE_BYTES), new BitSet()));
+        return regions.getLast();
+    }
+}
