@@ -8,7 +8,8 @@ import org.agrona.collections.LongArrayList;
  * without synchronization between them.
  */
 final class ChainWorker extends Worker {
-    static final int MAX_GROUP_LENGTH = 32;
+    /** A longer group overlaps more cache misses, but delays the busiest chain; see journal/partition-scheduling.md. */
+    static final int MAX_GROUP_LENGTH = 16;
 
     private final BatchTable batches;
     private final ChainPool pool;
@@ -57,6 +58,11 @@ final class ChainWorker extends Worker {
                 if ((followedMasks[index] >>> (access - operation) & 1) == 0) {
                     resolveSuccessor(batch, access);
                 }
+            }
+            if (!ready.isEmpty() && index + 1 < groupLength && !pool.hasOperations() && pool.hasSeveralActive()) {
+                // Other workers have nothing to take, so these need not wait for the end of this group.
+                pool.submitResumed(ready, 0);
+                ready.clear();
             }
         }
         return groupLength;
