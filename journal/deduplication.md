@@ -29,3 +29,15 @@ remedy, if it shows in latency, is an incremental rebuild. It did show; see [tab
   every sweep rewrite a large table of 10-minute ones. A full table tries at most once a second.
 - **Refusals are not stored.** A second copy of a command refused as too far ahead, reused or full could still execute,
   so the sender may report "not applied" only if the log has a single copy.
+
+## Results in images
+
+With one image per partition, the tables were replaced. Their garbage was only reclaimed by insertions and a bounded
+sweep, so 4 million expired results held their memory for 18 minutes. These options were compared on paper.
+
+| Option | Assessment |
+|---|---|
+| Chunks grouped by the second of expiry | Slow traffic leaves a partial chunk for each second, and coarser groups keep memory long after it expired. |
+| Queues of chunks by lifetime, eight for each doubling | Chosen. One partial chunk per queue, and a client with a constant timeout has its chunks freed in order. |
+| A retry with a later deadline appends a copy | Retries could grow a full store without bound. Instead the record is changed in place, and moves when its chunk is freed. |
+| Index entries with a short tag | Growing would read every record. With 32 bits of the hash, it moves sequentially, a few buckets per insertion. |
