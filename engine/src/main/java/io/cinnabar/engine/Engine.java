@@ -57,7 +57,10 @@ public final class Engine implements AutoCloseable {
     public PartitionInstaller start(
             LogPoint point, int stateFormatVersion, DetailsStore detailsStore, PartitionSource source) {
         PartitionInstaller pending = new PartitionInstaller(
-                state, point.index(), partition -> buildIndexes(partition, point.logTime()), () -> executors.core().execute(this::reportInstalled));
+                state,
+                point.index(),
+                partition -> buildIndexes(partition, point.logTime()),
+                () -> executors.core().execute(this::reportInstalled));
         start(new Dispatcher.Origin(point, state, detailsStore, pending, source), stateFormatVersion);
         return pending;
     }
