@@ -238,6 +238,15 @@ class RecoveryTests {
         assertThat(subject.recovery.getStatus().changedBytes()).isLessThan(stateBytes);
     }
 
+    @Test
+    void detailsReleasedDuringTheOutageCountAsGarbage() {
+        missEntries(9, RouteChoice.TRANSFER, 3000);
+        subject.start();
+        cluster.verifyConvergence();
+        long expectedBytes = cluster.get(1).getDetails().getLiveBytes();
+        assertThat(subject.getDetails().getLiveBytes()).isBetween(expectedBytes * 9 / 10, expectedBytes * 12 / 10);
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"REPLAY", "TRANSFER"})
     void powerLossAfterEachFileOperationIsSurvived(RouteChoice route) {

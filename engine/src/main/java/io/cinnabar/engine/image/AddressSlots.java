@@ -19,6 +19,8 @@ final class AddressSlots {
     /** Linux refuses one allocation that exceeds the machine's memory, even if it is never touched. */
     private static final int SLOTS_PER_REGION = 8;
 
+    private static final long REGION_BYTES = (long) SLOTS_PER_REGION * SLOT_BYTES;
+
     private final List<Region> regions = new ArrayList<>();
 
     private record Region(long allocation, long address, BitSet usedSlots) {}
@@ -36,22 +38,19 @@ final class AddressSlots {
 
     /** The pages of a slot stay resident until all slots of its region are free. */
     synchronized void free(long address) {
-        for (Region region : regions) {
-            long slot = Math.floorDiv(address - region.address, SLOT_BYTES);
-            if (slot >= 0 && slot < SLOTS_PER_REGION && region.usedSlots.get((int) slot)) {
-                region.usedSlots.clear((int) slot);
-                if (region.usedSlots.isEmpty()) {
-                    regions.remove(region);
-                    UnsafeApi.freeMemory(region.allocation);
-                }
-                return;
-            }
+        Region region = regions.stream()
+                .filter(candidate -> Long.compareUnsigned(address - candidate.address, REGION_BYTES) < 0)
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("address=%x is in no region".formatted(address)));
+        region.usedSlots.clear((int) ((address - region.address) / SLOT_BYTES));
+        if (region.usedSlots.isEmpty()) {
+            regions.remove(region);
+            UnsafeApi.freeMemory(region.allocation);
         }
-        throw new IllegalArgumentException("address=%x is in no used slot".formatted(address));
     }
 
     private Region addRegion() {
-        long allocation = UnsafeApi.allocateMemory((long) SLOTS_PER_REGION * SLOT_BYTES + HUGE_PAGE_BYTES);
+        long allocation = UnsafeApi.allocateMemory(REGION_BYTES + HUGE_PAGE_BYTES);
         regions.add(new Region(allocation, BitUtil.align(allocation, (long) HUGE_PAGE_BYTES), new BitSet()));
         return regions.getLast();
     }

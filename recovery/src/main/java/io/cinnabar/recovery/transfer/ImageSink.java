@@ -2,6 +2,7 @@ package io.cinnabar.recovery.transfer;
 
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.checkpoint.CheckpointLoader;
+import io.cinnabar.engine.details.GarbageRecount;
 import io.cinnabar.engine.details.ReferencedIds;
 import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.engine.image.Image;
@@ -36,6 +37,7 @@ final class ImageSink {
     private final CheckpointWriter writer;
     private final Checkpoint base;
     private final ReferencedIds neededDetails;
+    private final GarbageRecount recount;
     private final Supplier<StateMachine> stateMachines;
     private final Queue<StateMachine> idleStateMachines = new ConcurrentLinkedQueue<>();
     private final Queue<ByteWriter> idleBuffers = new ConcurrentLinkedQueue<>();
@@ -46,12 +48,14 @@ final class ImageSink {
             CheckpointWriter writer,
             Checkpoint base,
             ReferencedIds neededDetails,
+            GarbageRecount recount,
             Supplier<StateMachine> stateMachines) {
         this.stateMachines = stateMachines;
         this.installer = installer;
         this.writer = writer;
         this.base = base;
         this.neededDetails = neededDetails;
+        this.recount = recount;
     }
 
     /** Adds a reference to the base, which the caller closes. The transfer must not have ended. */
@@ -106,7 +110,8 @@ final class ImageSink {
         installer.commit(
                 image.partitionNumber(),
                 image.hash(),
-                partition -> neededDetails.addPartition(partition, stateMachine));
+                partition -> recount.addPartition(
+                        listener -> neededDetails.addPartition(partition, stateMachine, listener)));
         idleStateMachines.add(stateMachine);
     }
 
