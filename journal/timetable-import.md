@@ -69,6 +69,28 @@ four more:
 Four times the trips took 32 s instead of 11 s to load, and 95 s instead of 25 s with every train changed, so the cost
 is linear (single runs, one replica, load average about 25).
 
+## A guard after the matching
+
+Scripted editions then sold a seat twice in five more ways, all outside the property test's model: its operator
+never errs, its stations never change, and each edition covers all dates. In four, the matcher trusted one input
+completely: a stale or mistyped row of `--train-names`, the stations' ids and names, or the feed's first date.
+
+| Option | Why not |
+|---|---|
+| Compare station names without case | It covers one spelling change of many. |
+| Refuse every new train within three hours of a booked departure that is withdrawn, kept or moved | Every edition of a line that runs through midnight would ask, and a second operator's feed could not be added. |
+| Ignore a row that the evidence contradicts | It guesses which of the two is wrong. |
+| **Check the finished matching against the booked departures that no evidence confirms** | Chosen (`DoubleSaleGuard`). It only turns matches into ambiguities, so it cannot make a wrong one. |
+
+The fifth was one number listed twice, 3 to 5 minutes apart. Raising the 90 s threshold for all numbers would refuse
+every suburban line whose number is the line's, so it is 30 minutes only for numbers that are not lines.
+
+Still undetectable: a mistyped name for a train that has moved by more than 30 minutes equals the answer "this is
+another train", and a trip of a line that is listed twice, minutes apart, equals two trains.
+
+A composition for an unknown train was a warning, and its train got the default coaches. It is an error, raised after
+the cluster's list is read, because a departure keeps a name such as `26-2120` that the feed no longer yields.
+
 ## Real feed
 
 VIA Rail Canada, 2026-02-09 to 2026-03-08, matched independently computed values: 1,609 departures of 80 trips, 20,999

@@ -117,6 +117,7 @@ public final class ImportCommand extends ClientCommand {
         Timetable timetable = feedOptions.readTimetable(feedPath, closeBefore, retireAfter);
         timetable.summary().warnings().forEach(this::printWarning);
         if (isDryRun) {
+            timetable.requireKnownCompositions(Set.of());
             printValue(timetable.summary(), ImportCommand::printSummary);
             return ExitCode.OK;
         }

@@ -69,13 +69,10 @@ public final class GtfsImport {
         }
         Set<String> names = new HashSet<>(tripReader.getTrainNumbers());
         trains.forEach(train -> names.add(train.getName()));
-        settings.rollingStock()
-                .reportUnusedCompositions(
-                        names, (location, train) -> warnings.add(location, "train", train, "is not in the feed"));
         Set<LocalDate> coveredDates = new HashSet<>(settings.dates().addMargin().listDates());
         coveredDates.removeIf(date -> !validity.contains(date));
         trains.forEach(train -> coveredDates.add(train.getDate()));
-        return new Timetable(settings, trains, coveredDates, summarize(importedTrains, zone));
+        return new Timetable(settings, trains, names, coveredDates, summarize(importedTrains, zone));
     }
 
     private static ZoneId readTimeZone(Feed feed) {

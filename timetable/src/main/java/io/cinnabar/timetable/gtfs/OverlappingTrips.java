@@ -8,6 +8,7 @@ import io.cinnabar.timetable.itinerary.ItineraryIndex;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,12 @@ final class OverlappingTrips {
     /** Two trains of one number or route that are closer than this are more likely one train, rounded differently. */
     private static final int MIN_HEADWAY_SECONDS = 90;
 
+    /** The same for a number that names one train, and not a line. */
+    private static final int MIN_NUMBER_REUSE_SECONDS = 30 * 60;
+
+    /** A number names a line if this many of its trips leave one station on one date, over a longer time than that. */
+    private static final int MIN_LINE_TRIP_COUNT = 3;
+
     private static final int MAX_REPORTED_PAIRS = 20;
 
     private final DateRange dates;
@@ -30,6 +37,8 @@ final class OverlappingTrips {
     private final Map<List<String>, String> ambiguities = new LinkedHashMap<>();
 
     private record Assignment(@Nullable String name, LocalDate date) {}
+
+    private record NumberOnDate(String numberKey, LocalDate date) {}
 
     private OverlappingTrips(DateRange dates, Warnings warnings) {
         this.dates = dates;
@@ -43,6 +52,7 @@ final class OverlappingTrips {
         Map<Assignment, List<Train>> tripsByAssignedName = trips.stream()
                 .filter(trip -> trip.getAssignedName() != null && !trip.getRun().isRepetition())
                 .collect(Collectors.groupingBy(OverlappingTrips::getAssignment));
+        Map<NumberOnDate, List<Train>> tripsByTrainNumber = groupByTrainNumber(trips);
         Set<Train> visited = new HashSet<>();
         List<Train> trains = new ArrayList<>();
         for (Train trip : trips) {
@@ -57,8 +67,18 @@ final class OverlappingTrips {
                         group.add(other);
                     }
                 }
+                for (int dayCount = -1; dayCount <= 1; dayCount++) {
+                    NumberOnDate key = new NumberOnDate(
+                            member.getNumberKey(), member.getDate().plusDays(dayCount));
+                    for (Train other : tripsByTrainNumber.getOrDefault(key, List.of())) {
+                        if (!visited.contains(other) && mayBeOneTrain(member, other, MIN_NUMBER_REUSE_SECONDS)) {
+                            visited.add(other);
+                            group.add(other);
+                        }
+                    }
+                }
                 for (Train other : index.findNear(member.getItinerary(), MIN_HEADWAY_SECONDS)) {
-                    if (!visited.contains(other) && mayBeOneTrain(member, other)) {
+                    if (!visited.contains(other) && mayBeOneTrain(member, other, MIN_HEADWAY_SECONDS)) {
                         visited.add(other);
                         group.add(other);
                     }
@@ -74,7 +94,35 @@ final class OverlappingTrips {
         return new Assignment(trip.getAssignedName(), trip.getDate());
     }
 
-    private static boolean mayBeOneTrain(Train first, Train second) {
+    /** Omits the trips that have no number, or that of a line. */
+    private static Map<NumberOnDate, List<Train>> groupByTrainNumber(List<Train> trips) {
+        Map<NumberOnDate, List<Train>> groups = trips.stream()
+                .filter(trip -> !trip.getNumberKey().isEmpty())
+                .collect(Collectors.groupingBy(
+                        trip -> new NumberOnDate(trip.getNumberKey(), trip.getDate()),
+                        HashMap::new,
+                        Collectors.toList()));
+        Set<String> lineKeys = groups.values().stream()
+                .filter(OverlappingTrips::isLine)
+                .map(group -> group.getFirst().getNumberKey())
+                .collect(Collectors.toSet());
+        groups.keySet().removeIf(key -> lineKeys.contains(key.numberKey()));
+        return groups;
+    }
+
+    private static boolean isLine(List<Train> trips) {
+        return trips.stream()
+                .map(Train::getItinerary)
+                .collect(Collectors.groupingBy(
+                        itinerary -> itinerary.calls().getFirst().station(),
+                        Collectors.summarizingLong(Itinerary::getStartSeconds)))
+                .values()
+                .stream()
+                .anyMatch(starts -> starts.getCount() >= MIN_LINE_TRIP_COUNT
+                        && starts.getMax() - starts.getMin() >= MIN_NUMBER_REUSE_SECONDS);
+    }
+
+    private static boolean mayBeOneTrain(Train first, Train second, int minHeadwaySeconds) {
         if (first.getTripId().equals(second.getTripId()) || areDistinguished(first, second)) {
             return false;
         }
@@ -84,7 +132,7 @@ final class OverlappingTrips {
                         ? first.getRun().routeId().equals(second.getRun().routeId())
                         : first.getNumberKey().equals(second.getNumberKey());
         return alignment.isSimultaneous()
-                || (hasSameLine && alignment.hasCommonLeg() && alignment.isCloserThan(MIN_HEADWAY_SECONDS));
+                || (hasSameLine && alignment.hasCommonLeg() && alignment.isCloserThan(minHeadwaySeconds));
     }
 
     /** Trains of different numbers that run coupled have coaches of their own. */
@@ -143,7 +191,7 @@ final class OverlappingTrips {
     private void requireNoAmbiguity() {
         if (!ambiguities.isEmpty()) {
             throw new InputException("""
-                    %d pairs of trips run together on a section or have one assigned name, but differ in their route or times, so each pair may be one train or two:
+                    %d pairs of trips run together on a section, follow each other with one number, or have one assigned name, but differ in their route or times, so each pair may be one train or two:
                     %s
                     List both trips in --train-names: with two names if each has its own coaches, with one if they are one train on one route""".formatted(
                             ambiguities.size(),

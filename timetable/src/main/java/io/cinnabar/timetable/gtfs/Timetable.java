@@ -3,6 +3,7 @@ package io.cinnabar.timetable.gtfs;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import java.time.LocalDate;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -10,9 +11,15 @@ import java.util.Set;
  * The validated trains of a feed.
  *
  * @param trains in order of date, on the imported dates {@linkplain DateRange#addMargin and their margin}
+ * @param trainNames the names of {@code trains}, and the numbers or trip ids of the feed's trains on any date
  * @param coveredDates those of these dates on which the feed is valid or has a train
  */
-public record Timetable(ImportSettings settings, List<Train> trains, Set<LocalDate> coveredDates, Summary summary) {
+public record Timetable(
+        ImportSettings settings,
+        List<Train> trains,
+        Set<String> trainNames,
+        Set<LocalDate> coveredDates,
+        Summary summary) {
     public static final int MAX_DEPARTURE_COUNT = 1_000_000;
 
     /** {@code stopCount} and {@code seatCount} are summed over departures; {@code tripCount} counts distinct trips. */
@@ -28,8 +35,16 @@ public record Timetable(ImportSettings settings, List<Train> trains, Set<LocalDa
             String timeZone,
             List<String> warnings) {}
 
+    /** Throws for a composition whose train is neither in the feed nor one of the cluster's {@code loadedNames}. */
+    public void requireKnownCompositions(Set<String> loadedNames) {
+        Set<String> names = new HashSet<>(trainNames);
+        names.addAll(loadedNames);
+        settings.rollingStock().requireKnownTrains(names, settings.dates().listDates());
+    }
+
     /** Returns the departures that an import into an empty cluster creates. */
     public List<DepartureDefinition> listDepartures() {
+        requireKnownCompositions(Set.of());
         return trains.stream()
                 .filter(train -> settings.dates().contains(train.getDate()))
                 .map(train -> settings.createDefinition(train, new DepartureId(train.getName(), train.getDate())))

@@ -61,6 +61,11 @@ public record Itinerary(long originSeconds, List<Call> calls) {
         return originSeconds + calls.getFirst().departureSeconds();
     }
 
+    /** Returns the epoch second of the last arrival. */
+    public long getEndSeconds() {
+        return originSeconds + calls.getLast().arrivalSeconds();
+    }
+
     /** Returns whether {@code next} starts where and after this ends, and does not turn back. */
     public boolean isContinuedBy(Itinerary next) {
         Call last = calls.getLast();

@@ -110,7 +110,11 @@ final class ImportPlan {
                 : "%s may duplicate %s, which is %s"
                         .formatted(departure.getItinerary(), ambiguity.duplicateOf(), candidates);
         unresolved.add(departure);
-        report(departure.getId(), Kind.AMBIGUOUS, List.of(message), bookingCount);
+        report(
+                departure.getId(),
+                Kind.AMBIGUOUS,
+                ambiguity.reason() == null ? List.of(message) : List.of(message, ambiguity.reason()),
+                bookingCount);
     }
 
     private void planMatch(Match match, List<Replacement> replacements) {

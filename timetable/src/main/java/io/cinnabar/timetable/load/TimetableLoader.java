@@ -79,6 +79,9 @@ public final class TimetableLoader {
         reader = new DepartureReader(submitter);
         comparedDates = timetable.settings().dates().addMargin();
         departures = reader.readDepartures(comparedDates);
+        timetable.requireKnownCompositions(departures.stream()
+                .map(departure -> departure.getId().getTrain())
+                .collect(Collectors.toSet()));
         matching = TrainMatcher.match(
                 timetable, departures, options.feedName(), options.withdrawals() == Policy.KEEP_CLUSTER);
         plan = new ImportPlan(reader, timetable, options, matching);

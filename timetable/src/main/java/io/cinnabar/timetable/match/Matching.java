@@ -32,9 +32,11 @@ public record Matching(List<Match> matches, List<LoadedDeparture> unmatched, Lis
      * A departure that may be the same physical train as any of {@code trains}.
      *
      * @param duplicateOf the other departure of its only train, or null if the trains have no departure
+     * @param reason why the departure is in doubt, or null if its stops and times say so
      */
     public record Ambiguity(
             LoadedDeparture departure,
             List<Train> trains,
-            @Nullable DepartureId duplicateOf) {}
+            @Nullable DepartureId duplicateOf,
+            @Nullable String reason) {}
 }

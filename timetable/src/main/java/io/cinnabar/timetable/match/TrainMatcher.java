@@ -81,7 +81,11 @@ public final class TrainMatcher {
         nameNewTrains();
         findDuplicateDepartures();
         matches.sort(Comparator.comparing(match -> match.id().getServiceDate()));
-        return new Matching(matches, List.copyOf(remainingDepartures), ambiguities);
+        return DoubleSaleGuard.checkMatching(
+                timetable,
+                new Matching(matches, List.copyOf(remainingDepartures), ambiguities),
+                feedName,
+                isPartialFeed);
     }
 
     private void matchAssignedNames() {
@@ -296,7 +300,7 @@ public final class TrainMatcher {
         graph.streamCandidates().forEach(this::remove);
         graph.byDeparture()
                 .forEach((departure, candidates) -> ambiguities.add(new Ambiguity(
-                        departure, candidates.stream().map(Candidate::train).toList(), null)));
+                        departure, candidates.stream().map(Candidate::train).toList(), null, null)));
     }
 
     private static boolean mayBeSame(Candidate candidate) {
@@ -341,7 +345,7 @@ public final class TrainMatcher {
                 if (isAffected(match.train(), departure) && isDuplicate(match, departure)) {
                     duplicatingMatches.add(match);
                     remainingDepartures.remove(departure);
-                    ambiguities.add(new Ambiguity(departure, List.of(match.train()), match.id()));
+                    ambiguities.add(new Ambiguity(departure, List.of(match.train()), match.id(), null));
                 }
             }
         }

@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -92,13 +91,22 @@ public final class RollingStock {
                 .coaches();
     }
 
-    /** Reports each composition for a train that is not in {@code trains}, because a typo would select the default. */
-    public void reportUnusedCompositions(Set<String> trains, BiConsumer<Location, String> consumer) {
+    /** Throws if a composition for one of {@code dates} names none of {@code trains}: a typo would select other coaches. */
+    public void requireKnownTrains(Set<String> trains, List<LocalDate> dates) {
         Set<String> keys = trains.stream().map(TrainNumbers::toKey).collect(Collectors.toSet());
         compositions.forEach((key, byDays) -> {
-            if (!key.equals(ANY_TRAIN) && !keys.contains(key)) {
-                Composition first = byDays.values().iterator().next();
-                consumer.accept(first.location(), first.train());
+            if (key.equals(ANY_TRAIN) || keys.contains(key)) {
+                return;
+            }
+            for (Composition composition : byDays.values()) {
+                if (dates.stream().anyMatch(composition.days()::contains)) {
+                    throw composition
+                            .location()
+                            .createError(
+                                    "train",
+                                    composition.train(),
+                                    "is not in the feed; correct it, remove its rows, or limit them to the dates on which it runs");
+                }
             }
         });
     }

@@ -58,6 +58,7 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
     String trainNames = "trip_id,train,date";
     String trainColumn;
     String stopIdPrefix = "";
+    String stopNamePrefix = "Station";
 
     private final SynchronousEngine engine = new SynchronousEngine(InventoryStateMachine.create());
     private final Path directory;
@@ -130,7 +131,9 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
             }
         }
         StringBuilder stops = new StringBuilder("stop_id,stop_name\n");
-        "ABCDEFGH".chars().forEach(code -> stops.append("%s%c,Station %c\n".formatted(stopIdPrefix, code, code)));
+        "ABCDEFGH"
+                .chars()
+                .forEach(code -> stops.append("%s%c,%s %c\n".formatted(stopIdPrefix, code, stopNamePrefix, code)));
         writeFile("agency.txt", "agency_timezone\nUTC");
         writeFile("routes.txt", "route_id,route_type,route_short_name\nr,2,R1");
         writeFile("stops.txt", stops);

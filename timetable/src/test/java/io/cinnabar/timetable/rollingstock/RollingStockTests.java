@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -51,9 +50,9 @@ class RollingStockTests {
                 .containsExactly("D");
         assertThatThrownBy(() -> load("small,2,,2,", "7,A,small").getCoaches(List.of("8", "8"), MONDAY))
                 .hasMessageContaining("no row for train='8'");
-        List<String> unusedTrains = new ArrayList<>();
-        stock.reportUnusedCompositions(Set.of("007", "7-0800"), (_, train) -> unusedTrains.add(train));
-        assertThat(unusedTrains).containsExactly("99");
+        stock.requireKnownTrains(Set.of("007", "7-0800", "99"), List.of(MONDAY));
+        assertThatThrownBy(() -> stock.requireKnownTrains(Set.of("007", "7-0800"), List.of(MONDAY)))
+                .hasMessageContaining("'99' is not in the feed");
     }
 
     @Test
