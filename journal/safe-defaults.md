@@ -32,6 +32,17 @@ Every warning in the manual was read again with one question: can the default gi
 Expired checkpoint files have a budget of their own, since on a busy cluster new garbage would use up a shared one. An
 empty file's name records the last complete purge, so restarts cannot postpone it.
 
+## Missing credentials
+
+A loopback replica whose `security/` was removed started without TLS, and served details without a token. A line in
+`cinnabar.properties` would miss clusters that enabled TLS later or were formatted by 0.1, so the marker is a file in
+the data directory, written by `format` and by the first start with TLS. It is lost only with the data that it protects.
+
+## A retry on a full disk
+
+At the memory limit, a retry finds its stored result through a lookup entry in the log. That was not built for a full
+disk: the replica cannot tell a retry from a new sale beforehand, so every refused sale would use up the reserve.
+
 ## File readers
 
 The 11 CSV inputs, both properties files, the tokens, the PEM files and an HTTP body were read in 10 to 62 variants each.

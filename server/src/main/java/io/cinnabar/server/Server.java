@@ -23,6 +23,7 @@ import io.cinnabar.server.runtime.ReplicaThreads;
 import io.cinnabar.server.runtime.SpaceReclaimer;
 import io.cinnabar.server.runtime.StatePrefaulter;
 import io.cinnabar.server.security.ServerSecurity;
+import io.cinnabar.server.security.TlsMarker;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.FileSystem;
 import java.io.IOException;
@@ -63,6 +64,7 @@ public final class Server implements AutoCloseable {
         this.configuration = configuration;
         try {
             int replicaId = configuration.replicaId();
+            TlsMarker.requireCredentials(configuration.dataDirectory(), configuration.securityDirectory());
             ServerSecurity.preload(configuration.securityDirectory());
             ReplicaThreads threads =
                     new ReplicaThreads(configuration.settings().engine().workerCount(), this::onTaskFailure);
@@ -99,6 +101,9 @@ public final class Server implements AutoCloseable {
             closeActions.addFirst(transport::close);
             RuntimeMXBean runtime = ManagementFactory.getRuntimeMXBean();
             ReplicaStorage storage = waitForStorage(openingStorage);
+            if (security.isTlsEnabled()) {
+                TlsMarker.createIfAbsent(fileSystem);
+            }
             members = new MemberTable(
                     configuration.cluster(),
                     replicaId,

@@ -8,6 +8,7 @@ import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.config.ReplicaAddress;
 import io.cinnabar.server.security.SecurityFiles;
 import io.cinnabar.server.security.ServerSecurity;
+import io.cinnabar.server.security.TlsMarker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,6 +41,7 @@ public final class BackupCommand extends ClientCommand {
     protected int run() throws IOException, InterruptedException {
         ClusterConfiguration cluster = replica.getCluster();
         boolean isUnauthenticated = !SecurityFiles.hasCredentials(replica.resolveSecurityDirectory())
+                && !TlsMarker.isPresent(replica.resolveDataDirectory())
                 && cluster.addresses().stream().map(ReplicaAddress::host).allMatch(ServerSecurity::isLoopback);
         OnlineBackup backup = new OnlineBackup(
                 cluster.clusterId(), isUnauthenticated, replica.replicaId, replica.resolveDataDirectory());

@@ -2,6 +2,8 @@ package io.cinnabar.server.config;
 
 import io.cinnabar.server.replica.ReplicaStorage;
 import io.cinnabar.server.security.CredentialIssuer;
+import io.cinnabar.server.security.SecurityFiles;
+import io.cinnabar.server.security.TlsMarker;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.FileSystem;
 import java.io.IOException;
@@ -45,6 +47,9 @@ public final class ClusterFormatter {
             FileSystem dataDirectory = new DiskFileSystem(
                     resolveReplicaDirectory(directory, replicaId).resolve(DATA_DIRECTORY));
             ReplicaStorage.format(dataDirectory, cluster.getIdentity(replicaId));
+            if (SecurityFiles.hasCredentials(CredentialIssuer.resolveSecurityDirectory(directory, replicaId))) {
+                TlsMarker.createIfAbsent(dataDirectory);
+            }
             initialState.write(replicaId, dataDirectory);
         }
         // These come last, so that no replica of an interrupted restore can start without its state.

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The exclusively locked data directory of one replica, and its metadata. Calls block and must not overlap. */
 public final class DataDirectory implements AutoCloseable {
+    /** An empty file, which says that the data must not be served without TLS and tokens. */
+    public static final String TLS_MARKER_NAME = "tls-required";
+
     /** In any condition but {@code INTACT}, the first metadata that the replica writes must mark it as stale. */
     public enum Condition {
         INTACT,
@@ -175,7 +178,7 @@ public final class DataDirectory implements AutoCloseable {
 
     private static List<String> listDataFiles(FileSystem fileSystem) {
         return fileSystem.listFiles().stream()
-                .filter(name -> !name.equals(LOCK_NAME) && !name.equals(MEMBERS_NAME))
+                .filter(name -> !name.equals(LOCK_NAME) && !name.equals(MEMBERS_NAME) && !name.equals(TLS_MARKER_NAME))
                 .toList();
     }
 
