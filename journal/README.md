@@ -31,6 +31,7 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [Segments and snapshots](segments-and-snapshots.md)
 - [The state as 256 deterministic images](state-images.md)
 - [Schedulers](schedulers.md)
+- [Scheduling over partitions](partition-scheduling.md)
 - [Storing results for retries](deduplication.md)
 - [Tables without a stored index](tables.md)
 - [The layout of a departure](inventory-layout.md)
@@ -55,6 +56,7 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [The structure of a rejoin](rejoin-structure.md)
 - [When a rejoin skips](rejoin-skip.md)
 - [A source's own sales come first](rejoin-survivors.md)
+- [The first rejoins with images](rejoin-images.md)
 
 ## Requests and interfaces
 

@@ -1,0 +1,58 @@
+# The first rejoins with images
+
+## Problem
+
+The first measurements of the transfer of images were worse than 0.1.2: 17 and 32 s on separate machines, and 7.4 and 8.7 s on one.
+All figures here are the replica's own timeline, from the JVM's start to a complete copy, under 200,000 commands/s with 2 GB of state.
+They are single runs on virtual machines whose host takes freed memory back, so that a first touch costs 4 to 5 s of processor time
+for each GB. [Performance](../docs/performance.md) has the results.
+
+## Profile
+
+`perf` on the receiver, by thread and second:
+
+| Time | Cause |
+|---|---|
+| 5 s of the 15 s of background threads, with only 2.4 of 8 tasks running | First touches. Each image had its own `malloc`, whose header faulted a huge page while the C library held its lock. |
+| 6 to 11 s of processor time for 100 MB of details | 16 threads ran profiled code, and shared its counters. The loops run once for each batch, so the training had never compiled them fully. |
+| The first 1 to 2 s of the backlog, on 1.2 to 1.7 cores | Workers built each departure's indexes at its first command, in the order of the dependencies. |
+| 8 to 16 s of the optimizing compiler | Not reduced. |
+
+The sources were nearly idle.
+
+## Changes
+
+Each row includes those above it. The outage was 8 s on one machine and 30 s on separate ones, with `--route transfer`.
+
+| Change | One machine: images, details, complete, s | Two separate clusters: complete, s |
+|---|---|---|
+| Early scheduling; an outage of 121 s | | 16.8, 31.6 |
+| Chain scheduling; the same outage | | 10.6 |
+| The same, with the short outages | 4.5, 7.4, 10.1 | 8.2, 9.1 |
+| Addresses reserved in regions of 8 images | 2.9, 4.6, 5.7 | 6.7, 7.8 |
+| Indexes built by the thread that installs a partition | 3.0, 4.5, 4.9 | 7.5, 7.1; the second moved 40% more bytes, and the first had `-Xms400m` |
+| Training with `-XX:CompileThresholdScaling=0.1` | 3.2, 3.9, 4.8; and 3.2, 3.8, 4.1 | |
+
+The last change makes the recording of the AOT cache slower: 38 s and 260 s of processor time, beside other work.
+
+## What failed
+
+| Tried | Result |
+|---|---|
+| `-XX:Tier4MinInvocationThreshold=10` | No change |
+| `-XX:+AOTCompileEagerly` | The start took twice as long, and the rejoin 9.8 s. |
+| Less inlining, 8 compiler threads, `Tier3DelayOn=1`, C1 alone | 5.2 to 6.8 s against 6.9 for a replay in single runs, but 7.0 and 8.1 against 6.4 for a transfer |
+| A heap of 400 MB | No change |
+
+## Garbage after a transfer
+
+A history check filled 8 GiB disks with 5.8 GB of details files, of which under 1 GB was live. A run's garbage is counted when a command
+releases its details, and a transferred replica never executes those commands, so only a purge would have collected them. The scan
+that lists the missing details now counts the references to each stored run too. That check was not repeated on a disk of that size.
+
+## Open
+
+- The receiver touches about 2.5 GB: images, indexes and the Java heap. On separate machines that ran at 640 MB/s, and is the limit.
+- Details are fetched only after all images, because their ids come from the images.
+- Execution hardly starts before the last image, since multi-train commands chain the partitions together.
+- Garbage collection needs free space for the images, so it stops on a nearly full disk.
