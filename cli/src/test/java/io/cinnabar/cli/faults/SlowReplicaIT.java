@@ -40,13 +40,13 @@ class SlowReplicaIT extends ClusterUnderLoad {
                 followerId, "receives state", status -> status.recovery().getBytesReceived() > 0);
         Set<Long> checkpointIndexes = new HashSet<>();
         List<Long> receivedBytes = new ArrayList<>();
-        ReplicaStatus last = monitor.waitForStatus(followerId, "serves", status -> {
+        ReplicaStatus last = monitor.waitForStatus(followerId, "serves as a complete copy", status -> {
             monitor.sendRequest(sourceId, AdminRequest.CHECKPOINT)
                     .join()
                     .ifPresent(source -> checkpointIndexes.add(source.checkpointIndex()));
             receivedBytes.add(status.recovery().getBytesReceived());
             Polling.sleepMillis(250);
-            return status.isServing();
+            return status.isServing() && status.health().isComplete();
         });
 
         assertThat(checkpointIndexes).hasSizeGreaterThan(3);

@@ -19,7 +19,7 @@ import io.cinnabar.storage.file.MemoryFileSystem;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -49,7 +49,7 @@ class BackupFuzzTests {
                 FileDetailsStore details =
                         new FileDetailsStore(store, Checkpoint.createEmpty(), Runnable::run, _ -> {});
                 Partition scratch = new Partition(0)) {
-            SortedMap<Long, Integer> lengthsById = new TreeMap<>();
+            NavigableMap<Long, Integer> lengthsById = new TreeMap<>();
             for (int number = 0; number < Partition.COUNT; number++) {
                 snapshot.listDetails(number, InventoryStateMachine.create(), scratch, lengthsById::put);
             }
