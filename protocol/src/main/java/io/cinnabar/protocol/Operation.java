@@ -12,6 +12,9 @@ public interface Operation<R> {
     /** Appends one {@link Envelope}. A read ignores the request id and {@code deadline}, which is in log time. */
     void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline);
 
-    /** Decodes the bytes that follow {@link ResultCode#EXECUTED}, and consumes exactly those. */
+    /**
+     * Decodes the bytes that follow {@link ResultCode#EXECUTED}. {@code reader} must end with them, because a result
+     * may have optional trailing fields.
+     */
     R decodeResult(ByteReader reader);
 }

@@ -133,7 +133,7 @@ public final class BatchingSession implements Session {
         ByteReader reader = new ByteReader(response);
         Batch batch = batchesById.remove(reader.readLong());
         if (batch != null) {
-            batch.requests().forEach(request -> request.complete(reader));
+            batch.requests().forEach(request -> request.complete(BatchFormat.readResult(reader)));
             reader.requireEnd();
         }
     }

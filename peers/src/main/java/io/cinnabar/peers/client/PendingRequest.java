@@ -9,11 +9,10 @@ import io.cinnabar.protocol.ResultCode;
 
 /** A command or read that has no result yet. */
 record PendingRequest<R>(Operation<R> operation, ResultCallback<R> callback) {
-    /** Consumes this request's result. */
-    void complete(ByteReader response) {
-        ResultCode code = ResultCode.read(response);
+    void complete(ByteReader result) {
+        ResultCode code = ResultCode.read(result);
         if (code == ResultCode.EXECUTED) {
-            callback.onResult(operation.decodeResult(response));
+            callback.onResult(operation.decodeResult(result));
         } else {
             fail(Reason.valueOf(code.name()));
         }

@@ -1,10 +1,12 @@
 package io.cinnabar.peers.replica;
 
+import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 
 /**
- * A client's request, which becomes one log entry. Its response is the batch id, followed by the results in order.
+ * A client's request, which becomes one log entry. Its response is the batch id, followed by the results in order,
+ * each after its i32 length.
  *
  * <pre>
  *  0  i64  batch id, unique in its session
@@ -65,5 +67,20 @@ public final class BatchFormat {
 
     public static Kind getKind(byte[] batch) {
         return KINDS[batch[KIND_OFFSET]];
+    }
+
+    /** Reserves the length of the next result, and returns the offset for {@link #endResult}. */
+    static int beginResult(ByteWriter response) {
+        return response.reserve(Integer.BYTES);
+    }
+
+    static void endResult(ByteWriter response, int offset) {
+        Bytes.putInt(response.getArray(), offset, response.getLength() - offset - Integer.BYTES);
+    }
+
+    /** Consumes the next result of {@code response}, and returns a reader that ends with it. */
+    public static ByteReader readResult(ByteReader response) {
+        int length = response.readInt();
+        return new ByteReader(response.getArray(), response.skip(length), length);
     }
 }

@@ -110,7 +110,9 @@ public final class ReplicatedInventory {
             if (commandIndex % PREFETCH_COUNT == 0) {
                 engine.prefetch(batch, offset, Math.min(PREFETCH_COUNT, count - commandIndex), logTime, true);
             }
+            int resultOffset = BatchFormat.beginResult(response);
             engine.executeCommand(batch, offset, logTime, response);
+            BatchFormat.endResult(response, resultOffset);
             offset += Envelope.getLength(batch, offset);
         }
     }
@@ -118,7 +120,9 @@ public final class ReplicatedInventory {
     private void executeReads(byte[] batch) {
         int offset = BatchFormat.HEADER_BYTES;
         for (int readIndex = 0; readIndex < BatchFormat.getCount(batch); readIndex++) {
+            int resultOffset = BatchFormat.beginResult(response);
             engine.executeRead(batch, offset, logTime, response);
+            BatchFormat.endResult(response, resultOffset);
             offset += Envelope.getLength(batch, offset);
         }
     }
