@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -29,8 +30,8 @@ public final class LoadGenerator implements AutoCloseable {
     private final Timeline timeline;
     private final IntFunction<Session> sessionFactory;
     private final List<CommandSource> commandSources = new ArrayList<>();
-    private final List<LoadThread> commandThreads = new ArrayList<>();
-    private final List<LoadThread> readThreads = new ArrayList<>();
+    private final List<LoadThread> commandThreads = new CopyOnWriteArrayList<>();
+    private final List<LoadThread> readThreads = new CopyOnWriteArrayList<>();
 
     /** Starts idle threads. {@code sessionFactory} opens the session of the thread with the given index. */
     public LoadGenerator(Workload workload, Timeline timeline, IntFunction<Session> sessionFactory) {
@@ -89,6 +90,11 @@ public final class LoadGenerator implements AutoCloseable {
                 .map(thread -> thread.setSchedule(Schedule.createIdle()))
                 .toList()
                 .forEach(CompletableFuture::join);
+    }
+
+    /** Throws the exception that ended a load thread, if any. Thread-safe. */
+    public void requireNoFailure() {
+        streamThreads().forEach(LoadThread::requireNoFailure);
     }
 
     @Override

@@ -70,6 +70,11 @@ final class LoadThread implements AutoCloseable {
         return CompletableFuture.anyOf(newSchedule.completion(), termination);
     }
 
+    /** Throws the exception that ended this thread, if any. Thread-safe. */
+    void requireNoFailure() {
+        termination.getNow(null);
+    }
+
     @Override
     public void close() {
         isClosed = true;

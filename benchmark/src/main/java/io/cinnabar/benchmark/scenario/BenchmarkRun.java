@@ -53,11 +53,10 @@ public final class BenchmarkRun implements AutoCloseable {
         this.settings = settings;
         this.system = system;
         this.progress = progress;
-        observer = new ClusterObserver(system);
         boolean isPinned = hasSessionPerReplica && system.canFollowersAnswer();
         int threadCount = isPinned ? system.getReplicaCount() : settings.threadCount();
         workload = new Workload(settings.timetable(), settings.workload(), threadCount);
-        observer.waitUntilAllServe();
+        new ClusterObserver(system).waitUntilAllServe();
         generator = new LoadGenerator(workload, timeline, index -> {
             sessions.add(new RedirectableSession(
                     isPinned
@@ -65,6 +64,7 @@ public final class BenchmarkRun implements AutoCloseable {
                             : system.openSession(Math.ceilDiv(settings.connectionCount(), threadCount))));
             return sessions.getLast();
         });
+        observer = new ClusterObserver(system, generator::requireNoFailure);
     }
 
     /** Loads the departures, and buys bookings until the state has the requested size. */

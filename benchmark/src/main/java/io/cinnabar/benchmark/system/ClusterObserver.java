@@ -24,9 +24,16 @@ public final class ClusterObserver {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
     private final SystemUnderTests system;
+    private final Runnable failureCheck;
 
     public ClusterObserver(SystemUnderTests system) {
+        this(system, () -> {});
+    }
+
+    /** {@code failureCheck} runs at each poll of a wait, and aborts the wait by throwing. */
+    public ClusterObserver(SystemUnderTests system, Runnable failureCheck) {
         this.system = system;
+        this.failureCheck = failureCheck;
     }
 
     /** Returns the replica's status, or nothing if it does not answer within a second. */
@@ -93,6 +100,7 @@ public final class ClusterObserver {
     public void waitUntil(String description, Duration timeout, BooleanSupplier condition) {
         EpochClock.waitUntil(description, timeout, POLL_INTERVAL, () -> {
             requireNoCrash();
+            failureCheck.run();
             return condition.getAsBoolean();
         });
     }

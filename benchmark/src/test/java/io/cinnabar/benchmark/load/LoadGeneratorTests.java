@@ -1,6 +1,7 @@
 package io.cinnabar.benchmark.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.cinnabar.benchmark.metrics.EpochClock;
@@ -69,6 +70,23 @@ class LoadGeneratorTests {
 
         new StateVerifier(workload, () -> inventory.openSession(() -> getMillis() + 3000)).verifyState();
         assertThat(workload.getViolations().getMessages()).isEmpty();
+    }
+
+    @Test
+    void reportsTheFailureOfALoadThread() {
+        IllegalStateException failure = new IllegalStateException("the session has failed");
+        LoadGenerator generator = new LoadGenerator(
+                new Workload(GeneratedTimetable.generate("T", 100, SETTINGS), SETTINGS, 1),
+                timeline,
+                _ -> inventory.openSession(() -> {
+                    throw failure;
+                }));
+        generator.requireNoFailure();
+
+        generator.setCommandRate(2000);
+
+        await().untilAsserted(
+                        () -> assertThatThrownBy(generator::requireNoFailure).hasCause(failure));
     }
 
     private Interval summarize() {
