@@ -1,6 +1,7 @@
 package io.cinnabar.recovery.message;
 
 import io.cinnabar.storage.LogPoint;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The small messages of recovery. Any may be lost, repeated or reordered. See also {@link FetchResponse}. */
@@ -47,10 +48,10 @@ public sealed interface Message {
      * Extends the lease on a session's snapshot. Is answered by a {@link LeaseOffer} or a {@link LeaseDenial}, or not
      * at all while the snapshot is not ready.
      *
-     * @param firstNeededPartition the images below this partition may be released
+     * @param finishedPartitions the partitions whose images may be released
      * @param isOpenRequested whether a peer without a snapshot for the session should open one at its current point
      */
-    record LeaseRenewal(long sessionId, int firstNeededPartition, boolean isOpenRequested, boolean needsImageList)
+    record LeaseRenewal(long sessionId, BitSet finishedPartitions, boolean isOpenRequested, boolean needsImageList)
             implements Message {}
 
     record LeaseRelease(long sessionId) implements Message {}

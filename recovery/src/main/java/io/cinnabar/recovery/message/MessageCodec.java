@@ -20,6 +20,8 @@ import io.cinnabar.recovery.message.Query.LinesQuery;
 import io.cinnabar.recovery.message.Query.LogQuery;
 import io.cinnabar.storage.LogPoint;
 import java.nio.LongBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
 
 /** Encodes and decodes {@link Message}s. Bad input throws {@link MalformedMessageException}. */
 public final class MessageCodec {
@@ -68,7 +70,8 @@ public final class MessageCodec {
             case LeaseRenewal renewal ->
                 Frame.begin(writer, Frame.Type.LEASE_RENEWAL)
                         .writeLong(renewal.sessionId())
-                        .writeInt(renewal.firstNeededPartition())
+                        .writeBytes(
+                                Arrays.copyOf(renewal.finishedPartitions().toByteArray(), Partition.COUNT / Byte.SIZE))
                         .writeBoolean(renewal.isOpenRequested())
                         .writeBoolean(renewal.needsImageList());
             case LeaseRelease release ->
@@ -112,7 +115,7 @@ public final class MessageCodec {
             case LEASE_RENEWAL ->
                 new LeaseRenewal(
                         reader.readLong(),
-                        readInt(reader, 0, Partition.COUNT),
+                        BitSet.valueOf(reader.readBytes(Partition.COUNT / Byte.SIZE)),
                         reader.readBoolean(),
                         reader.readBoolean());
             case LEASE_RELEASE -> new LeaseRelease(reader.readLong());

@@ -12,11 +12,11 @@ import io.cinnabar.recovery.message.Message.LeaseRenewal;
 import io.cinnabar.recovery.message.SnapshotMarker;
 import io.cinnabar.storage.LogEntry;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,7 +81,7 @@ public final class SnapshotLeases {
         }
         lease.renewalNanos = context.getNanos();
         lease.sendOffer(renewal.needsImageList());
-        lease.releaseImagesBelow(renewal.firstNeededPartition());
+        lease.releaseImages(renewal.finishedPartitions());
     }
 
     public void release(int peerId, long sessionId) {
@@ -147,7 +147,7 @@ public final class SnapshotLeases {
         private final Snapshot snapshot;
         private long renewalNanos = context.getNanos();
         private boolean isRenewed;
-        private int firstHeldPartition;
+        private final BitSet releasedPartitions = new BitSet();
 
         Lease(int peerId, long sessionId, Snapshot snapshot) {
             this.peerId = peerId;
@@ -168,13 +168,14 @@ public final class SnapshotLeases {
         }
 
         /** Lets the images that the peer has received stop saving the lines that they overwrite. */
-        void releaseImagesBelow(int firstNeededPartition) {
-            if (snapshot.isReady() && firstNeededPartition > firstHeldPartition) {
-                IntStream released = IntStream.range(firstHeldPartition, firstNeededPartition);
-                firstHeldPartition = firstNeededPartition;
+        void releaseImages(BitSet finishedPartitions) {
+            BitSet released = (BitSet) finishedPartitions.clone();
+            released.andNot(releasedPartitions);
+            if (snapshot.isReady() && !released.isEmpty()) {
+                releasedPartitions.or(released);
                 context.background()
-                        .execute(() -> released.forEach(
-                                number -> snapshot.getVersion(number).close()));
+                        .execute(() -> released.stream()
+                                .forEach(number -> snapshot.getVersion(number).close()));
             }
         }
 

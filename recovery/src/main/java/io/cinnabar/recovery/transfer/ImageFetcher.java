@@ -60,13 +60,13 @@ final class ImageFetcher implements Fetch.Supplier {
         demanded.set(partitionNumber);
     }
 
-    /** Returns the lowest partition that is not both installed and written, or {@link Partition#COUNT}. */
-    int getFirstUnfinishedPartition() {
-        return finished.nextClearBit(0);
+    /** Returns the partitions that are both installed and written. */
+    BitSet getFinishedPartitions() {
+        return (BitSet) finished.clone();
     }
 
     boolean isComplete() {
-        return getFirstUnfinishedPartition() == Partition.COUNT;
+        return finished.cardinality() == Partition.COUNT;
     }
 
     @Override
@@ -81,7 +81,7 @@ final class ImageFetcher implements Fetch.Supplier {
         return fetch;
     }
 
-    /** Prefers demanded partitions, and then the lowest, because saved progress ends at the first unfinished one. */
+    /** Prefers demanded partitions, and then the lowest. */
     private int selectPartition(BitSet candidates) {
         for (int number = demanded.nextSetBit(0); number >= 0; number = demanded.nextSetBit(number + 1)) {
             if (candidates.get(number)) {

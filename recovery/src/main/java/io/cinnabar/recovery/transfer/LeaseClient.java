@@ -16,6 +16,7 @@ import io.cinnabar.recovery.message.Message.LeaseRenewal;
 import io.cinnabar.recovery.message.Message.StatusResponse;
 import io.cinnabar.recovery.message.SnapshotMarker;
 import io.cinnabar.storage.LogPoint;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -131,8 +132,7 @@ final class LeaseClient {
         offerNanosByPeerId.remove(peerId);
     }
 
-    void tick(int firstNeededPartition) {
-
+    void tick(BitSet finishedPartitions) {
         long nowNanos = context.getNanos();
         offerNanosByPeerId.values().removeIf(offerNanos -> nowNanos - offerNanos > LEASE_NANOS);
         if (!offerNanosByPeerId.isEmpty()) {
@@ -154,7 +154,7 @@ final class LeaseClient {
         for (Source source : sources.getAll()) {
             context.sendMessage(
                     source.getPeerId(),
-                    new LeaseRenewal(sessionId, firstNeededPartition, source == fallback, chooseImages() == null));
+                    new LeaseRenewal(sessionId, finishedPartitions, source == fallback, chooseImages() == null));
         }
     }
 

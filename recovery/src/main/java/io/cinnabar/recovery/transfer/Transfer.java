@@ -20,6 +20,7 @@ import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointWriter;
 import io.cinnabar.storage.file.StorageException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -124,7 +125,7 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         if (!isFetching()) {
             return;
         }
-        leases.tick(download == null ? 0 : download.images().getFirstUnfinishedPartition());
+        leases.tick(download == null ? new BitSet() : download.images().getFinishedPartitions());
         if (download != null && download.isComplete() && isDigestAgreed()) {
             return;
         }

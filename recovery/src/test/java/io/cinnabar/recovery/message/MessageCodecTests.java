@@ -8,6 +8,7 @@ import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.storage.LogPoint;
 import java.nio.LongBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,7 @@ class MessageCodecTests {
                 new Message.FetchRequest(1, 2, new Query.LinesQuery(3, 4, -1, 6, 7)),
                 new Message.FetchRequest(1, 2, new Query.DetailsQuery(3, LongBuffer.wrap(new long[] {4, 5, 1L << 40}))),
                 new Message.FetchRefusal(1),
-                new Message.LeaseRenewal(1, 2, true, false),
+                new Message.LeaseRenewal(1, BitSet.valueOf(new long[] {5, 0, 0, -1}), true, false),
                 new Message.LeaseRelease(1),
                 new Message.LeaseOffer(1, 2, new LogPoint(3, 4, 5, 6), 7, images),
                 new Message.LeaseDenial(1));
