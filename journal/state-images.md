@@ -35,3 +35,7 @@ state converted from 0.1 has to be rebuilt canonically ([migration](migration.md
 - The first transfer waited for two equal digests before it fetched anything. With one reachable peer that added 400 ms, and it moved
   the moment at which a single digest is trusted before the transfer instead of after it. It now fetches meanwhile.
 - A list of the images' hashes in every lease renewal filled a slow simulated link. It is sent until the receiver has it.
+- An undo log allocated 16 KB for its first line. With a small limit on retained bytes, a few changed partitions ended every lease, and
+  the transfer restarted forever in 16 of 10,000 simulated seeds. Fetching in the order of the partitions was a wrong guess: 10 of them
+  still failed. Releasing every finished partition, instead of those below the first unfinished one, fixed 11 by itself, and a first
+  block of 14 lines fixed all 16 by itself. Both are kept. A transfer still cannot finish if every attempt exceeds the limit.

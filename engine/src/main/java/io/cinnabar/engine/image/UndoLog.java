@@ -19,10 +19,11 @@ final class UndoLog {
         void accept(int line, long address);
     }
 
+    /** Small, so that an image with few changes retains little more than its saved lines. */
+    private static final int FIRST_BLOCK_LINE_COUNT = 14;
+
     private static final int LINES_PER_BLOCK = 238;
     private static final int NUMBERS_OFFSET = Long.BYTES;
-    private static final int LINES_OFFSET = NUMBERS_OFFSET + LINES_PER_BLOCK * Integer.BYTES;
-    private static final int BLOCK_BYTES = LINES_OFFSET + LINES_PER_BLOCK * Image.LINE_BYTES;
 
     private final long heapKey;
     private final AtomicLong allocatedBytes;
@@ -41,12 +42,14 @@ final class UndoLog {
     /** Saves a line. A reader that sees a later write to the line, and then fences, sees it here. */
     void append(int line, long lineAddress) {
         int count = lineCount.getPlain();
-        int slot = count % LINES_PER_BLOCK;
+        boolean isInFirstBlock = count < FIRST_BLOCK_LINE_COUNT;
+        int capacity = isInFirstBlock ? FIRST_BLOCK_LINE_COUNT : LINES_PER_BLOCK;
+        int slot = isInFirstBlock ? count : (count - FIRST_BLOCK_LINE_COUNT) % LINES_PER_BLOCK;
         if (slot == 0) {
-            addBlock();
+            addBlock(getLineOffset(capacity, capacity));
         }
         UnsafeApi.putInt(lastBlock + NUMBERS_OFFSET + (long) slot * Integer.BYTES, line);
-        long target = lastBlock + LINES_OFFSET + (long) slot * Image.LINE_BYTES;
+        long target = lastBlock + getLineOffset(capacity, slot);
         for (int offset = 0; offset < Image.LINE_BYTES; offset += Long.BYTES) {
             UnsafeApi.putLong(target + offset, UnsafeApi.getLong(lineAddress + offset));
         }
@@ -57,29 +60,37 @@ final class UndoLog {
     /** Passes the saved lines from {@code fromLine} to before {@code endLine}. */
     void forEachLine(int fromLine, int endLine, LineConsumer consumer) {
         int remainingCount = lineCount.getAcquire();
-        for (long block = firstBlock; remainingCount > 0; remainingCount -= LINES_PER_BLOCK) {
-            for (int slot = 0; slot < Math.min(remainingCount, LINES_PER_BLOCK); slot++) {
+        long block = firstBlock;
+        for (int capacity = FIRST_BLOCK_LINE_COUNT; remainingCount > 0; capacity = LINES_PER_BLOCK) {
+            for (int slot = 0; slot < Math.min(remainingCount, capacity); slot++) {
                 int line = UnsafeApi.getInt(block + NUMBERS_OFFSET + (long) slot * Integer.BYTES);
                 if (line >= fromLine && line < endLine) {
-                    consumer.accept(line, block + LINES_OFFSET + (long) slot * Image.LINE_BYTES);
+                    consumer.accept(line, block + getLineOffset(capacity, slot));
                 }
             }
+            remainingCount -= capacity;
             block = UnsafeApi.getLong(block);
         }
     }
 
     void free() {
-        while (firstBlock != 0) {
+        for (int capacity = FIRST_BLOCK_LINE_COUNT; firstBlock != 0; capacity = LINES_PER_BLOCK) {
+            int blockBytes = getLineOffset(capacity, capacity);
             long nextBlock = UnsafeApi.getLong(firstBlock);
-            NativeHeap.SHARED.free(heapKey, NativeHeap.Lifetime.SHORT, firstBlock, BLOCK_BYTES);
-            allocatedBytes.addAndGet(-BLOCK_BYTES);
+            NativeHeap.SHARED.free(heapKey, NativeHeap.Lifetime.SHORT, firstBlock, blockBytes);
+            allocatedBytes.addAndGet(-blockBytes);
             firstBlock = nextBlock;
         }
     }
 
-    private void addBlock() {
-        long block = NativeHeap.SHARED.allocate(heapKey, NativeHeap.Lifetime.SHORT, BLOCK_BYTES);
-        allocatedBytes.addAndGet(BLOCK_BYTES);
+    /** Returns the offset of {@code slot} in a block of {@code capacity} lines. Slot {@code capacity} is its end. */
+    private static int getLineOffset(int capacity, int slot) {
+        return NUMBERS_OFFSET + capacity * Integer.BYTES + slot * Image.LINE_BYTES;
+    }
+
+    private void addBlock(int blockBytes) {
+        long block = NativeHeap.SHARED.allocate(heapKey, NativeHeap.Lifetime.SHORT, blockBytes);
+        allocatedBytes.addAndGet(blockBytes);
         UnsafeApi.putLong(block, 0);
         if (firstBlock == 0) {
             firstBlock = block;

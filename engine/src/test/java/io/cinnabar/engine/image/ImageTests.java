@@ -102,6 +102,16 @@ class ImageTests {
     }
 
     @Test
+    void oneOverwrittenLineRetainsLittleMemory() {
+        int offset = image.allocate(1 << 16);
+        try (ImageVersion _ = image.capture(1)) {
+            image.putLong(offset, 1);
+
+            assertThat(image.getUndoBytes()).isBetween((long) Image.LINE_BYTES, 1024L);
+        }
+    }
+
+    @Test
     void deltaHasOnlyTheChangedLines() {
         int offset = image.allocate(1 << 16);
         image.putLong(offset, 1);
