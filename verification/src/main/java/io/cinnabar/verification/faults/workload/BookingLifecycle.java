@@ -180,10 +180,11 @@ final class BookingLifecycle {
     }
 
     private void checkFreeSeatCount(DepartureId departure, int expectedCount) {
-        Availability availability = caller.read(new Query.GetAvailability(List.of(new LegRange(departure, 0, 1))))
+        Result<Availability> result = caller.read(new Query.GetAvailability(List.of(new LegRange(departure, 0, 1))))
                 .getValue()
-                .getFirst()
-                .getValue();
+                .getFirst();
+        require(Promise.VALID_REQUEST_IS_ACCEPTED, result.isAccepted(), result);
+        Availability availability = result.getValue();
         require(Promise.NO_DOUBLE_SALE, availability.freeSeatCounts().equals(List.of(expectedCount)), availability);
     }
 
