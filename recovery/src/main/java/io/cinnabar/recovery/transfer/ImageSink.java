@@ -31,9 +31,6 @@ import org.slf4j.LoggerFactory;
 final class ImageSink {
     private static final Logger LOGGER = LoggerFactory.getLogger(ImageSink.class);
 
-    /** The missed entries over those that the deltas span. It bounds the added bytes at about a third. */
-    private static final int MIN_OUTAGE_RATIO = 3;
-
     record Range(int fromLine, int lineCount) {}
 
     private final PartitionInstaller installer;
@@ -76,14 +73,12 @@ final class ImageSink {
     /** Loads what the local disk has of an image. If that is all of it, the result has no ranges and is finished. */
     Assembly loadBase(ImageList.Entry image, int rangeLines) {
         StoredImage stored = base.getImage(image.partitionNumber());
-        boolean isEqual = stored.length() == image.length() && stored.hash() == image.hash();
-        StoredImage loaded = isEqual ? stored : dropOverwrittenDeltas(stored);
-        boolean hasBase = stored.length() <= image.length() && tryLoad(image, loaded);
+        boolean hasBase = stored.length() <= image.length() && tryLoad(image, stored);
         if (!hasBase) {
             installer.begin(image.partitionNumber(), image.length());
         }
-        writer.begin(image.partitionNumber(), hasBase ? loaded.chunks() : List.of());
-        boolean isUnchanged = hasBase && isEqual;
+        writer.begin(image.partitionNumber(), hasBase);
+        boolean isUnchanged = hasBase && stored.length() == image.length() && stored.hash() == image.hash();
         List<Range> ranges = new ArrayList<>();
         int lineCount = isUnchanged ? 0 : image.length() / Image.LINE_BYTES;
         for (int line = 0; line < lineCount; line += rangeLines) {
@@ -93,24 +88,7 @@ final class ImageSink {
             install(image);
             finish(image);
         }
-        return new Assembly(image, hasBase ? loaded.index() : ImageVersion.NO_BASE, ranges);
-    }
-
-    /**
-     * After a long outage most lines of the chain's deltas have changed again, so fetching the others costs less than
-     * reading the deltas. The result's length and hash are not meaningful then.
-     */
-    private StoredImage dropOverwrittenDeltas(StoredImage stored) {
-        long wholeIndex = stored.chunks().isEmpty()
-                ? stored.index()
-                : stored.chunks().getFirst().index();
-        if (MIN_OUTAGE_RATIO * (stored.index() - wholeIndex) > writer.getPoint().index() - stored.index()) {
-            return stored;
-        }
-        List<StoredImage.Chunk> chunks = stored.chunks().stream()
-                .filter(chunk -> chunk.index() == wholeIndex)
-                .toList();
-        return new StoredImage(wholeIndex, stored.length(), stored.hash(), chunks);
+        return new Assembly(image, hasBase ? stored.index() : ImageVersion.NO_BASE, ranges);
     }
 
     private boolean tryLoad(ImageList.Entry image, StoredImage stored) {

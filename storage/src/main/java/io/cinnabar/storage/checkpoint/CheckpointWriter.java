@@ -45,13 +45,10 @@ public final class CheckpointWriter implements AutoCloseable {
     }
 
     /** Starts a partition, or starts it over: as the base's chain if {@code isDelta}, and otherwise as no chunks. */
-    public void begin(int partitionNumber, boolean isDelta) {
-        begin(partitionNumber, isDelta ? base.getImage(partitionNumber).chunks() : List.of());
-    }
-
-    /** Starts a partition, or starts it over, with a prefix of the base's chain. */
-    public synchronized void begin(int partitionNumber, List<StoredImage.Chunk> prefix) {
-        openChains.put(partitionNumber, new ArrayList<>(prefix));
+    public synchronized void begin(int partitionNumber, boolean isDelta) {
+        openChains.put(
+                partitionNumber,
+                new ArrayList<>(isDelta ? base.getImage(partitionNumber).chunks() : List.of()));
     }
 
     /** Writes a chunk of the partition's lines at this writer's point, with blocking I/O. Ignores an empty one. */
