@@ -10,7 +10,7 @@ import java.time.Duration;
  * @param shortLogBytes a missed log up to this size is pulled and replayed, and never skipped
  * @param maxBacklogEntries a replica with more committed entries to dispatch serves neither clients nor its state
  * @param progressIntervalNanos how often a transfer makes what it has received reusable after a crash
- * @param maxSnapshotRetainedBytes a source ends its leases once its undo logs exceed this
+ * @param maxSnapshotRetainedBytes a source ends its leases once its undo logs exceed this and half its images
  */
 public record RecoverySettings(
         RouteChoice route,

@@ -2,6 +2,7 @@ package io.cinnabar.recovery.source;
 
 import static io.cinnabar.recovery.RecoverySettings.LEASE_NANOS;
 
+import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.recovery.RecoveryContext;
@@ -181,8 +182,11 @@ public final class SnapshotLeases {
 
         boolean isOverLimit() {
             long idleNanos = context.getNanos() - renewalNanos;
-            long retainedBytes = context.host().getStateView().memoryUsage().undoBytes();
-            if (idleNanos <= LEASE_NANOS && retainedBytes <= context.settings().maxSnapshotRetainedBytes()) {
+            MemoryUsage usage = context.host().getStateView().memoryUsage();
+            long retainedBytes = usage.undoBytes();
+            // A larger state takes longer to send, and the memory limit leaves room for half of it again.
+            long maxRetainedBytes = Math.max(context.settings().maxSnapshotRetainedBytes(), usage.mutableBytes() / 2);
+            if (idleNanos <= LEASE_NANOS && retainedBytes <= maxRetainedBytes) {
                 return false;
             }
             LOGGER.info(
