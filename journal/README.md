@@ -57,6 +57,7 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [When a rejoin skips](rejoin-skip.md)
 - [A source's own sales come first](rejoin-survivors.md)
 - [The first rejoins with images](rejoin-images.md)
+- [The measurements of release 0.1.2](release-0.1.2-figures.md)
 
 ## Requests and interfaces
 

@@ -43,6 +43,8 @@ The last change makes the recording of the AOT cache slower: 38 s and 260 s of p
 | `-XX:+AOTCompileEagerly` | The start took twice as long, and the rejoin 9.8 s. |
 | Less inlining, 8 compiler threads, `Tier3DelayOn=1`, C1 alone | 5.2 to 6.8 s against 6.9 for a replay in single runs, but 7.0 and 8.1 against 6.4 for a transfer |
 | A heap of 400 MB | No change |
+| After a long outage, reading only the whole image at the start of each chain (`b1d3bdd`) | 7.7, 9.9 and 9.8 s against 8.5 and 9.3, alternated. Removed. |
+| Sources that never yield | Rejoin in 9.7 and 10.7 s against 11.7 and 10.3, with equal worst seconds. The rule stays for [saturated links](rejoin-survivors.md). |
 
 ## Garbage after a transfer
 
@@ -55,4 +57,12 @@ that lists the missing details now counts the references to each stored run too.
 - The receiver touches about 2.5 GB: images, indexes and the Java heap. On separate machines that ran at 640 MB/s, and is the limit.
 - Details are fetched only after all images, because their ids come from the images.
 - Execution hardly starts before the last image, since multi-train commands chain the partitions together.
-- Garbage collection needs free space for the images, so it stops on a nearly full disk.
+- The result is a regression for the standard workload: alternated, 0.1.2 rejoined in 7.2 and 12.9 s against 11.7 and 13.4 on separate
+  machines, and in a median of 6.0 s against 8.8 on one. With tickets it took 20.3 s against 13.1.
+- Garbage collection needs free space for the images, so it stops on a nearly full disk. It is planned only at a checkpoint, and
+  checkpoints are deferred while a peer recovers. With 10 GB of tickets, all five disks of 24 GB filled during the second outage.
+- A transfer never ends if every attempt overwrites more than the sources may retain. The limit now grows with the images, which
+  fixed seed 30011984, but nothing guarantees progress.
+- In seed 30096054, a transfer reused a details file with a flipped bit without reading it, so the simulator counted that replica as
+  repaired. It then gave three others old disks, and the damage was found afterwards. Damaged details take a replica out of every quorum
+  although its log is intact; fetching only the lost details would avoid that.
