@@ -91,6 +91,25 @@ another train", and a trip of a line that is listed twice, minutes apart, equals
 A composition for an unknown train was a warning, and its train got the default coaches. It is an error, raised after
 the cluster's list is read, because a departure keeps a name such as `26-2120` that the feed no longer yields.
 
+## Evidence that contradicts the matching
+
+A further check found five imports that exited with 0 and moved bookings or sold a seat twice. Three had one cause: the
+matcher stops at the first evidence that decides (an assigned name, a feed name, a number), and dropped every candidate
+of another number unless its times were identical. A renumbering with a shift of one minute therefore moved bookings by
+ten hours. `ContradictoryEvidence` now compares each retimed or unmatched departure with bookings against the trains
+that have its trip id or its approximate times, whatever they were matched with.
+
+| Option | Result |
+|---|---|
+| Rank times above numbers | Not built: it moves bookings silently in the opposite case, two trains that exchange their times. |
+| Refuse whenever another train is closer or has the trip id | Not built: it stops a uniform shift of a dense line, and every feed that assigns its trip ids in sequence. |
+| Refuse unless the other train fits a departure of its own at least as well | Chosen. A shift of at most ten minutes with the same number and trip id also loads. |
+
+The other two were duplicates within one feed: `IC 412` beside `412`, and an unnumbered trip two minutes behind a
+numbered one. Removing the category from the number's key would merge the lines `S1` and `RE1`, so such pairs are
+reported, not merged. The check runs after the merge, so that a trip that is merged already is not reported again.
+The limits of three and ten minutes are estimates, not measurements. The manual lists what remains undecidable.
+
 ## Real feed
 
 VIA Rail Canada, 2026-02-09 to 2026-03-08, matched independently computed values: 1,609 departures of 80 trips, 20,999

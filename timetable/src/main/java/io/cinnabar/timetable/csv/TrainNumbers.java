@@ -16,6 +16,8 @@ public final class TrainNumbers {
     private static final Pattern NON_ASCII_DIGIT = Pattern.compile("[\\p{Nd}&&[^0-9]]");
     private static final Pattern IGNORED_IN_KEY = Pattern.compile("^0+(?=.)|\\h");
 
+    private static final Pattern CATEGORY_PREFIX = Pattern.compile("^\\p{L}+[-._]?0*(?=[0-9]+$)");
+
     private TrainNumbers() {}
 
     /** Returns the normalized value of {@code column}, which may be empty. */
@@ -39,6 +41,11 @@ public final class TrainNumbers {
     /** Returns a key that is equal for all spellings of a number: it also ignores case, spaces and leading zeros. */
     public static String toKey(String number) {
         return IGNORED_IN_KEY.matcher(normalize(number)).replaceAll("").toLowerCase(Locale.ROOT);
+    }
+
+    /** Returns {@code key} without the letters before its digits: {@code 412} for the key of {@code IC 412}. */
+    public static String removeCategory(String key) {
+        return CATEGORY_PREFIX.matcher(key).replaceFirst("");
     }
 
     private static String normalize(String text) {

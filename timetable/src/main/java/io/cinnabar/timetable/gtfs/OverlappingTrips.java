@@ -2,6 +2,7 @@ package io.cinnabar.timetable.gtfs;
 
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.timetable.csv.InputException;
+import io.cinnabar.timetable.csv.TrainNumbers;
 import io.cinnabar.timetable.itinerary.Alignment;
 import io.cinnabar.timetable.itinerary.Itinerary;
 import io.cinnabar.timetable.itinerary.ItineraryIndex;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the trips that describe one physical train, whose seats would otherwise be sold once for each trip. */
@@ -25,6 +27,9 @@ final class OverlappingTrips {
 
     /** The same for a number that names one train, and not a line. */
     private static final int MIN_NUMBER_REUSE_SECONDS = 30 * 60;
+
+    /** The same for a numbered train and an unnumbered trip of another route that has only stops of that train. */
+    private static final int MIN_MAIN_LINE_HEADWAY_SECONDS = 3 * 60;
 
     /** A number names a line if this many of its trips leave one station on one date, over a longer time than that. */
     private static final int MIN_LINE_TRIP_COUNT = 3;
@@ -86,8 +91,73 @@ final class OverlappingTrips {
             }
             trains.addAll(group.size() == 1 ? group : merger.mergeGroup(group));
         }
+        merger.findPossibleDuplicates(trains, tripsByTrainNumber.keySet());
         merger.requireNoAmbiguity();
         return trains;
+    }
+
+    /**
+     * Reports the trains that may repeat a numbered train without its number, or with another category before it.
+     *
+     * @param trainNumbers the numbers that name a train, and not a line
+     */
+    private void findPossibleDuplicates(List<Train> trains, Set<NumberOnDate> trainNumbers) {
+        List<Train> numbered =
+                trains.stream().filter(train -> !train.getNumberKey().isEmpty()).toList();
+        Map<String, Set<String>> keysByDigits = numbered.stream()
+                .map(Train::getNumberKey)
+                .distinct()
+                .collect(Collectors.groupingBy(TrainNumbers::removeCategory, Collectors.toSet()));
+        Set<String> variantKeys = keysByDigits.values().stream()
+                .filter(keys -> keys.size() > 1)
+                .flatMap(Set::stream)
+                .collect(Collectors.toSet());
+        List<Train> suspects = trains.stream()
+                .filter(train -> train.getNumberKey().isEmpty() || variantKeys.contains(train.getNumberKey()))
+                .toList();
+        if (suspects.isEmpty()) {
+            return;
+        }
+        ItineraryIndex<Train> index = new ItineraryIndex<>(numbered, Train::getItinerary);
+        for (Train suspect : suspects) {
+            for (Train train : index.findAlong(suspect.getItinerary(), MIN_NUMBER_REUSE_SECONDS)) {
+                boolean isLine = !trainNumbers.contains(new NumberOnDate(train.getNumberKey(), train.getDate()));
+                if (mayBeDuplicate(suspect, train, isLine)) {
+                    reportAmbiguity(train, suspect);
+                }
+            }
+        }
+    }
+
+    private static boolean mayBeDuplicate(Train suspect, Train numbered, boolean isLine) {
+        String key = suspect.getNumberKey();
+        String digits = TrainNumbers.removeCategory(numbered.getNumberKey());
+        if ((suspect.getAssignedName() != null && numbered.getAssignedName() != null)
+                || key.equals(numbered.getNumberKey())
+                || !(key.isEmpty() || TrainNumbers.removeCategory(key).equals(digits))) {
+            return false;
+        }
+        Alignment alignment = new Alignment(suspect.getItinerary(), numbered.getItinerary());
+        // Two categories, as in S1 and RE1, and an unnumbered trip of another route usually are other trains.
+        boolean hasSameLine = key.isEmpty()
+                ? suspect.getRun().routeId().equals(numbered.getRun().routeId())
+                : key.equals(digits);
+        boolean isContained = key.isEmpty()
+                && alignment.countCommonCalls()
+                        == suspect.getItinerary().calls().size();
+        return alignment.isSimultaneous()
+                || (isContained && !isLine && alignment.isCloserThan(MIN_MAIN_LINE_HEADWAY_SECONDS))
+                || (hasSameLine
+                        && alignment.hasCommonLeg()
+                        && alignment.isCloserThan(isLine ? MIN_HEADWAY_SECONDS : MIN_NUMBER_REUSE_SECONDS));
+    }
+
+    private void reportAmbiguity(Train first, Train second) {
+        if (dates.contains(first.getDate()) || dates.contains(second.getDate())) {
+            ambiguities.putIfAbsent(
+                    Stream.of(first.getTripId(), second.getTripId()).sorted().toList(),
+                    "%s and %s on %s".formatted(first, second, second.getDate()));
+        }
     }
 
     private static Assignment getAssignment(Train trip) {
@@ -157,11 +227,7 @@ final class OverlappingTrips {
                     trip.getItinerary(),
                     trip.getAssignedName() != null && leading.getAssignedName() != null);
             if (merged.isEmpty() || merged.get().calls().size() > Limits.MAX_STOPS || areDistinguished(leading, trip)) {
-                if (dates.contains(leading.getDate()) || dates.contains(trip.getDate())) {
-                    ambiguities.putIfAbsent(
-                            List.of(leading.getTripId(), trip.getTripId()),
-                            "%s and %s on %s".formatted(leading, trip, trip.getDate()));
-                }
+                reportAmbiguity(leading, trip);
                 return group;
             }
             itinerary = merged.get();
@@ -191,7 +257,7 @@ final class OverlappingTrips {
     private void requireNoAmbiguity() {
         if (!ambiguities.isEmpty()) {
             throw new InputException("""
-                    %d pairs of trips run together on a section, follow each other with one number, or have one assigned name, but differ in their route or times, so each pair may be one train or two:
+                    %d pairs of trips run together on a section, follow each other with one number or with a number on only one, or have one assigned name, but differ in their route, times or train category, so each pair may be one train or two:
                     %s
                     List both trips in --train-names: with two names if each has its own coaches, with one if they are one train on one route""".formatted(
                             ambiguities.size(),

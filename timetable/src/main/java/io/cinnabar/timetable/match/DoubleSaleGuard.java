@@ -8,6 +8,7 @@ import io.cinnabar.timetable.itinerary.Call;
 import io.cinnabar.timetable.itinerary.Itinerary;
 import io.cinnabar.timetable.itinerary.ItineraryIndex;
 import io.cinnabar.timetable.itinerary.Station;
+import io.cinnabar.timetable.match.ContradictoryEvidence.Contradiction;
 import io.cinnabar.timetable.match.Matching.Ambiguity;
 import io.cinnabar.timetable.match.Matching.Match;
 import java.time.LocalDate;
@@ -80,22 +81,35 @@ final class DoubleSaleGuard {
     }
 
     /** Returns {@code matching} with an ambiguity in place of the matches that violate the invariant. */
-    static Matching checkMatching(Timetable timetable, Matching matching, String feedName, boolean isPartialFeed) {
+    static Matching checkMatching(
+            Timetable timetable,
+            List<LoadedDeparture> departures,
+            Matching matching,
+            String feedName,
+            boolean isPartialFeed) {
         DoubleSaleGuard guard = new DoubleSaleGuard(timetable, matching, feedName, isPartialFeed);
         Map<LoadedDeparture, Ambiguity> ambiguities = new LinkedHashMap<>();
-        Map<LoadedDeparture, List<Train>> suspectsByDeparture = new HashMap<>();
-        Set<Train> suspects = new HashSet<>();
+        List<Contradiction> contradictions = new ArrayList<>();
         for (Match match : matching.matches()) {
             for (Candidate candidate : guard.findCloserDepartures(match)) {
                 String reason = guard.findReason(match, candidate);
                 if (reason != null) {
-                    LoadedDeparture departure = candidate.departure();
-                    List<Train> trains = suspectsByDeparture.computeIfAbsent(departure, _ -> new ArrayList<>());
-                    trains.add(match.train());
-                    suspects.add(match.train());
-                    ambiguities.putIfAbsent(departure, new Ambiguity(departure, trains, null, reason));
+                    contradictions.add(new Contradiction(candidate.departure(), null, match.train(), reason));
                 }
             }
+        }
+        contradictions.addAll(ContradictoryEvidence.findContradictions(timetable, departures, matching, feedName));
+        Set<Train> suspects = new HashSet<>();
+        for (Contradiction contradiction : contradictions) {
+            List<Train> trains = ambiguities
+                    .computeIfAbsent(
+                            contradiction.departure(),
+                            departure -> new Ambiguity(departure, new ArrayList<>(), null, contradiction.reason()))
+                    .trains();
+            Stream.concat(Stream.ofNullable(contradiction.matchedTrain()), Stream.of(contradiction.rival()))
+                    .filter(train -> !trains.contains(train))
+                    .forEach(trains::add);
+            suspects.add(contradiction.rival());
         }
         return new Matching(
                 matching.matches().stream()
@@ -187,8 +201,7 @@ final class DoubleSaleGuard {
             // A partial feed, or one that lacks the date, does not say that the departure's own train has gone.
             long maxShiftSeconds = isAbsent(departure) || candidate.hasSameTripId() ? Candidate.NEAR_SECONDS : 0;
             return (hasCompatibleIdentity || candidate.hasSameTripId()) && candidate.shiftSeconds() <= maxShiftSeconds
-                    ? "--train-names gives that trip train=%s; correct the row, or first cancel or exchange the bookings"
-                            .formatted(assignedName)
+                    ? describeWrongName(assignedName)
                     : null;
         }
         if (hasTimesOfUnknownStations(candidate)) {
@@ -197,6 +210,11 @@ final class DoubleSaleGuard {
         return !isCovered(departure) && hasCompatibleIdentity && mayHaveCrossedMidnight(candidate)
                 ? "it may have moved across midnight, from a date that the feed does not cover"
                 : null;
+    }
+
+    static String describeWrongName(String assignedName) {
+        return "--train-names gives that trip train=%s; correct the row, or first cancel or exchange the bookings"
+                .formatted(assignedName);
     }
 
     /** Returns whether an earlier import has applied the row that names {@code train}, so the row may be stale. */

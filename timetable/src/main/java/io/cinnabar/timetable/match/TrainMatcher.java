@@ -83,6 +83,7 @@ public final class TrainMatcher {
         matches.sort(Comparator.comparing(match -> match.id().getServiceDate()));
         return DoubleSaleGuard.checkMatching(
                 timetable,
+                departures,
                 new Matching(matches, List.copyOf(remainingDepartures), ambiguities),
                 feedName,
                 isPartialFeed);

@@ -57,6 +57,7 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
     String compositions = "train,coach,layout\n*,1,open";
     String trainNames = "trip_id,train,date";
     String trainColumn;
+    String secondRouteTripId = "";
     String stopIdPrefix = "";
     String stopNamePrefix = "Station";
 
@@ -124,7 +125,12 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
         StringBuilder stopTimes = new StringBuilder("trip_id,stop_sequence,stop_id,arrival_time\n");
         for (String trip : trips) {
             String[] fields = trip.split(" ", -1);
-            tripRows.append("r,s,%s,%s,X%s\n".formatted(fields[0], fields[1].equals("-") ? "" : fields[1], fields[0]));
+            tripRows.append("%s,s,%s,%s,X%s\n"
+                    .formatted(
+                            fields[0].equals(secondRouteTripId) ? "q" : "r",
+                            fields[0],
+                            fields[1].equals("-") ? "" : fields[1],
+                            fields[0]));
             for (int index = 2; index < fields.length; index++) {
                 stopTimes.append(
                         "%s,%d,%s%s\n".formatted(fields[0], index, stopIdPrefix, fields[index].replace('=', ',')));
@@ -135,7 +141,7 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
                 .chars()
                 .forEach(code -> stops.append("%s%c,%s %c\n".formatted(stopIdPrefix, code, stopNamePrefix, code)));
         writeFile("agency.txt", "agency_timezone\nUTC");
-        writeFile("routes.txt", "route_id,route_type,route_short_name\nr,2,R1");
+        writeFile("routes.txt", "route_id,route_type,route_short_name\nr,2,R1\nq,2,R2");
         writeFile("stops.txt", stops);
         writeFile("trips.txt", tripRows);
         writeFile("stop_times.txt", stopTimes);
