@@ -105,6 +105,10 @@ that have its trip id or its approximate times, whatever they were matched with.
 | Refuse whenever another train is closer or has the trip id | Not built: it stops a uniform shift of a dense line, and every feed that assigns its trip ids in sequence. |
 | Refuse unless the other train fits a departure of its own at least as well | Chosen. A shift of at most ten minutes with the same number and trip id also loads. |
 
+The first version compared only times, and refused 12 departures of the real feed, all booked, after a shift of ten
+minutes with every trip id raised by one: a coupled train got the id of its partner. A train that has all the stops of
+its own departure, and only some of the other's, no longer counts. All 1,640 departures of that edition load.
+
 The other two were duplicates within one feed: `IC 412` beside `412`, and an unnumbered trip two minutes behind a
 numbered one. Removing the category from the number's key would merge the lines `S1` and `RE1`, so such pairs are
 reported, not merged. The check runs after the merge, so that a trip that is merged already is not reported again.

@@ -79,10 +79,8 @@ final class ContradictoryEvidence {
         List<Contradiction> contradictions = new ArrayList<>();
         for (Match match : matches) {
             Train train = match.train();
-            long ownShiftSeconds = match.loaded() == null
-                    ? Alignment.UNRELATED
-                    : Candidate.compare(train, match.loaded()).shiftSeconds();
-            if (ownShiftSeconds == 0) {
+            Candidate own = match.loaded() == null ? null : Candidate.compare(train, match.loaded());
+            if (own != null && own.shiftSeconds() == 0) {
                 continue;
             }
             List<LoadedDeparture> identified = train.getAssignedName() == null
@@ -101,8 +99,8 @@ final class ContradictoryEvidence {
                     .filter(departure -> !departure.equals(match.loaded()) && isInScope(train, departure))
                     .forEach(departure -> {
                         Candidate matched = matchesByDeparture.get(departure);
-                        String reason = findReason(
-                                Candidate.compare(train, departure), ownShiftSeconds, identified.contains(departure));
+                        String reason =
+                                findReason(Candidate.compare(train, departure), own, identified.contains(departure));
                         if (reason != null) {
                             contradictions.add(new Contradiction(
                                     departure, matched == null ? null : matched.train(), train, reason));
@@ -122,11 +120,13 @@ final class ContradictoryEvidence {
     /**
      * Returns why the train of {@code rival} may be its departure, or null.
      *
-     * @param ownShiftSeconds between that train and the departure that the matching gives it
+     * @param own that train with the departure that the matching gives it, or null if it is new
      * @param isIdentified whether a unique number or trip id connects the two
      */
-    private @Nullable String findReason(Candidate rival, long ownShiftSeconds, boolean isIdentified) {
-        boolean fitsOwnDeparture = ownShiftSeconds <= Candidate.NEAR_SECONDS && ownShiftSeconds <= rival.shiftSeconds();
+    private @Nullable String findReason(Candidate rival, @Nullable Candidate own, boolean isIdentified) {
+        long ownShiftSeconds = own == null ? Alignment.UNRELATED : own.shiftSeconds();
+        boolean fitsOwnDeparture = own != null
+                && (own.outranks(rival) || ownShiftSeconds <= Math.min(Candidate.NEAR_SECONDS, rival.shiftSeconds()));
         if (!rival.hasCommonSection() || fitsOwnDeparture) {
             return null;
         }

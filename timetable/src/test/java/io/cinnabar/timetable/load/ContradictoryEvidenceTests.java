@@ -101,6 +101,15 @@ class ContradictoryEvidenceTests extends ImportTestBase {
     }
 
     @Test
+    void loadsRetimedCoupledTrainsThatExchangeTheirTripIds() {
+        load("a 41 A=8:00 B=9:00 C=10:00", "b 43 A=8:02 B=9:02 D=10:00");
+        sell("41", "A", "C");
+        sell("43", "A", "D");
+        load("b 41 A=8:10 B=9:10 C=10:10", "a 43 A=8:12 B=9:12 D=10:10");
+        assertOnSale("41 ABC 08:10", "43 ABD 08:12");
+    }
+
+    @Test
     void loadsAnotherFeedWithOtherNumbersOnTheSameStops() {
         load(NORTH, createTrips("a/41/08:00"));
         sell("41", "A", "C");
