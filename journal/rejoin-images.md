@@ -63,6 +63,11 @@ that lists the missing details now counts the references to each stored run too.
   checkpoints are deferred while a peer recovers. With 10 GB of tickets, all five disks of 24 GB filled during the second outage.
 - A transfer never ends if every attempt overwrites more than the sources may retain. The limit now grows with the images, which
   fixed seed 30011984, but nothing guarantees progress.
-- In seed 30096054, a transfer reused a details file with a flipped bit without reading it, so the simulator counted that replica as
-  repaired. It then gave three others old disks, and the damage was found afterwards. Damaged details take a replica out of every quorum
-  although its log is intact; fetching only the lost details would avoid that.
+- Damaged details take a replica out of every quorum although its log is intact. Fetching only the lost details would avoid that.
+
+## A restore that mixes files
+
+In seed 30096054, an old copy was restored over a directory, which left a newer manifest beside a shorter details file. The transfer
+reused that file without reading it, and the replica counted as a complete copy. The damage was found while three others of the seven had
+old disks, so no leader was elected. A directory that is detected as a copy now has all its extents verified at the start. The cost, one
+read of the state, was not measured.

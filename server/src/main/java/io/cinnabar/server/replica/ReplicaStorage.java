@@ -86,6 +86,11 @@ public record ReplicaStorage(
             Function<FileSystem, Migration> migrationFactory) {
         DataDirectory directory = DataDirectory.open(fileSystem, identity);
         try {
+            if (directory.getCondition() == DataDirectory.Condition.COPY
+                    && fileSystem.exists(CheckpointStore.MANIFEST_NAME)) {
+                // A restore over existing files can mix their ages, and a transfer reuses details without reading them.
+                CheckpointStore.markSuspect(fileSystem);
+            }
             CheckpointStore checkpoints = CheckpointStore.open(fileSystem, settings.store(), background);
             Migration migration = migrationFactory.apply(fileSystem);
             boolean hasCheckpoint = checkpoints.getPoint().index() > 0;

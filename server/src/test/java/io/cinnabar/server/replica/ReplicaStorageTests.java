@@ -4,10 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.consensus.RestartState;
 import io.cinnabar.engine.EngineSettings;
+import io.cinnabar.engine.FormatVersion;
+import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.SkipPoint;
+import io.cinnabar.storage.checkpoint.Checkpoint;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.checkpoint.CheckpointWriter;
+import io.cinnabar.storage.file.FileHandle;
 import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.storage.log.Log;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
@@ -46,6 +53,34 @@ class ReplicaStorageTests {
         assertThat(ReplicaStorage.discardGap(fileSystem, IDENTITY)).isFalse();
 
         assertThat(restart().tail()).hasSize(1);
+    }
+
+    @Test
+    void restoredDirectoryHasItsDataFilesVerified() {
+        try (ReplicaStorage storage = openStorage();
+                Checkpoint base = Checkpoint.createEmpty()) {
+            CheckpointWriter writer =
+                    storage.checkpoints().createWriter(base, new LogPoint(1, 1, 0, 0), FormatVersion.CURRENT);
+            for (int partitionNumber = 0; partitionNumber < Partition.COUNT; partitionNumber++) {
+                writer.begin(partitionNumber, /* isDelta= */ false);
+                writer.addChunk(partitionNumber, new byte[64], 0, partitionNumber == 0 ? 64 : 0);
+                writer.finish(partitionNumber, partitionNumber == 0 ? 64 : 0, 0);
+            }
+            writer.commit(0);
+        }
+        String name = fileSystem.listFiles().stream()
+                .filter(CheckpointStore::isDataFile)
+                .findFirst()
+                .orElseThrow();
+        try (FileHandle file = fileSystem.open(name)) {
+            file.truncate(0);
+            file.sync();
+        }
+        assertThat(restart().isDamaged()).isFalse();
+
+        fileSystem.restore(fileSystem.copy(), MemoryFileSystem.RestoreMode.OVERWRITE_IN_PLACE);
+
+        assertThat(restart().isDamaged()).isTrue();
     }
 
     private void writeLog(Consumer<Log> operation) {

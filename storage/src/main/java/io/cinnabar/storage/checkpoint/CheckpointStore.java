@@ -147,9 +147,14 @@ public final class CheckpointStore implements AutoCloseable {
      */
     public void markSuspect() {
         synchronized (manifestLock) {
-            fileSystem.create(SUSPECT_NAME).close();
-            fileSystem.syncDirectory();
+            markSuspect(fileSystem);
         }
+    }
+
+    /** Is {@link #markSuspect()} for a store that is not open. */
+    public static void markSuspect(FileSystem fileSystem) {
+        fileSystem.create(SUSPECT_NAME).close();
+        fileSystem.syncDirectory();
     }
 
     /** Closes all files. No task may be running. */
