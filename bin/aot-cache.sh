@@ -34,7 +34,7 @@ record_aot_cache() {
   echo "Recording an AOT cache for fast restarts, once for this installation..." >&2
   # The lower thresholds put the loops of a transfer in the cache, which its threads would otherwise profile together.
   if ! CINNABAR_AOT_CACHE=off "$JAVA_HOME/bin/java" "@$home/bin/jvm.options" "@$home/bin/replica.options" \
-    -XX:CompileThresholdScaling=0.1 -XX:AOTCacheOutput="$output" \
+    -Dcinnabar.imageSlotBytes=2097152 -XX:CompileThresholdScaling=0.1 -XX:AOTCacheOutput="$output" \
     "${program[@]}" record-aot-cache </dev/null >"$prefix.aot.log" 2>&1; then
     echo "warning: replicas will start more slowly, because recording failed; see $prefix.aot.log" >&2
     : >"$output"

@@ -12,7 +12,9 @@ import org.agrona.UnsafeApi;
  * Thread-safe.
  */
 final class AddressSlots {
-    static final int SLOT_BYTES = 128 << 20;
+    /** A multiple of a huge page. A JVM that records an AOT cache touches all that it allocates, and needs less. */
+    static final int SLOT_BYTES = Integer.getInteger("cinnabar.imageSlotBytes", 128 << 20);
+
     static final int HUGE_PAGE_BYTES = 2 << 20;
     static final AddressSlots SHARED = new AddressSlots();
 
