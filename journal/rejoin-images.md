@@ -46,6 +46,21 @@ The last change makes the recording of the AOT cache slower: 38 s and 260 s of p
 | After a long outage, reading only the whole image at the start of each chain (`b1d3bdd`) | 7.7, 9.9 and 9.8 s against 8.5 and 9.3, alternated. Removed. |
 | Sources that never yield | Rejoin in 9.7 and 10.7 s against 11.7 and 10.3, with equal worst seconds. The rule stays for [saturated links](rejoin-survivors.md). |
 
+A recording JVM zeroes every allocation. Once the training's images outgrew 512 KiB, which happened only in slow runs, it touched their
+whole reservations, and the kernel killed it at 30 to 50 GB. The recording now reserves 2 MiB for each image.
+
+## The interval between checkpoints
+
+Five replicas on one disk, `rejoin --backlog 4M --window 2s` without an AOT cache, alternated:
+
+| Interval | Worst second, % | p50, ms | p99, ms | Rejoin, s |
+|---|---|---|---|---|
+| 4 s | 93, 98, 82 | 27, 3.0, 3.9 | 101, 25, 70 | 10.9, 4.9, 4.0 |
+| 16 s | 97, 96, 97 | 2.8, 2.7, 2.5 | 33, 36, 23 | 4.5, 4.4, 4.2 |
+
+The trigger is now 320 MiB of log, which is 16 s of the standard workload. Tickets stay at 4 s, because each checkpoint plans only one
+collection of their garbage. The p99 just after the preload was still about 93 ms in two of three runs, and is not explained.
+
 ## Garbage after a transfer
 
 A history check filled 8 GiB disks with 5.8 GB of details files, of which under 1 GB was live. A run's garbage is counted when a command

@@ -20,8 +20,8 @@ public record MaintenanceSettings(
         long purgeMillis,
         long minFreeBytes) {
     public static final MaintenanceSettings DEFAULT = new MaintenanceSettings(
-            /* checkpointLogBytes= */ 128L << 20,
-            /* minCheckpointMillis= */ 16_000,
+            /* checkpointLogBytes= */ 320L << 20,
+            /* minCheckpointMillis= */ 4_000,
             /* maxCheckpointMillis= */ 60_000,
             /* sweepMillis= */ 30_000,
             /* purgeMillis= */ TimeUnit.HOURS.toMillis(24),
