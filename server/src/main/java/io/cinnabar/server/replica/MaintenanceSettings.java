@@ -27,15 +27,18 @@ public record MaintenanceSettings(
             /* purgeMillis= */ TimeUnit.HOURS.toMillis(24),
             /* minFreeBytes= */ 256L << 20);
 
+    /** A trigger below this shortens the least time between checkpoints in proportion. */
+    private static final long SMALL_LOG_BYTES = 32L << 20;
+
     public MaintenanceSettings {
         if (purgeMillis < 1) {
             throw new IllegalArgumentException("purgeMillis=%d is not positive".formatted(purgeMillis));
         }
     }
 
-    /** Returns these settings with checkpoints triggered by {@code logBytes}, and more often if that is less. */
+    /** Returns these settings with checkpoints triggered by {@code logBytes}, and more often if that is small. */
     public MaintenanceSettings withCheckpointLogBytes(long logBytes) {
-        long minMillis = minCheckpointMillis * Math.min(logBytes, checkpointLogBytes) / checkpointLogBytes;
+        long minMillis = minCheckpointMillis * Math.min(logBytes, SMALL_LOG_BYTES) / SMALL_LOG_BYTES;
         return new MaintenanceSettings(
                 logBytes, minMillis, maxCheckpointMillis, sweepMillis, purgeMillis, minFreeBytes);
     }

@@ -25,8 +25,10 @@ class MarkerSchedulerTests {
     })
     void checkpointIntervalFollowsTheLogRate(int mebibytesPerSecond, boolean isPeerRecovering, long expectedMillis) {
         List<EntryType> proposals = new ArrayList<>();
-        MarkerScheduler markers =
-                new MarkerScheduler(MaintenanceSettings.DEFAULT, RETENTION_BYTES, (type, _) -> proposals.add(type));
+        MarkerScheduler markers = new MarkerScheduler(
+                MaintenanceSettings.DEFAULT.withCheckpointLogBytes(32 << 20),
+                RETENTION_BYTES,
+                (type, _) -> proposals.add(type));
         byte[] payload = new byte[(mebibytesPerSecond << 20) / (1000 / STEP_MILLIS)];
         long logTime = 1;
         for (int count = 0; count < 3; count++) {
