@@ -85,4 +85,4 @@ that lists the missing details now counts the references to each stored run too.
 In seed 30096054, an old copy was restored over a directory, which left a newer manifest beside a shorter details file. The transfer
 reused that file without reading it, and the replica counted as a complete copy. The damage was found while three others of the seven had
 old disks, so no leader was elected. A directory that is detected as a copy now has all its extents verified at the start. The cost, one
-read of the state, was not measured.
+read of the state, was not measured. Any change alters what a seed does, so that seed's passing proves little; `ReplicaStorageTests` has the case.
