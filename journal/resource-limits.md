@@ -62,3 +62,19 @@ queue of each network thread, unsent responses, cached definitions, and the defi
 
 The first draft counted only results over 512 bytes, which lost the limit on a batch of many small ones. Unsent responses
 were checked every 100 ms, and are now also checked by volume, as received bytes already were.
+
+## Decoded objects
+
+`LargeReadsIT` still killed a replica on a loaded machine. On four cores beside four busy loops it failed at once, and the
+last class histogram had 3.5 million strings, and 489 decoded departures for 72 cache entries. Every bound counted wire
+bytes or cache entries. But a definition of 8,192 seats is under 1 KB on the wire and 430 KB decoded, and a batch of 256
+reads kept each completed future, with its value, until the last one was done. On an idle machine batches are small.
+
+| Where decoded objects accumulated | Bound |
+|---|---|
+| The completed calls of a batch | A call leaves its batch before it completes. |
+| Cache hits of waiting requests, which were evicted meanwhile | Entries and compositions count their holders. Only misses were counted before. |
+| The list of departures: up to 1,024 retired definitions in a page, and 1,000 more in the request | A scan ends at 128 KiB, rows keep the definition encoded, and a page for HTTP drops it. |
+| Parsed bodies, at up to 13 times their JSON; the rows and ranges of waiting requests | `WorkingMemory`. |
+
+A compact list of seat labels was not built: it gains a factor, not a bound.

@@ -6,6 +6,7 @@ import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Change;
 import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DefinitionCodec;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureFilter;
 import io.cinnabar.protocol.inventory.DepartureId;
@@ -16,6 +17,7 @@ import io.cinnabar.protocol.inventory.DepartureState.Status;
 import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
@@ -94,7 +96,12 @@ class DepartureStateTests extends InventoryTestBase {
         inventory.engine.sweepAll(inventory.now);
 
         assertThat(readRow())
-                .isEqualTo(new DepartureSummary(TRAIN, imported.withStatus(Status.RETIRED), false, false, IMPORTED));
+                .isEqualTo(new DepartureSummary(
+                        TRAIN,
+                        imported.withStatus(Status.RETIRED),
+                        false,
+                        false,
+                        ByteBuffer.wrap(DefinitionCodec.encode(IMPORTED))));
         assertRejected(new Command.ImportDeparture(IMPORTED, "feed", null), Cause.DEPARTURE_CHANGED);
         assertRejected(new Query.GetDeparture(TRAIN), Cause.DEPARTURE_NOT_FOUND);
         inventory.now++;

@@ -122,7 +122,7 @@ final class CommandExecutor {
         });
     }
 
-    /** Continues with {@code next} only if the booking is the one that {@code exchange} expects. */
+    /** Continues with {@code next} only if the booking is the one that {@code exchange} expects. Drops its details. */
     private CompletableFuture<NamedResult<DescribedReceipt>> checkBooking(
             NamedExchange exchange, Function<NamedBooking, CompletableFuture<NamedResult<DescribedReceipt>>> next) {
         return bookings.findNamedBooking(exchange.removal().reference()).thenCompose(found -> {
@@ -130,7 +130,7 @@ final class CommandExecutor {
                     found.rejection() != null ? found.rejection() : exchange.findRejection(found.requireValue());
             return rejection != null
                     ? completedFuture(NamedResult.reject(rejection))
-                    : next.apply(found.requireValue());
+                    : next.apply(found.requireValue().withoutDetails());
         });
     }
 

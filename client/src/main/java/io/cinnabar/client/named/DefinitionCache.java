@@ -10,7 +10,8 @@ import io.cinnabar.protocol.inventory.Rejection;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,17 +38,21 @@ final class DefinitionCache {
         CompletableFuture<NamedResult<T>> run(Definitions definitions, boolean isCurrent);
     }
 
+    /** Seat labels are most of a definition's memory, and most departures have the same ones. */
+    private record Composition(List<Coach> coaches, Footprint footprint) {}
+
+    private record Entry(NameResolver resolver, Footprint footprint, Composition composition) {}
+
     private final OperationSubmitter submitter;
     private final long capacityBytes;
 
-    /** Read without a lock. Writes, and the fields below, are guarded by {@code this}. */
-    private final Map<DepartureId, NameResolver> resolvers = new ConcurrentHashMap<>();
-
-    /** Seat labels are most of a definition's memory, and most departures have the same ones. */
-    private final Map<List<Coach>, List<Coach>> sharedCompositions = new HashMap<>();
-
-    /** The new entries of requests in progress, which stay on the heap even if they are evicted. */
+    /** The entries that requests in progress use, which stay on the heap even if they are evicted. */
     private final AtomicLong heldBytes = new AtomicLong();
+
+    /** Read without a lock. Writes, and the fields below, are guarded by {@code this}. */
+    private final Map<DepartureId, Entry> entries = new ConcurrentHashMap<>();
+
+    private final Map<List<Coach>, Composition> compositions = new HashMap<>();
 
     /** Includes replaced and removed entries until the next eviction. */
     private long usedBytes;
@@ -62,13 +67,13 @@ final class DefinitionCache {
         return runAttempt(departures, request, 0);
     }
 
-    /** Returns those of {@code departures} that are cached. */
+    /** Returns those of {@code departures} that are cached. They are not counted as held, so use them at once. */
     Definitions getCached(List<DepartureId> departures) {
-        Map<DepartureId, NameResolver> found = new ConcurrentHashMap<>();
+        Map<DepartureId, NameResolver> found = new HashMap<>();
         for (DepartureId departure : departures) {
-            NameResolver cached = resolvers.get(departure);
+            Entry cached = entries.get(departure);
             if (cached != null) {
-                found.put(departure, cached);
+                found.put(departure, cached.resolver());
             }
         }
         return new Definitions(found);
@@ -76,29 +81,37 @@ final class DefinitionCache {
 
     /**
      * Runs {@code action} with the definitions of {@code departures}, reading those that are not cached, or all if
-     * {@code refresh}. Fails with {@link RejectedExecutionException} if other requests hold too many new definitions.
+     * {@code refresh}. Fails with {@link RejectedExecutionException} if it needs a new entry while other requests hold
+     * too many.
      */
     <T> CompletableFuture<T> useDefinitions(
             List<DepartureId> departures, boolean refresh, Function<Definitions, CompletableFuture<T>> action) {
-        Definitions definitions = getCached(refresh ? List.of() : departures);
-        Map<DepartureId, NameResolver> found = definitions.resolvers();
-        AtomicLong ownBytes = new AtomicLong();
-        CompletableFuture<?>[] reads =
-                departures.stream().filter(departure -> !found.containsKey(departure)).distinct().toList().stream()
-                        .map(departure -> submitter
-                                .submit(new Query.GetDeparture(departure), null)
-                                .thenAccept(result -> {
-                                    if (result.isAccepted()) {
-                                        found.put(departure, store(result.getValue(), ownBytes));
-                                    } else {
-                                        resolvers.remove(departure);
-                                    }
-                                }))
-                        .toArray(CompletableFuture<?>[]::new);
-        CompletableFuture<T> outcome = CompletableFuture.allOf(reads).thenCompose(unused -> action.apply(definitions));
-        return reads.length == 0
-                ? outcome
-                : outcome.whenComplete((value, failure) -> heldBytes.addAndGet(-ownBytes.get()));
+        Lease lease = new Lease();
+        List<CompletableFuture<Void>> reads = new ArrayList<>();
+        for (DepartureId departure : new LinkedHashSet<>(departures)) {
+            Entry cached = refresh ? null : entries.get(departure);
+            if (cached != null) {
+                lease.add(departure, cached);
+            } else {
+                reads.add(readDefinition(departure, lease));
+            }
+        }
+        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+                .thenCompose(unused -> action.apply(lease.definitions))
+                .whenComplete((value, failure) -> lease.release());
+    }
+
+    /** An exception of the submitter becomes the future's, so that the caller releases {@code lease}. */
+    private CompletableFuture<Void> readDefinition(DepartureId departure, Lease lease) {
+        return completedFuture(new Query.GetDeparture(departure))
+                .thenCompose(query -> submitter.submit(query, null))
+                .thenAccept(result -> {
+                    if (result.isAccepted()) {
+                        store(result.getValue(), lease);
+                    } else {
+                        entries.remove(departure);
+                    }
+                });
     }
 
     private <T> CompletableFuture<NamedResult<T>> runAttempt(
@@ -118,56 +131,79 @@ final class DefinitionCache {
                         : completedFuture(result));
     }
 
-    /** Adds the memory that {@code departure} needs to {@code ownBytes}, which is the caller's part of {@link #heldBytes}. */
-    private synchronized NameResolver store(Departure departure, AtomicLong ownBytes) {
-        NameResolver cached = resolvers.get(departure.definition().id());
-        if (cached != null && cached.getHash() == departure.definitionHash()) {
-            return cached;
+    private synchronized void store(Departure departure, Lease lease) {
+        DepartureId id = departure.definition().id();
+        Entry cached = entries.get(id);
+        if (cached != null && cached.resolver().getHash() == departure.definitionHash()) {
+            lease.add(id, cached);
+            return;
         }
-        long otherBytes = heldBytes.get() - ownBytes.get();
+        long otherBytes = heldBytes.get() - lease.getAddedBytes();
         if (otherBytes > Math.max(capacityBytes, MIN_HELD_BYTES_LIMIT)) {
             throw new RejectedExecutionException(
                     "requests in progress hold byteCount=%d of definitions".formatted(otherBytes));
         }
-        long previousBytes = usedBytes;
-        NameResolver resolver = new NameResolver(
-                departure, shareComposition(departure.definition().coaches()));
-        resolvers.put(departure.definition().id(), resolver);
-        usedBytes += resolver.estimateBytes();
-        ownBytes.addAndGet(usedBytes - previousBytes);
-        heldBytes.addAndGet(usedBytes - previousBytes);
+        Composition composition =
+                compositions.computeIfAbsent(departure.definition().coaches(), coaches -> {
+                    Footprint footprint = new Footprint(NameResolver.estimateBytes(coaches));
+                    usedBytes += footprint.getByteCount();
+                    return new Composition(coaches, footprint);
+                });
+        NameResolver resolver = new NameResolver(departure, composition.coaches());
+        Entry entry = new Entry(resolver, new Footprint(resolver.estimateBytes()), composition);
+        lease.add(id, entry);
+        entries.put(id, entry);
+        usedBytes += entry.footprint().getByteCount();
         if (usedBytes > capacityBytes) {
             evictEntries();
         }
-        return resolver;
     }
 
-    private List<Coach> shareComposition(List<Coach> coaches) {
-        List<Coach> shared = sharedCompositions.putIfAbsent(coaches, coaches);
-        if (shared != null) {
-            return shared;
-        }
-        usedBytes += NameResolver.estimateBytes(coaches);
-        return coaches;
-    }
-
-    /** Random eviction keeps hits free of writes; a popular departure is soon read again. */
+    /** Random eviction needs no shared order of use; a popular departure is soon read again. */
     private void evictEntries() {
-        List<Map.Entry<DepartureId, NameResolver>> entries = new ArrayList<>(resolvers.entrySet());
-        Collections.shuffle(entries, ThreadLocalRandom.current());
-        Set<List<Coach>> keptCompositions = Collections.newSetFromMap(new IdentityHashMap<>());
+        List<Map.Entry<DepartureId, Entry>> shuffled = new ArrayList<>(entries.entrySet());
+        Collections.shuffle(shuffled, ThreadLocalRandom.current());
+        Set<Footprint> keptCompositions = new HashSet<>();
         usedBytes = 0;
-        for (Map.Entry<DepartureId, NameResolver> entry : entries) {
-            List<Coach> coaches = entry.getValue().getCoaches();
-            long byteCount = entry.getValue().estimateBytes()
-                    + (keptCompositions.contains(coaches) ? 0 : NameResolver.estimateBytes(coaches));
+        for (Map.Entry<DepartureId, Entry> mapping : shuffled) {
+            Footprint composition = mapping.getValue().composition().footprint();
+            long byteCount = mapping.getValue().footprint().getByteCount()
+                    + (keptCompositions.contains(composition) ? 0 : composition.getByteCount());
             if (usedBytes + byteCount <= capacityBytes / 8 * 7) {
                 usedBytes += byteCount;
-                keptCompositions.add(coaches);
+                keptCompositions.add(composition);
             } else {
-                resolvers.remove(entry.getKey());
+                entries.remove(mapping.getKey());
             }
         }
-        sharedCompositions.values().removeIf(coaches -> !keptCompositions.contains(coaches));
+        compositions.values().removeIf(composition -> !keptCompositions.contains(composition.footprint()));
+    }
+
+    /** The entries that one request holds. */
+    private final class Lease {
+        final Definitions definitions = new Definitions(new ConcurrentHashMap<>());
+        private final List<Entry> heldEntries = new ArrayList<>();
+        private long addedBytes;
+
+        synchronized void add(DepartureId departure, Entry entry) {
+            long byteCount = entry.footprint().acquire()
+                    + entry.composition().footprint().acquire();
+            addedBytes += byteCount;
+            heldBytes.addAndGet(byteCount);
+            heldEntries.add(entry);
+            definitions.resolvers().put(departure, entry.resolver());
+        }
+
+        /** Returns this request's part of {@link #heldBytes}. */
+        synchronized long getAddedBytes() {
+            return addedBytes;
+        }
+
+        synchronized void release() {
+            for (Entry entry : heldEntries) {
+                heldBytes.addAndGet(-entry.footprint().release()
+                        - entry.composition().footprint().release());
+            }
+        }
     }
 }

@@ -9,7 +9,10 @@ import io.cinnabar.protocol.inventory.Query;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the cluster's departures with consecutive {@link Query.ListDepartures} reads. Each row is current as of some
@@ -20,6 +23,11 @@ public final class DepartureLister {
                     (DepartureSummary summary) -> summary.id().getServiceDate())
             .thenComparing(summary -> summary.id().getTrain());
 
+    /** Rows without definitions, so each has a small maximum size. {@code nextCursor} is null on the last page. */
+    public record Page(
+            List<NamedDepartureSummary> departures,
+            @Nullable Long nextCursor) {}
+
     private final OperationSubmitter submitter;
 
     public DepartureLister(OperationSubmitter submitter) {
@@ -28,32 +36,35 @@ public final class DepartureLister {
 
     /** Returns all departures that match, by service date and then by train number. */
     public CompletableFuture<List<DepartureSummary>> listAll(DepartureFilter filter) {
-        return listPage(filter, DeparturePage.FIRST_CURSOR, Integer.MAX_VALUE)
-                .thenApplyAsync(page ->
-                        page.departures().stream().sorted(BY_DATE_AND_TRAIN).toList());
+        List<DepartureSummary> rows = new ArrayList<>();
+        return visitRows(filter, DeparturePage.FIRST_CURSOR, Integer.MAX_VALUE, rows::add)
+                .thenApplyAsync(
+                        unused -> rows.stream().sorted(BY_DATE_AND_TRAIN).toList());
     }
 
     /** Returns the next {@code maxCount} departures that match, in the order of the cursor; fewer on the last page. */
-    public CompletableFuture<DeparturePage> listPage(DepartureFilter filter, long cursor, int maxCount) {
+    public CompletableFuture<Page> listPage(DepartureFilter filter, long cursor, int maxCount) {
         if (maxCount < 1) {
             throw new IllegalArgumentException("maxCount=%d is below 1".formatted(maxCount));
         }
-        return appendRows(filter, cursor, maxCount, new ArrayList<>());
+        List<NamedDepartureSummary> rows = new ArrayList<>();
+        return visitRows(filter, cursor, maxCount, row -> rows.add(NamedDepartureSummary.from(row)))
+                .thenApply(nextCursor -> new Page(List.copyOf(rows), nextCursor.orElse(null)));
     }
 
-    private CompletableFuture<DeparturePage> appendRows(
-            DepartureFilter filter, long cursor, int maxCount, List<DepartureSummary> rows) {
+    /** Returns the cursor of the row after the {@code maxCount} visited ones, if there is one. */
+    private CompletableFuture<Optional<Long>> visitRows(
+            DepartureFilter filter, long cursor, int maxCount, Consumer<DepartureSummary> visitor) {
         return submitter.submit(new Query.ListDepartures(filter, cursor), null).thenCompose(result -> {
-            rows.addAll(result.getValue().departures());
+            List<DepartureSummary> rows = result.getValue().departures();
+            rows.stream().limit(maxCount).forEach(visitor);
             if (rows.size() > maxCount) {
-                return completedFuture(new DeparturePage(
-                        List.copyOf(rows.subList(0, maxCount)),
-                        rows.get(maxCount).id().getSegmentKey()));
+                return completedFuture(Optional.of(rows.get(maxCount).id().getSegmentKey()));
             }
             Long nextCursor = result.getValue().nextCursor();
             return nextCursor == null
-                    ? completedFuture(new DeparturePage(List.copyOf(rows), null))
-                    : appendRows(filter, nextCursor, maxCount, rows);
+                    ? completedFuture(Optional.empty())
+                    : visitRows(filter, nextCursor, maxCount - rows.size(), visitor);
         });
     }
 }

@@ -61,10 +61,6 @@ final class NameResolver {
         return hash;
     }
 
-    List<Coach> getCoaches() {
-        return coaches;
-    }
-
     /** Returns an upper estimate of the heap that this takes with its folded stops, but without its coaches. */
     long estimateBytes() {
         long byteCount = 512 + 16L * classes.size();

@@ -43,8 +43,10 @@ public final class NamedInventory {
     private final BookingFinder bookings;
     private final CommandExecutor commands;
 
-    /** {@code cacheCapacityBytes} bounds the heap that cached definitions take. While requests in progress have read more than that, further
-     * ones that need a definition fail with {@link java.util.concurrent.RejectedExecutionException}. */
+    /**
+     * {@code cacheCapacityBytes} bounds the heap that cached definitions take. While requests in progress hold more than
+     * that, others that must read a definition fail with {@link java.util.concurrent.RejectedExecutionException}.
+     */
     public NamedInventory(OperationSubmitter submitter, long cacheCapacityBytes) {
         this.submitter = submitter;
         this.cache = new DefinitionCache(submitter, cacheCapacityBytes);

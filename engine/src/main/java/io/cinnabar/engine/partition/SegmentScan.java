@@ -18,8 +18,11 @@ import org.agrona.collections.LongArrayList;
  * </pre>
  */
 public final class SegmentScan {
-    /** Bounds the time for which a page holds up its partitions, and the size of its result. */
+    /** Bounds the time for which a page holds up its partitions. */
     public static final int MAX_SEGMENT_COUNT = 1024;
+
+    /** A page ends with the segment that takes it to this size. */
+    private static final int PAGE_BYTES = 128 * 1024;
 
     private static final int MAX_PARTITION_COUNT = 32;
 
@@ -44,16 +47,22 @@ public final class SegmentScan {
                     .sorted()
                     .forEachOrdered(flippedKey -> keys.addLong(flippedKey ^ Long.MIN_VALUE));
         }
-        boolean isPageFull = keys.size() > MAX_SEGMENT_COUNT;
-        boolean hasNextPage = isPageFull || partitionNumber < Partition.COUNT;
-        result.writeEnum(ResultCode.EXECUTED).writeBoolean(hasNextPage);
-        if (hasNextPage) {
-            result.writeLong(isPageFull ? keys.getLong(MAX_SEGMENT_COUNT) : partitionNumber);
-        }
-        for (int index = 0; index < Math.min(keys.size(), MAX_SEGMENT_COUNT); index++) {
+        int flagOffset = result.writeEnum(ResultCode.EXECUTED).reserve(1 + Long.BYTES);
+        int rowsOffset = result.getLength();
+        int rowCount = 0;
+        while (rowCount < Math.min(keys.size(), MAX_SEGMENT_COUNT) && result.getLength() - rowsOffset < PAGE_BYTES) {
             int lengthOffset = result.reserve(Integer.BYTES);
-            segmentReader.accept(keys.getLong(index));
+            segmentReader.accept(keys.getLong(rowCount++));
             Bytes.putInt(result.getArray(), lengthOffset, result.getLength() - lengthOffset - Integer.BYTES);
+        }
+        byte[] array = result.getArray();
+        if (rowCount < keys.size() || partitionNumber < Partition.COUNT) {
+            array[flagOffset] = 1;
+            Bytes.putLong(array, flagOffset + 1, rowCount < keys.size() ? keys.getLong(rowCount) : partitionNumber);
+        } else {
+            array[flagOffset] = 0;
+            System.arraycopy(array, rowsOffset, array, flagOffset + 1, result.getLength() - rowsOffset);
+            result.truncate(result.getLength() - Long.BYTES);
         }
     }
 }

@@ -11,6 +11,7 @@ import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.Change;
 import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DefinitionCodec;
 import io.cinnabar.protocol.inventory.Departure;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
@@ -29,6 +30,7 @@ import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatMap;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -472,7 +474,7 @@ final class ModelInventory {
                 getListedState(departure),
                 departure.isSalesOpen(now),
                 !isRetired && !departure.listLiveBookings(now).isEmpty(),
-                isRetired ? departure.definition : null);
+                isRetired ? ByteBuffer.wrap(DefinitionCodec.encode(departure.definition)) : null);
     }
 
     private Departure readDeparture(ModelDeparture departure) {

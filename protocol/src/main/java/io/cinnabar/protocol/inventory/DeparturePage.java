@@ -21,10 +21,11 @@ public record DeparturePage(
         Long nextCursor = reader.readBoolean() ? reader.readLong() : null;
         List<DepartureSummary> departures = new ArrayList<>();
         while (reader.getRemaining() > 0) {
-            reader.skip(Integer.BYTES);
-            ResultCode.read(reader);
-            if (reader.readBoolean()) {
-                departures.add(DepartureSummary.read(reader));
+            int length = reader.readInt();
+            ByteReader row = new ByteReader(reader.getArray(), reader.skip(length), length);
+            ResultCode.read(row);
+            if (row.readBoolean()) {
+                departures.add(DepartureSummary.read(row));
             }
         }
         return new DeparturePage(List.copyOf(departures), nextCursor);

@@ -1,6 +1,7 @@
 package io.cinnabar.protocol.inventory;
 
 import io.cinnabar.protocol.ByteReader;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,19 +9,30 @@ import org.jspecify.annotations.Nullable;
  *
  * @param salesOpen as in {@link Departure}
  * @param hasBookings whether it has a purchased booking or an unexpired hold
- * @param retiredDefinition the last definition of a retired departure, which no other read returns; otherwise null
+ * @param encodedDefinition for a retired departure, its last definition; otherwise null. A page of decoded definitions
+ *     could take hundreds of megabytes.
  */
 public record DepartureSummary(
         DepartureId id,
         DepartureState state,
         boolean salesOpen,
         boolean hasBookings,
-        @Nullable DepartureDefinition retiredDefinition) {
+        @Nullable ByteBuffer encodedDefinition) {
+    /** Returns the last definition of a retired departure, which no other read returns; otherwise null. */
+    public @Nullable DepartureDefinition decodeRetiredDefinition() {
+        return encodedDefinition == null
+                ? null
+                : DefinitionCodec.decode(new ByteReader(
+                        encodedDefinition.array(), encodedDefinition.arrayOffset(), encodedDefinition.limit()));
+    }
+
+    /** {@code reader} must end with the row. */
     static DepartureSummary read(ByteReader reader) {
         DepartureState state = DepartureState.read(reader);
         if (state.status() == DepartureState.Status.RETIRED) {
-            DepartureDefinition definition = DefinitionCodec.decode(reader);
-            return new DepartureSummary(definition.id(), state, false, false, definition);
+            byte[] encoded = reader.readBytes(reader.getRemaining());
+            return new DepartureSummary(
+                    DepartureId.read(new ByteReader(encoded)), state, false, false, ByteBuffer.wrap(encoded));
         }
         return new DepartureSummary(DepartureId.read(reader), state, reader.readBoolean(), reader.readBoolean(), null);
     }

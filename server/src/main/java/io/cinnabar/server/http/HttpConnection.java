@@ -162,12 +162,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         decoder.pause();
         isExecuting = true;
         Router.Match match = Objects.requireNonNull(current.match);
+        WorkingMemory memory =
+                new WorkingMemory(server.workingBudget(), !match.route().isReadOnly());
         Request request = new Request(
                 match.pathParameters(),
                 match.queryParameters(),
                 current.head.headers(),
                 current.caller,
                 body.finish(),
+                memory,
                 context.executor());
         CompletableFuture<Response> response;
         try {
@@ -175,8 +178,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         } catch (RuntimeException failure) {
             response = CompletableFuture.failedFuture(failure);
         }
-        response.whenComplete((value, failure) ->
-                respond(context, current, failure == null ? value : describeFailure(current, failure)));
+        response.whenComplete((value, failure) -> {
+            memory.release();
+            respond(context, current, failure == null ? value : describeFailure(current, failure));
+        });
     }
 
     private void respond(ChannelHandlerContext context, Exchange current, Response result) {

@@ -39,6 +39,7 @@ public final class HttpServer implements AutoCloseable {
             AccessPolicy accessPolicy,
             MemoryBudget requestBudget,
             MemoryBudget responseBudget,
+            MemoryBudget workingBudget,
             HttpSettings settings,
             ResponseListener listener) {}
 
@@ -69,6 +70,7 @@ public final class HttpServer implements AutoCloseable {
                 new AccessPolicy(security, address.host()),
                 requestBudget,
                 responseBudget,
+                new MemoryBudget(settings.maxWorkingBytes()),
                 settings,
                 listener);
         serverChannel = Transport.listen(address.resolveHttpAddress(), eventLoops, new ChannelInitializer<>() {

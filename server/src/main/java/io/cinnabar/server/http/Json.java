@@ -30,6 +30,9 @@ public final class Json {
             .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
             .build();
 
+    /** A string's object and array, and the references to it. */
+    private static final int VALUE_OVERHEAD_BYTES = 64;
+
     private Json() {}
 
     /** For the constructor of a record: an absent field arrives as null, whatever the component declares. */
@@ -41,6 +44,15 @@ public final class Json {
 
     static byte[] write(Object value) {
         return MAPPER.writeValueAsBytes(value);
+    }
+
+    /** Returns an upper estimate of the heap that {@link #read} returns. A list of short strings grows 13-fold. */
+    static int estimateParsedBytes(byte[] json) {
+        int valueCount = 1;
+        for (byte character : json) {
+            valueCount += character == ',' ? 1 : 0;
+        }
+        return 2 * json.length + VALUE_OVERHEAD_BYTES * valueCount;
     }
 
     /** Throws {@link IllegalArgumentException}, which names the invalid field but never quotes its value. */

@@ -2,7 +2,7 @@ package io.cinnabar.server.http;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the bytes of large bodies. Small ones are free: the connection limit bounds them. Thread-safe. */
+/** Bounds the bytes of large reservations. Small ones are free: the connection limit bounds them. Thread-safe. */
 final class MemoryBudget {
     private static final int MAX_FREE_BYTES = 4096;
 

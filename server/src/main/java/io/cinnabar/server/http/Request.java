@@ -17,6 +17,7 @@ public record Request(
         HttpHeaders headers,
         Caller caller,
         byte[] body,
+        WorkingMemory memory,
         Executor eventLoop) {
     public @Nullable String findQueryParameter(String name) {
         List<String> values = queryParameters.get(name);
@@ -24,6 +25,7 @@ public record Request(
     }
 
     public <T> T parseBody(Class<T> type) {
+        memory.reserve(Json.estimateParsedBytes(body));
         return Json.read(body, type);
     }
 

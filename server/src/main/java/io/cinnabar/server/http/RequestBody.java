@@ -30,7 +30,7 @@ final class RequestBody {
         length += byteCount;
     }
 
-    /** Returns the body. Its memory stays reserved until {@link #release}, for the objects parsed from it. */
+    /** Returns the body. Its memory stays reserved until {@link #release}. */
     byte[] finish() {
         byte[] body = length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
         bytes = EMPTY;

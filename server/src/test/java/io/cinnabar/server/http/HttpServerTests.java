@@ -131,6 +131,21 @@ class HttpServerTests {
     }
 
     @Test
+    void countsAParsedBodyByItsObjectsUntilTheResponse() throws IOException {
+        startServer(10, LONG_TIMEOUT);
+        String body = "[" + "\"1\",".repeat(5000) + "\"1\"]";
+        String request = POST.replace("/echo", "/parse") + "Content-Length: " + body.length() + "\r\n\r\n" + body;
+        Socket waitingClient = send(request);
+        await().until(() -> handledCount.get() == 1);
+
+        assertThat(readResponse(send(request))).contains("503", "overloaded", "NOT_APPLIED");
+
+        delayedResponse.complete(createText("done"));
+        assertThat(readResponse(waitingClient)).endsWith("done");
+        assertThat(readResponse(send(request))).endsWith("done");
+    }
+
+    @Test
     void slowReadersDisplaceLargeReadsFirstAndNeverBodies() throws IOException {
         HttpServer server = startServer(1000, LONG_TIMEOUT);
         String largeRead = "GET /large HTTP/1.1\r\n\r\n";
@@ -210,7 +225,9 @@ class HttpServerTests {
         ServerSecurity security =
                 ServerSecurity.load(directory, new ClusterConfiguration(UUID.randomUUID(), List.of(address)), 1, 0);
         HttpServer server = new HttpServer(
-                address, security, new HttpSettings(1, maxConnectionCount, BUDGET_BYTES, timeout, timeout));
+                address,
+                security,
+                new HttpSettings(1, maxConnectionCount, BUDGET_BYTES, BUDGET_BYTES, timeout, timeout));
         resources.add(server);
         Route.Handler large = request -> completedFuture(createText("x".repeat(200_000)));
         server.listen(
@@ -228,6 +245,10 @@ class HttpServerTests {
                                 "GET",
                                 "/delayed",
                                 request -> delayedResponse.thenApplyAsync(response -> response, request.eventLoop())),
+                        createRoute("POST", "/parse", request -> {
+                            request.parseBody(String[].class);
+                            return delayedResponse.thenApplyAsync(response -> response, request.eventLoop());
+                        }),
                         createRoute("GET", "/large", large),
                         createRoute("DELETE", "/large", large),
                         createRoute(

@@ -1,12 +1,21 @@
 package io.cinnabar.server.named;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.client.named.NamedInventory;
 import io.cinnabar.client.named.NamedRange;
+import io.cinnabar.client.named.OperationSubmitter;
+import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.inventory.Coach;
+import io.cinnabar.protocol.inventory.Query;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The cache of definitions holds as many departures as fit in its bytes. */
@@ -24,6 +33,45 @@ class DefinitionCacheTests extends NamedInventoryTestBase {
     @Test
     void distinctCompositionsAreEvicted() {
         assertThat(countMisses(index -> createCoach("A" + index, "first", 256))).isBetween(80, DEPARTURE_COUNT);
+    }
+
+    @Test
+    void cacheHitsOfWaitingRequestsCountAsHeldAfterTheirEviction() {
+        CompletableFuture<Void> resumption = new CompletableFuture<>();
+        NamedInventory stalled = new NamedInventory(
+                new OperationSubmitter() {
+                    @Override
+                    public <R> CompletableFuture<R> submit(Operation<R> operation, UUID requestId) {
+                        CompletableFuture<R> result = DefinitionCacheTests.this.submit(operation, requestId);
+                        return operation instanceof Query.GetSeatMap ? resumption.thenCompose(_ -> result) : result;
+                    }
+                },
+                2_000_000);
+        List<NamedRange> ranges =
+                IntStream.range(0, 50).mapToObj(this::loadLargeDeparture).toList();
+        List<CompletableFuture<?>> waitingRequests = new ArrayList<>();
+
+        // Each definition takes half a megabyte. The first request caches it, and the second waits with it.
+        assertThatThrownBy(() -> ranges.forEach(range -> {
+                    stalled.getAvailability(List.of(range)).join();
+                    waitingRequests.add(stalled.getSeatMap(range));
+                }))
+                .hasCauseInstanceOf(RejectedExecutionException.class);
+        assertThat(waitingRequests).hasSizeBetween(30, 40);
+
+        resumption.complete(null);
+        waitingRequests.forEach(CompletableFuture::join);
+        ranges.forEach(range -> stalled.getSeatMap(range).join().requireValue());
+    }
+
+    private NamedRange loadLargeDeparture(int index) {
+        load(
+                "T" + index,
+                "Bern",
+                IntStream.range(0, 32)
+                        .mapToObj(coach -> createCoach(index + "-" + coach, "first", 256 - coach % 2))
+                        .toList());
+        return new NamedRange("T" + index, DATE, null, null);
     }
 
     /** Reads each departure twice, and returns how many definitions the second pass had to read. */

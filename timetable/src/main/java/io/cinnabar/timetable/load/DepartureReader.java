@@ -87,8 +87,9 @@ final class DepartureReader {
 
     /** Returns nothing for a departure that has reached its retire time since the listing. */
     private CompletableFuture<Optional<DepartureDefinition>> readDefinition(DepartureSummary summary) {
-        if (summary.retiredDefinition() != null) {
-            return completedFuture(Optional.of(summary.retiredDefinition()));
+        DepartureDefinition retiredDefinition = summary.decodeRetiredDefinition();
+        if (retiredDefinition != null) {
+            return completedFuture(Optional.of(retiredDefinition));
         }
         return readDeparture(summary.id()).thenApply(result -> {
             if (!result.isAccepted()) {

@@ -17,8 +17,9 @@ import io.cinnabar.server.network.ResultQueue;
 import io.cinnabar.server.replica.RequestBatch;
 import io.cinnabar.server.replica.RequestHandler;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -140,7 +141,9 @@ final class BatchingSubmitter {
     private final class Batch implements RequestBatch.Callback {
         private final boolean isCommand;
         private final ByteWriter envelopes = new ByteWriter();
-        private final List<Call<?>> calls = new ArrayList<>();
+
+        /** A call leaves when it completes: its future holds the decoded result, which can be 1,000 times its bytes. */
+        private final Queue<Call<?>> calls = new ArrayDeque<>();
 
         Batch(boolean isCommand) {
             this.isCommand = isCommand;
@@ -184,7 +187,8 @@ final class BatchingSubmitter {
         }
 
         private void completeCalls(ByteReader results) {
-            for (Call<?> call : calls) {
+            while (!calls.isEmpty()) {
+                Call<?> call = calls.remove();
                 int length = results.readInt();
                 if (length == 0) {
                     // This read was skipped to bound the memory of results.

@@ -11,6 +11,7 @@ import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.Change;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.server.http.ProblemException;
@@ -38,6 +39,9 @@ final class DepartureEndpoints {
 
     /** Lower than the inventory's limit, because a page is converted to JSON on an event loop. */
     private static final int MAX_PAGE_LIMIT = 1000;
+
+    /** The read of a range's definition, with its futures. */
+    private static final int RANGE_WORKING_BYTES = 512;
 
     record LoadBody(List<DepartureBody> departures) {
         LoadBody {
@@ -190,8 +194,10 @@ final class DepartureEndpoints {
     }
 
     private CompletableFuture<Response> searchAvailability(Request request) {
+        List<NamedRange> ranges = request.parseBody(AvailabilityBody.class).ranges();
+        request.memory().reserve(Math.min(ranges.size(), Limits.MAX_AVAILABILITY_RANGES) * RANGE_WORKING_BYTES);
         return inventory
-                .getAvailability(request.parseBody(AvailabilityBody.class).ranges())
+                .getAvailability(ranges)
                 .thenApply(results ->
                         Response.createJson(new Results.ResultList<>(Results.requireAccepted(results).stream()
                                 .map(Results::toItem)

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists the cluster's departures. */
 final class DepartureListEndpoint {
+    /** The heap of a row with the longest train number and import source. */
+    private static final int MAX_ROW_BYTES = 768;
+
     record PageBody(
             List<NamedDepartureSummary> departures,
             @Nullable String nextCursor) {}
@@ -34,11 +37,11 @@ final class DepartureListEndpoint {
     private CompletableFuture<Response> listDepartures(Request request) {
         DepartureFilter filter = new DepartureFilter(
                 findDate(request, "first_date"), findDate(request, "last_date"), request.findQueryParameter("train"));
-        return lister.listPage(filter, parseCursor(request), DepartureEndpoints.parseLimit(request))
+        int limit = DepartureEndpoints.parseLimit(request);
+        request.memory().reserve(limit * MAX_ROW_BYTES);
+        return lister.listPage(filter, parseCursor(request), limit)
                 .thenApply(page -> Response.createJson(new PageBody(
-                        page.departures().stream()
-                                .map(NamedDepartureSummary::from)
-                                .toList(),
+                        page.departures(),
                         page.nextCursor() == null
                                 ? null
                                 : HexFormat.of().toHexDigits(page.nextCursor().longValue()))));

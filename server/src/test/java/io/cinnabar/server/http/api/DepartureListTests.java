@@ -10,7 +10,9 @@ import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureFilter;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.DeparturePage;
 import io.cinnabar.protocol.inventory.DepartureSummary;
+import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Stop;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -113,6 +115,40 @@ class DepartureListTests {
                     .expectStatus(200);
             assertThat(page.get("departures").size()).isEqualTo(index + 1);
         }
+    }
+
+    @Test
+    void aReadOfLargeRetiredDefinitionsIsBoundedInBytes() {
+        LocalDate date = FIRST_DATE.plusYears(3);
+        List<Stop> stops = IntStream.range(0, 128)
+                .mapToObj(index -> new Stop("S" + index, "x".repeat(255)))
+                .toList();
+        List<DepartureDefinition> definitions = IntStream.range(100, 200)
+                .mapToObj(index -> new DepartureDefinition(
+                        new DepartureId("retired" + index, date),
+                        stops,
+                        List.of(Coach.createNumbered("1", "standard", 4))))
+                .toList();
+        for (DepartureDefinition definition : definitions) {
+            client.submit(new Command.LoadDeparture(definition)).join().getValue();
+            client.submit(new Command.SetSalesOpen(definition.id(), false))
+                    .join()
+                    .getValue();
+            client.submit(new Command.RetireDeparture(definition.id(), 0))
+                    .join()
+                    .getValue();
+        }
+        DepartureFilter filter = new DepartureFilter(date, date, null);
+
+        for (Long cursor = DeparturePage.FIRST_CURSOR; cursor != null; ) {
+            DeparturePage page = client.submit(new Query.ListDepartures(filter, cursor))
+                    .join()
+                    .getValue();
+            assertThat(page.departures()).hasSizeLessThanOrEqualTo(4);
+            cursor = page.nextCursor();
+        }
+        assertThat(lister.listAll(filter).join().stream().map(DepartureSummary::decodeRetiredDefinition))
+                .containsExactlyElementsOf(definitions);
     }
 
     @ParameterizedTest
