@@ -13,7 +13,7 @@ the local checkpoint, which is up to 42 s of log, instead of the outage.
 | Always skip | By arithmetic, an outage of 3 s would move up to 840 MB instead of 60, and cost a complete copy meanwhile. |
 | Skip when the plan is a transfer | Voting would wait for the plan, and a long replay would not vote at all. |
 | Pull for a fixed time, then skip | Delays every long outage by that time. |
-| Keep the old log readable after the skip | The best for bytes, but the log would have two ranges, on disk and after a crash. Not built. |
+| Keep the old log readable after the skip | The best for bytes, but the log would have two ranges, on disk and after a crash. [Built later](#the-old-log-stays-readable), without the second part. |
 | **Skip when the missed log exceeds 112 MiB**, or when a transfer runs | Chosen. One peer's status decides, a round trip after the connection. 112 MiB is the pull buffer, and 0.3 to 0.6 s at the measured 190 to 400 MB/s. |
 
 The rule has no state, so it also covers a replica that falls behind while it pulls, and one that already has a gap.
@@ -41,6 +41,16 @@ In the second row the leader's connection arrived a second after the others'.
   oracle, which like the peers has digests only at markers, rejected it. Such a checkpoint now publishes none.
 - `isVoting` had meant "needs nothing from its peers", and the benchmark, the fault harness and the simulator all waited for it. Left
   alone, the benchmark would have ended a rejoin at stage 2. They now wait for a complete copy, and `--quorum` strikes at stage 1.
+
+## The old log stays readable
+
+After an outage of 3 s, voting took 1.8 to 2.2 s on separate machines, against 1 s after an outage of two minutes. The pull of 60 MB
+was estimated at 0.3 s, but it competes with the loading of the checkpoint in a process whose code is not compiled yet. On one busy
+machine, 0.9, 1.3 and 1.7 s passed from its first byte to the vote, and it moved 104 to 141 MB, since the live log is pulled too.
+
+The two ranges need not survive a crash. The files that a skip replaces were already kept open for recycling, so they now stay
+readable until a checkpoint passes them, and nothing changes on disk or in Raft. A replay executes them, pulls only the missed
+entries, and closes the gap with a checkpoint. That checkpoint is the price, so up to 14 MiB is still pulled.
 
 ## Open
 

@@ -11,8 +11,8 @@ import io.cinnabar.storage.LogEntry;
 import java.util.List;
 
 /**
- * Stage 1 of a rejoin: brings the log to the leader's in-memory tail, so that the replica votes. It pulls a short
- * missed log and skips a long one, and never waits for the state. Confined to the core thread.
+ * Stage 1 of a rejoin: brings the log to the leader's in-memory tail, so that the replica votes. It skips the missed
+ * log unless that takes only a round trip or two to pull, and never waits for the state. Confined to the core thread.
  */
 final class LogCatchUp {
     private final RecoveryContext context;
@@ -59,7 +59,7 @@ final class LogCatchUp {
         boolean isSkipping = log.canSkip()
                 && (mode == Mode.SUSPENDED
                         || isDiscarded
-                        || estimateMissedBytes(log) > context.settings().shortLogBytes());
+                        || estimateMissedBytes(log) > context.settings().getMaxUnskippedBytes());
         if (isSkipping) {
             effects.add(new Skip());
             setMode(Mode.FOLLOWING);

@@ -145,7 +145,7 @@ final class Rejoin {
         report.recordProgress(log, state, needsPeers(log, state));
         if (!isRepairing() && logCatchUp.trySkip(log)) {
             report.recordEvent("log_skipped");
-            // A replay now lacks the local log too, so the route is chosen again.
+            // A replay now has to close a gap, so the route is chosen again.
             phase = phase instanceof Transferring ? phase : startPlanning(0, false);
             servingCriterion.reset();
             return;
@@ -346,7 +346,7 @@ final class Rejoin {
     }
 
     private void pullForState(LogView log, StateView state) {
-        statePuller.setRange(state.nextIndex(), getLastUnloggedIndex(log));
+        statePuller.setRange(context.log().findLastReadableIndex(state.nextIndex()) + 1, getLastUnloggedIndex(log));
         executePulledEntries(statePuller, state);
     }
 
@@ -392,7 +392,8 @@ final class Rejoin {
         long nextIndex = state.origin() == Origin.CHECKPOINT
                 ? state.nextIndex()
                 : context.store().getPoint().index() + 1;
-        return nextIndex <= getLastUnloggedIndex(log) ? nextIndex : log.commitIndex() + 1;
+        long unreadableIndex = context.log().findLastReadableIndex(nextIndex) + 1;
+        return unreadableIndex <= getLastUnloggedIndex(log) ? unreadableIndex : log.commitIndex() + 1;
     }
 
     /** Returns the entry before the local log. The files still show the old log while a skip is being stored. */

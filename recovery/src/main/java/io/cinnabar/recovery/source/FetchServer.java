@@ -70,7 +70,7 @@ public final class FetchServer {
         Log log = context.log();
         long firstIndex = log.getFirstIndex();
         long commitIndex = canServeLog ? log.getLastReadableIndex() : 0;
-        long logBytes = log.estimateBytes(request.nextIndex(), commitIndex);
+        long logBytes = log.estimateBytes(Math.max(firstIndex, request.nextIndex()), commitIndex);
         long term = context.host().getLogView().term();
         long entryCount = Math.max(0, commitIndex + 1 - Math.max(firstIndex, request.nextIndex()));
         LongConsumer responder = missingStateBytes -> context.sendMessage(

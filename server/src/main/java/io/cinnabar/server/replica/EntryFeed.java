@@ -86,13 +86,19 @@ final class EntryFeed {
             return null;
         }
         LogEntry cached = raft.getEntry(index);
-        if (cached != null || index <= raft.getGapIndex() || index < log.getFirstIndex()) {
+        if (cached != null) {
             closeReader();
             return cached;
+        }
+        boolean isBeforeLog = index <= raft.getGapIndex() || index < log.getFirstIndex();
+        long lastIndex = isBeforeLog ? log.findLastReadableIndex(index) : log.getLastReadableIndex();
+        if (isBeforeLog && lastIndex < index) {
+            closeReader();
+            return null;
         }
         if (reader == null) {
             reader = readerFactory.get();
         }
-        return reader.getEntry(index, log.getLastReadableIndex());
+        return reader.getEntry(index, lastIndex);
     }
 }

@@ -79,7 +79,8 @@ public final class Log implements AutoCloseable {
 
     /**
      * Queues the removal of all entries. The log continues after {@code point}, which no local checkpoint holds, so
-     * there is a gap between the two. One sector write both removes the entries and marks the gap.
+     * there is a gap between the two. One sector write both removes the entries and marks the gap. Those that are
+     * readable by then stay so in this process, until {@link #discardBefore} passes them.
      */
     public void skip(long sequence, SkipPoint point) {
         queue.reset(sequence, point.index(), point.term(), point);
@@ -105,7 +106,7 @@ public final class Log implements AutoCloseable {
         return queue.getQueuedBytes();
     }
 
-    /** Returns the lowest readable index. */
+    /** Returns the lowest readable index, apart from the entries before a skip. */
     public long getFirstIndex() {
         return files.getFirstIndex();
     }
@@ -113,6 +114,11 @@ public final class Log implements AutoCloseable {
     /** Returns the highest index that is both synced and committed. */
     public long getLastReadableIndex() {
         return files.getLastReadableIndex();
+    }
+
+    /** Returns the last of the consecutive readable entries from {@code fromIndex} on, or {@code fromIndex} - 1. */
+    public long findLastReadableIndex(long fromIndex) {
+        return files.findLastReadableIndex(fromIndex);
     }
 
     /**

@@ -22,7 +22,7 @@ final class LogFileSet implements AutoCloseable {
     private final List<LogFile> usedFiles = new ArrayList<>();
     private final Deque<LogFile> spareFiles = new ArrayDeque<>();
 
-    /** Files that a reset has replaced, kept for recycling. */
+    /** Files that a reset has replaced, kept for recycling. After a skip, their committed entries stay readable. */
     private final Deque<LogFile> replacedFiles = new ArrayDeque<>();
 
     private long firstIndex;
@@ -44,6 +44,8 @@ final class LogFileSet implements AutoCloseable {
         if (file.getHeader().isReset()) {
             replacedFiles.addAll(usedFiles);
             usedFiles.clear();
+            long firstRemovedIndex = file.getHeader().hasGap() ? lastReadableIndex + 1 : 0;
+            replacedFiles.forEach(replacedFile -> replacedFile.removeEntriesFrom(firstRemovedIndex));
             lastReadableIndex = file.getFirstIndex() - 1;
         }
         for (LogFile olderFile : usedFiles) {
@@ -80,7 +82,21 @@ final class LogFileSet implements AutoCloseable {
                 return index <= file.getLastIndex() ? file : null;
             }
         }
+        for (LogFile file : replacedFiles) {
+            if (file.getFirstIndex() <= index && index <= file.getLastIndex()) {
+                return file;
+            }
+        }
         return null;
+    }
+
+    /** See {@link Log#findLastReadableIndex}. */
+    synchronized long findLastReadableIndex(long fromIndex) {
+        long index = fromIndex - 1;
+        for (LogFile file; index < lastReadableIndex && (file = findFile(index + 1)) != null; ) {
+            index = Math.min(file.getLastIndex(), lastReadableIndex);
+        }
+        return index;
     }
 
     synchronized long getFirstIndex() {
@@ -98,6 +114,9 @@ final class LogFileSet implements AutoCloseable {
     synchronized long estimateBytes(long fromIndex, long toIndex) {
         long byteCount = 0;
         for (LogFile file : usedFiles) {
+            byteCount += file.estimateBytes(fromIndex, toIndex);
+        }
+        for (LogFile file : replacedFiles) {
             byteCount += file.estimateBytes(fromIndex, toIndex);
         }
         return byteCount;
@@ -156,6 +175,7 @@ final class LogFileSet implements AutoCloseable {
                 + sumFileBytes(replacedFiles)
                 - Sectors.toBytes(lastFile.getSectorCount() - lastFile.getEndSector());
         if (!replacedFiles.isEmpty()
+                && replacedFiles.getFirst().getLastIndex() <= checkpointIndex
                 && (growthBytes > 0 || logBytes > settings.retentionBytes() || isExpired(replacedFiles.getFirst()))) {
             return replacedFiles.removeFirst();
         }

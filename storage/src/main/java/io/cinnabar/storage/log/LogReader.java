@@ -78,8 +78,8 @@ final class LogReader {
         }
 
         void readFile(LogFile file) {
-            // A reset since the start of this read may have lowered the last readable index.
-            long lastIndex = Math.min(Math.min(toIndex, file.getLastIndex()), files.getLastReadableIndex());
+            // A reset may have lowered the last readable index. A skip raises it, but first shortens the file.
+            long lastIndex = Math.min(Math.min(toIndex, files.getLastReadableIndex()), file.getLastIndex());
             if (lastIndex < nextIndex) {
                 isFinished = true;
                 return;

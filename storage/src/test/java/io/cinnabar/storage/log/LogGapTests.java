@@ -40,6 +40,37 @@ class LogGapTests {
     }
 
     @Test
+    void committedEntriesBeforeASkipStayReadableUntilACheckpointPassesThem() {
+        List<LogEntry> committed = createEntries(101, 130, 2, 3000);
+        fixture.appendEach(committed);
+        fixture.log.append(++fixture.lastSequence, createEntries(131, 133, 2, 100), 130);
+        fixture.log.skip(++fixture.lastSequence, new SkipPoint(500, 3, LogFixture.getLogTime(500)));
+        fixture.appendEach(createEntries(501, 600, 3, 3000));
+        fixture.log.discardBefore(100, Long.MAX_VALUE);
+        fixture.runTasks();
+
+        assertThat(describe(fixture.readFrom(101))).isEqualTo(describe(committed));
+        assertThat(fixture.log.findLastReadableIndex(101)).isEqualTo(130);
+        assertThat(fixture.log.findLastReadableIndex(200)).isEqualTo(199);
+        assertThat(fixture.log.findLastReadableIndex(501)).isEqualTo(600);
+
+        fixture.log.discardBefore(500, Long.MAX_VALUE);
+        fixture.runTasks();
+
+        assertThat(fixture.readFrom(101)).isEmpty();
+    }
+
+    @Test
+    void resetRemovesTheEntriesBeforeASkip() {
+        assertThat(fixture.log.findLastReadableIndex(1)).isEqualTo(10);
+
+        fixture.log.reset(++fixture.lastSequence, 50, 2);
+        fixture.runTasks();
+
+        assertThat(fixture.readFrom(1)).isEmpty();
+    }
+
+    @Test
     void keepsEveryEntryAfterTheGapBeyondTheRetention() {
         List<LogEntry> entries = createEntries(101, 200, 2, 3000);
         fixture.appendEach(entries);

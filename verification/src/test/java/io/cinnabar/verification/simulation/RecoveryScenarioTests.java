@@ -220,6 +220,32 @@ class RecoveryScenarioTests {
     }
 
     @ForEachClusterSize
+    void skipAfterAnOutageVotesFirstAndStillMovesOnlyTheMissedLog(int replicaCount) {
+        TestProfile profile =
+                new TestProfile().setRoute(RouteChoice.REPLAY).setShortLogKib(1).setCheckpointMillis(60_000);
+        try (Scenario scenario = new Scenario(replicaCount, profile)) {
+            scenario.startLoad();
+            scenario.runMillis(5000);
+            SimulatedMachine follower = scenario.listFollowers().getFirst();
+            long killIndex = follower.getStatus().commitIndex();
+            follower.kill();
+            scenario.runMillis(2000);
+            scenario.network.setBulkBlocked(true);
+            long restartIndex = scenario.getLastIndex();
+            follower.start();
+            scenario.waitUntil(() ->
+                    follower.getStatus().isVoting() && follower.getStatus().commitIndex() > restartIndex);
+            scenario.network.setBulkBlocked(false);
+            scenario.waitUntil(() -> follower.getStatus().isFullMember());
+
+            assertThat(Scenario.hasReached(follower, "log_skipped")).isTrue();
+            assertThat(follower.getStatus().recovery().getBytesReceived())
+                    .isBetween(1L, countLogBytes(scenario, killIndex) * 13 / 10);
+            scenario.checkProgress();
+        }
+    }
+
+    @ForEachClusterSize
     void emptyDiskTakesNewEntriesFromTheLeaderAndVotesOnlyWhenComplete(int replicaCount) {
         try (Scenario scenario = new Scenario(replicaCount, new TestProfile().setRoute(RouteChoice.TRANSFER))) {
             SimulatedMachine follower = stopFollowerUnderLoad(scenario, 6000);
