@@ -1,5 +1,6 @@
 package io.cinnabar.localcluster;
 
+import io.cinnabar.server.runtime.ResidentMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -143,17 +144,7 @@ public final class ReplicaProcess implements AutoCloseable {
 
     /** Returns the resident set size, or 0 if the process is not running. */
     public synchronized long getResidentBytes() {
-        if (process == null) {
-            return 0;
-        }
-        try {
-            return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status")).stream()
-                    .filter(line -> line.startsWith("VmRSS:"))
-                    .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
-                    .sum();
-        } catch (IOException e) {
-            return 0; // The process has ended.
-        }
+        return process == null ? 0 : ResidentMemory.readBytes(process.pid());
     }
 
     /** Returns the processor time of the current process, or zero if it is not running. */

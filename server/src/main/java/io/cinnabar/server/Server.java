@@ -20,6 +20,7 @@ import io.cinnabar.server.replica.ReplicaEnvironment;
 import io.cinnabar.server.replica.ReplicaStorage;
 import io.cinnabar.server.runtime.MachineMemory;
 import io.cinnabar.server.runtime.ReplicaThreads;
+import io.cinnabar.server.runtime.ResidentMemory;
 import io.cinnabar.server.runtime.SpaceReclaimer;
 import io.cinnabar.server.runtime.StatePrefaulter;
 import io.cinnabar.server.security.ServerSecurity;
@@ -138,6 +139,7 @@ public final class Server implements AutoCloseable {
                     replica, transport, replicaId, configuration.cluster().getReplicaCount());
             transport.start(replica.getPeerListener(monitor::receiveMessage), members, listenAddress);
             replica.setCertificateExpiry(security::getCertificateExpiryMillis);
+            replica.setResidentBytes(() -> ResidentMemory.readBytes(runtime.getPid()));
             replica.setMemoryLimit(memoryLimit.join());
             ClientListener listener = ClientListener.start(
                     configuration.cluster().clusterId(),

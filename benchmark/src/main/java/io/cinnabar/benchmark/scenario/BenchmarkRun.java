@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** A cluster with a load generator: what a {@link Scenario} acts on. Confined to the scenario's thread. */
 public final class BenchmarkRun implements AutoCloseable {
@@ -146,12 +147,13 @@ public final class BenchmarkRun implements AutoCloseable {
         return system.getProcesses().get(replicaId - 1);
     }
 
-    /** Returns the largest resident set among the replicas, or 0 if they run elsewhere. */
+    /** Returns the largest resident set among the replicas, or 0 if it is unknown. */
     long getResidentBytes() {
-        return system.getProcesses().stream()
-                .mapToLong(ReplicaProcess::getResidentBytes)
-                .max()
-                .orElse(0);
+        LongStream byteCounts = system.getProcesses().isEmpty()
+                ? observer.fetchStatuses().stream()
+                        .mapToLong(status -> status.health().residentBytes())
+                : system.getProcesses().stream().mapToLong(ReplicaProcess::getResidentBytes);
+        return byteCounts.max().orElse(0);
     }
 
     /** Offers {@code commandsPerSecond}, and the reads that go with them. */

@@ -43,12 +43,12 @@ public record SteadyLoad(String name, Duration duration, Duration period) implem
                 .put("commands_per_second", Math.round(window.toRate(sum.getThroughputCount())))
                 .put("p99_ms", sum.getPercentileMillis(Latency.COMMAND, 99))
                 .put("max_ms", sum.getPercentileMillis(Latency.COMMAND, 100))
-                .put("state_bytes", run.getObserver().fetchLeaderStatus().stateBytes());
+                .put("state_bytes", run.getObserver().fetchLeaderStatus().stateBytes())
+                .put("resident_bytes", run.getResidentBytes());
         run.getSystem().getProcesses().stream()
                 .mapToLong(ReplicaProcess::getDiskBytes)
                 .max()
-                .ifPresent(diskBytes ->
-                        row.put("resident_bytes", run.getResidentBytes()).put("disk_bytes", diskBytes));
+                .ifPresent(diskBytes -> row.put("disk_bytes", diskBytes));
         return row;
     }
 }

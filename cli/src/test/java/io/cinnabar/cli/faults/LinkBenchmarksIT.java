@@ -2,6 +2,9 @@ package io.cinnabar.cli.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.localcluster.EmbeddedCluster;
+import io.cinnabar.server.config.ClusterFormatter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,6 +46,19 @@ class LinkBenchmarksIT {
 
         assertThat(report.get("offered_per_second").asLong()).isEqualTo(667);
         assertThat(report.get("reads_per_second").asLong()).isPositive();
+    }
+
+    @Test
+    void runningClusterReportsItsResidentMemory() throws Exception {
+        Path clusterDirectory = directory.resolve("cluster");
+        ClusterFormatter.format(clusterDirectory, EmbeddedCluster.findFreeAddresses(3), false);
+        try (EmbeddedCluster cluster =
+                new EmbeddedCluster(clusterDirectory, InventoryStateMachine::create).startAll()) {
+            JsonNode report = runBenchmark("uneven-links --cluster=" + cluster.getClientPropertiesFile());
+
+            assertThat(report.get("resident_bytes").asLong())
+                    .isGreaterThan(report.get("state_bytes").asLong());
+        }
     }
 
     private JsonNode runBenchmark(String arguments) throws IOException, InterruptedException {

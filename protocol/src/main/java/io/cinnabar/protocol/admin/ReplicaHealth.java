@@ -13,9 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param isDiskStalled whether a sync hangs. It may still sell, because the other replicas store the commands.
  * @param certificateExpiryMillis when its certificate or that of the authority expires, or {@link #NO_CERTIFICATE}
  * @param version its software version
+ * @param residentBytes the resident set size of its process, or 0 if that is unknown
  */
 public record ReplicaHealth(
-        SalesState sales, boolean isComplete, boolean isDiskStalled, long certificateExpiryMillis, String version) {
+        SalesState sales,
+        boolean isComplete,
+        boolean isDiskStalled,
+        long certificateExpiryMillis,
+        String version,
+        long residentBytes) {
     public static final long NO_CERTIFICATE = Long.MAX_VALUE;
 
     private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
@@ -28,7 +34,7 @@ public record ReplicaHealth(
     /** Returns the health of a replica that reports only these two flags. */
     public static ReplicaHealth fromFlags(boolean isServing, boolean isVoting, String version) {
         return new ReplicaHealth(
-                isServing ? SalesState.RUNNING : SalesState.RECOVERING, isVoting, false, NO_CERTIFICATE, version);
+                isServing ? SalesState.RUNNING : SalesState.RECOVERING, isVoting, false, NO_CERTIFICATE, version, 0);
     }
 
     /** Returns null without TLS. */
@@ -42,11 +48,12 @@ public record ReplicaHealth(
                 reader.readBoolean(),
                 reader.readBoolean(),
                 reader.readLong(),
-                reader.readString());
+                reader.readString(),
+                reader.readLong());
     }
 
     void encode(ByteWriter writer) {
         writer.writeEnum(sales).writeBoolean(isComplete).writeBoolean(isDiskStalled);
-        writer.writeLong(certificateExpiryMillis).writeString(version);
+        writer.writeLong(certificateExpiryMillis).writeString(version).writeLong(residentBytes);
     }
 }

@@ -114,6 +114,6 @@ class HealthTests {
                 13,
                 List.of(),
                 RecoveryStatus.NONE,
-                new ReplicaHealth(sales, isComplete, false, expiryTime.toEpochMilli(), "1.0.0"));
+                new ReplicaHealth(sales, isComplete, false, expiryTime.toEpochMilli(), "1.0.0", 1L << 32));
     }
 }

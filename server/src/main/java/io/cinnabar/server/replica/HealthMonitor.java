@@ -29,6 +29,7 @@ final class HealthMonitor {
     private final StallDetector metadataSyncs;
     private final StallDetector execution;
     private volatile LongSupplier certificateExpiryMillis = () -> ReplicaHealth.NO_CERTIFICATE;
+    private volatile LongSupplier residentBytes = () -> 0;
     private boolean isDiskStalled;
     private boolean isExecutionStalled;
     private SalesState loggedSales = SalesState.RECOVERING;
@@ -47,6 +48,11 @@ final class HealthMonitor {
     /** Thread-safe. */
     void setCertificateExpiry(LongSupplier expiryMillis) {
         certificateExpiryMillis = expiryMillis;
+    }
+
+    /** Thread-safe. */
+    void setResidentBytes(LongSupplier byteCount) {
+        residentBytes = byteCount;
     }
 
     void tick(long nowNanos, Engine engine) {
@@ -81,7 +87,8 @@ final class HealthMonitor {
                 hasWholeState && !isDiskStalled,
                 isDiskStalled,
                 certificateExpiryMillis.getAsLong(),
-                SoftwareVersion.CURRENT);
+                SoftwareVersion.CURRENT,
+                residentBytes.getAsLong());
     }
 
     private SalesState computeSalesState() {

@@ -203,6 +203,11 @@ public final class Replica implements RequestHandler, AutoCloseable {
         health.setCertificateExpiry(expiryMillis);
     }
 
+    /** Makes the status report the resident set size that {@code byteCount} returns. It must not block. */
+    public void setResidentBytes(LongSupplier byteCount) {
+        health.setResidentBytes(byteCount);
+    }
+
     public void setMemoryLimit(MemoryLimit limit) {
         maintenance.setMemoryLimit(limit);
     }
