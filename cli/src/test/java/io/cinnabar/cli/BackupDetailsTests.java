@@ -2,10 +2,12 @@ package io.cinnabar.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.admin.ClusterAdministrator;
 import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.localcluster.Directories;
 import io.cinnabar.localcluster.EmbeddedCluster;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
@@ -21,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -78,6 +81,38 @@ class BackupDetailsTests {
                     .isEqualTo("new name");
             assertThat(client.submit(cancelled).join().getRejection().cause()).isEqualTo(Rejection.Cause.BOOKING_ENDED);
         }
+    }
+
+    @Test
+    void backupDeletesTheFileOfAKilledBackupButNotOfARunningOne(@TempDir Path root)
+            throws IOException, InterruptedException {
+        Path directory = root.resolve("source");
+        Path backups = Files.createDirectory(root.resolve("backups"));
+        UUID clusterId = ClusterFormatter.format(directory, EmbeddedCluster.findFreeAddresses(1), false)
+                .clusterId();
+        OnlineBackup backup = new OnlineBackup(clusterId, true, 1, directory.resolve("replica-1/data"));
+        try (EmbeddedCluster cluster = new EmbeddedCluster(directory, InventoryStateMachine::create).startAll();
+                CinnabarClient client = cluster.connect()) {
+            SoldSeats.sell(client, 0, 1);
+            new ClusterAdministrator(client, Duration.ofMinutes(1)).storeCheckpoint();
+        }
+        // One JVM cannot hold two locks on a checkpoint's files.
+        Directories.copy(backup.dataDirectory(), root.resolve("copy"));
+        OnlineBackup other = new OnlineBackup(clusterId, true, 1, root.resolve("copy"));
+        List<Path> partialFiles = new ArrayList<>();
+        backup.copyStoredCheckpoint(backups.resolve("monday"), (_, _) -> {
+            if (partialFiles.isEmpty()) {
+                partialFiles.add(backups.toFile().listFiles()[0].toPath());
+                assertThatNoException()
+                        .isThrownBy(() -> other.copyStoredCheckpoint(backups.resolve("concurrent"), NO_PROGRESS));
+            }
+        });
+        Files.move(backups.resolve("monday"), partialFiles.getFirst());
+        Files.createFile(backups.resolve("download.1.partial"));
+
+        backup.copyStoredCheckpoint(backups.resolve("tuesday"), NO_PROGRESS);
+
+        assertThat(backups.toFile().list()).containsExactlyInAnyOrder("concurrent", "download.1.partial", "tuesday");
     }
 
     private static BookingReference execute(CinnabarClient client, Command.BookingCommand command) {

@@ -22,7 +22,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 import java.util.UUID;
 
@@ -56,17 +55,17 @@ final class BackupWriter {
     static BackupHeader write(
             CheckpointStore store, UUID clusterId, boolean isUnauthenticated, Path file, BackupProgress progress)
             throws IOException {
+        Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
+        PartialFile.deleteAbandonedFiles(directory);
         if (Files.exists(file)) {
             throw new FileAlreadyExistsException(file.toString(), null, "a backup never overwrites a file");
         }
-        Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
-        Path partialFile = Files.createTempFile(directory, file.getFileName() + ".", ".partial");
-        try {
+        try (PartialFile partialFile = PartialFile.create(directory, String.valueOf(file.getFileName()))) {
+            FileChannel channel = partialFile.channel();
+            OutputStream output = Channels.newOutputStream(channel);
             BackupHeader header;
             try (Checkpoint checkpoint = store.acquire();
-                    FileDetailsStore details = new FileDetailsStore(store, checkpoint, Runnable::run, _ -> {});
-                    FileChannel channel = FileChannel.open(partialFile, StandardOpenOption.WRITE);
-                    OutputStream output = Channels.newOutputStream(channel)) {
+                    FileDetailsStore details = new FileDetailsStore(store, checkpoint, Runnable::run, _ -> {})) {
                 channel.position(BackupHeader.LENGTH);
                 BackupWriter writer = new BackupWriter(checkpoint, output, progress);
                 writer.writeImages();
@@ -83,12 +82,10 @@ final class BackupWriter {
                 output.write(header.encode());
                 channel.force(true);
             }
-            BackupReader.verify(partialFile, (doneBytes, totalBytes) -> {});
-            Files.move(partialFile, file);
+            BackupReader.verify(partialFile.path(), (doneBytes, totalBytes) -> {});
+            Files.move(partialFile.path(), file);
             new DiskFileSystem(directory).syncDirectory();
             return header;
-        } finally {
-            Files.deleteIfExists(partialFile);
         }
     }
 

@@ -1,0 +1,55 @@
+package io.cinnabar.server.backup;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * The file of a backup in progress, readable only by its owner. It holds personal data, so it must not outlive its
+ * process for long. A lock tells it from the file of a process that was killed.
+ */
+record PartialFile(Path path, FileChannel channel) implements AutoCloseable {
+    private static final String SUFFIX = ".cinnabar.partial";
+
+    static PartialFile create(Path directory, String backupName) throws IOException {
+        Path path = Files.createTempFile(directory, backupName + ".", SUFFIX);
+        path.toFile().deleteOnExit();
+        PartialFile file = new PartialFile(path, FileChannel.open(path, StandardOpenOption.WRITE));
+        try {
+            file.channel().lock();
+        } catch (IOException e) {
+            file.close();
+            throw e;
+        }
+        return file;
+    }
+
+    /** Covers every backup name, because that usually contains a date. */
+    static void deleteAbandonedFiles(Path directory) throws IOException {
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
+            for (Path path : paths) {
+                try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
+                    if (channel.tryLock() != null) {
+                        Files.delete(path);
+                    }
+                } catch (OverlappingFileLockException | NoSuchFileException | AccessDeniedException e) {
+                    // This process is writing the file, its backup has just ended, or it is another user's.
+                }
+            }
+        }
+    }
+
+    /** Deletes the file, unless it has been renamed. */
+    @Override
+    public void close() throws IOException {
+        try (channel) {
+            Files.deleteIfExists(path);
+        }
+    }
+}
