@@ -18,6 +18,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -34,6 +35,7 @@ public final class StatusCommand extends AdminCommand {
             @Nullable Integer leaderId,
             int servingCount,
             @JsonUnwrapped ClusterHealth health,
+            @Nullable Long differingDigestIndex,
             List<ReplicaView> replicas) {}
 
     /** {@code lagCommands} is measured against the replica that is furthest ahead, which a cut-off one cannot know. */
@@ -64,6 +66,7 @@ public final class StatusCommand extends AdminCommand {
             int repairCount,
             Instant startTime,
             @Nullable String digest,
+            @Nullable Long digestIndex,
             @Nullable Long digestPosition,
             RecoveryStatus recovery) {}
 
@@ -83,14 +86,17 @@ public final class StatusCommand extends AdminCommand {
                 .toList();
         long maxPosition =
                 answers.stream().mapToLong(ReplicaStatus::position).max().orElse(0);
+        ComparableDigests digests = ComparableDigests.select(answers.stream()
+                .collect(Collectors.toMap(ReplicaStatus::replicaId, ReplicaStatus::digests, (first, _) -> first)));
         ClusterView cluster = new ClusterView(
                 ClusterAdministrator.findLeader(members)
                         .map(ReplicaStatus::replicaId)
                         .orElse(null),
                 (int) answers.stream().filter(ReplicaStatus::isServing).count(),
                 ClusterHealth.evaluate(answers, members.size(), Instant.now()),
+                digests.hasDifference() ? digests.getIndex() : null,
                 members.stream()
-                        .map(member -> describeReplica(member, maxPosition))
+                        .map(member -> describeReplica(member, maxPosition, digests))
                         .toList());
         printValue(cluster, StatusCommand::printCluster);
         // A rolling restart is how replicas get more memory or disk, so --wait does not require that sales run.
@@ -100,14 +106,13 @@ public final class StatusCommand extends AdminCommand {
         return isSuccess ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
-    private static ReplicaView describeReplica(MemberStatus member, long maxPosition) {
+    private static ReplicaView describeReplica(MemberStatus member, long maxPosition, ComparableDigests digests) {
         ReplicaStatus status = member.status();
         if (status == null) {
             return new ReplicaView(member.replicaId(), member.address(), "unreachable", member.error(), null);
         }
         ReplicaHealth health = status.health();
-        StateDigest digest =
-                status.digests().isEmpty() ? null : status.digests().getLast();
+        StateDigest digest = digests.digestsByReplicaId().get(status.replicaId());
         return new ReplicaView(
                 member.replicaId(),
                 member.address(),
@@ -133,6 +138,7 @@ public final class StatusCommand extends AdminCommand {
                         status.repairCount(),
                         Instant.ofEpochMilli(status.startMillis()),
                         digest == null ? null : HexFormat.of().toHexDigits(digest.digest()),
+                        digest == null ? null : digest.index(),
                         digest == null ? null : digest.position(),
                         status.recovery()));
     }
@@ -149,7 +155,7 @@ public final class StatusCommand extends AdminCommand {
                 "POSITION",
                 "LAG",
                 "SIZE",
-                "DIGEST@POSITION",
+                "DIGEST@ENTRY",
                 "LATEST RECOVERY");
         for (ReplicaView replica : cluster.replicas()) {
             Progress progress = replica.progress();
@@ -168,7 +174,7 @@ public final class StatusCommand extends AdminCommand {
                     progress.position(),
                     progress.lagCommands(),
                     formatBytes(progress.stateBytes()),
-                    progress.digest() == null ? null : progress.digest() + "@" + progress.digestPosition(),
+                    progress.digest() == null ? null : progress.digest() + "@" + progress.digestIndex(),
                     formatRecovery(progress));
         }
         table.print(out);
@@ -176,6 +182,9 @@ public final class StatusCommand extends AdminCommand {
             if (replica.error() != null) {
                 out.printf("replica %d: %s%n", replica.replicaId(), Table.removeControlCharacters(replica.error()));
             }
+        }
+        if (cluster.differingDigestIndex() != null) {
+            out.printf("warning: the digests differ at log entry %d%n", cluster.differingDigestIndex());
         }
         ClusterHealth health = cluster.health();
         health.warnings().forEach(warning -> out.println("warning: " + warning));

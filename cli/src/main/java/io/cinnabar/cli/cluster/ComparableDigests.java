@@ -1,0 +1,38 @@
+package io.cinnabar.cli.cluster;
+
+import io.cinnabar.protocol.admin.StateDigest;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The replicas' digests at one log entry. Their latest ones are not comparable, even at equal positions: a position
+ * counts commands, but a sweep changes the state too.
+ */
+record ComparableDigests(Map<Integer, StateDigest> digestsByReplicaId) {
+    /** Selects an entry at which digests differ if there is one, then that with the most replicas, then the latest. */
+    static ComparableDigests select(Map<Integer, List<StateDigest>> historiesByReplicaId) {
+        Map<Long, Map<Integer, StateDigest>> digestsByIndex = new HashMap<>();
+        historiesByReplicaId.forEach((replicaId, history) -> history.forEach(digest -> digestsByIndex
+                .computeIfAbsent(digest.index(), _ -> new HashMap<>())
+                .put(replicaId, digest)));
+        return digestsByIndex.values().stream()
+                .map(ComparableDigests::new)
+                .max(Comparator.comparing(ComparableDigests::hasDifference)
+                        .thenComparingInt(
+                                digests -> digests.digestsByReplicaId().size())
+                        .thenComparingLong(ComparableDigests::getIndex))
+                .orElse(new ComparableDigests(Map.of()));
+    }
+
+    boolean hasDifference() {
+        return Set.copyOf(digestsByReplicaId.values()).size() > 1;
+    }
+
+    /** Requires at least one digest. */
+    long getIndex() {
+        return digestsByReplicaId.values().iterator().next().index();
+    }
+}
