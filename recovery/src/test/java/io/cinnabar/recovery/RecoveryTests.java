@@ -243,8 +243,7 @@ class RecoveryTests {
         missEntries(9, RouteChoice.TRANSFER, 3000);
         subject.start();
         cluster.verifyConvergence();
-        long expectedBytes = cluster.get(1).getDetails().getLiveBytes();
-        assertThat(subject.getDetails().getLiveBytes()).isBetween(expectedBytes * 9 / 10, expectedBytes * 12 / 10);
+        assertThat(subject.getDetails().getLiveBytes()).isEqualTo(cluster.countLiveDetailsBytes());
     }
 
     @ParameterizedTest

@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,9 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
 
     /** Their ids are above those of all runs. */
     private final DetailsBuffers buffers;
+
+    /** Pairs of id and garbage bytes, for details that were released before they arrived. */
+    private LongArrayList earlyReleases = new LongArrayList();
 
     private @Nullable FileAppender flushAppender;
     private @Nullable FileAppender receiveAppender;
@@ -135,6 +139,10 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         } else if (run != null) {
             run.addGarbage(garbageBytes);
         } else {
+            if (receiveAppender != null) {
+                earlyReleases.addLong(id);
+                earlyReleases.addLong(garbageBytes);
+            }
             return;
         }
         liveBytes.addAndGet(-garbageBytes);
@@ -317,13 +325,19 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
 
     /** Declares that no details are missing any more. */
     public void finishReceiving() {
+        LongArrayList releases;
         synchronized (this) {
+            releases = isClosed ? new LongArrayList() : earlyReleases;
+            earlyReleases = new LongArrayList();
             if (receiveAppender != null) {
                 receiveAppender.close();
                 receiveAppender = null;
             }
         }
         pendingReads.cancelAll();
+        for (int index = 0; index < releases.size(); index += 2) {
+            release(releases.getLong(index), (int) releases.getLong(index + 1), false, 0);
+        }
     }
 
     /**

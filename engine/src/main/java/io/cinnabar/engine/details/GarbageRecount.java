@@ -6,47 +6,82 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Finds the garbage that a transfer leaves in the stored details. The replica never executes the commands that released
- * them, so they would look live and never be collected. Details with several references count once for each, which
- * only lowers the estimate. Thread-safe.
+ * Finds the garbage in the stored details from the references to them. A transfer needs that, because the replica never
+ * executes the commands that released them. Thread-safe.
+ *
+ * <p>A bitmap over each run's id range counts shared details once. In a sparse run two ids may share a bit, which
+ * overstates its garbage by at most 3% of its size on average. A race on a word only counts a reference twice.
  */
 public final class GarbageRecount {
+    private static final int MAX_BITS_PER_RECORD = 32;
+
     private final FileDetailsStore store;
     private final List<DetailsRun> runs;
     private final RunRanges ranges;
-    /** By run: the bytes that counted as live at the start, less those that the partitions refer to. */
-    private final long[] unreferencedBytes;
+    private final IdBitmap[] countedIds;
 
-    /** It precedes the first command on the transferred state. */
+    /** By run: the bytes that counted as live at the start. */
+    private final long[] estimatedBytes;
+
+    private final long[] referencedBytes;
+
+    /** In a transfer, it precedes the first command on the transferred state. */
     public GarbageRecount(FileDetailsStore store) {
         this.store = store;
         runs = store.listRuns();
         ranges = new RunRanges(runs);
-        unreferencedBytes = runs.stream()
-                .mapToLong(run -> run.getDetailsBytes() - run.getGarbageBytes())
-                .toArray();
+        countedIds = new IdBitmap[runs.size()];
+        estimatedBytes = new long[runs.size()];
+        referencedBytes = new long[runs.size()];
+        for (int index = 0; index < runs.size(); index++) {
+            DetailsRun run = runs.get(index);
+            countedIds[index] = new IdBitmap(run);
+            estimatedBytes[index] = run.getDetailsBytes() - run.getGarbageBytes();
+        }
     }
 
     /** Counts the references of one partition, which {@code lister} passes to its argument. */
     public void addPartition(Consumer<DetailsConsumer> lister) {
-        long[] referencedBytes = new long[runs.size()];
+        long[] addedBytes = new long[runs.size()];
         lister.accept((id, length) -> {
             int index = ranges.findRunIndex(id);
-            if (index >= 0) {
-                referencedBytes[index] += length;
+            if (index >= 0 && countedIds[index].add(id)) {
+                addedBytes[index] += length;
             }
         });
         synchronized (this) {
-            Arrays.setAll(unreferencedBytes, index -> unreferencedBytes[index] - referencedBytes[index]);
+            Arrays.setAll(referencedBytes, index -> referencedBytes[index] + addedBytes[index]);
         }
     }
 
     /** Adds the result to the store's estimates, once all partitions are counted. */
     public synchronized void finish() {
         for (int index = 0; index < runs.size(); index++) {
-            if (unreferencedBytes[index] > 0) {
-                store.release(runs.get(index).getFirstId(), (int) unreferencedBytes[index], false, 0);
+            long unreferencedBytes = estimatedBytes[index] - referencedBytes[index];
+            if (unreferencedBytes > 0) {
+                store.release(runs.get(index).getFirstId(), (int) unreferencedBytes, false, 0);
             }
+        }
+    }
+
+    private static final class IdBitmap {
+        private final long firstId;
+        private final int shift;
+        private final long[] words;
+
+        IdBitmap(DetailsRun run) {
+            firstId = run.getFirstId();
+            long span = run.getLastId() - firstId;
+            shift = Long.SIZE - Long.numberOfLeadingZeros(span / ((long) MAX_BITS_PER_RECORD * run.getRecordCount()));
+            words = new long[(int) ((span >>> shift) / Long.SIZE) + 1];
+        }
+
+        /** Returns whether the bit of {@code id} was clear. */
+        boolean add(long id) {
+            long bit = (id - firstId) >>> shift;
+            long word = words[(int) (bit / Long.SIZE)];
+            words[(int) (bit / Long.SIZE)] = word | 1L << bit;
+            return (word & 1L << bit) == 0;
         }
     }
 }
