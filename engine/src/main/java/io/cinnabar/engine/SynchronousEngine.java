@@ -117,7 +117,7 @@ public final class SynchronousEngine implements AutoCloseable {
         for (int partitionNumber = 0; partitionNumber < Partition.COUNT; partitionNumber++) {
             snapshot.capture(partitionNumber, state.getPartition(partitionNumber));
         }
-        snapshot.markReady();
+        snapshot.markCaptured();
         return snapshot;
     }
 

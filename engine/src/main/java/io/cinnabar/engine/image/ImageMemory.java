@@ -37,8 +37,18 @@ final class ImageMemory {
     private volatile @Nullable UndoLog activeLog;
 
     private int length;
-    private long cleanLinesHash;
     private long lastCaptureIndex;
+
+    /** The hash at the last capture, once that is computed. Guarded by the monitor. */
+    private long capturedHash;
+
+    /** What the dirty lines contribute to the hash at the last capture. Confined to the owner. */
+    private long overwrittenHash;
+
+    /** The last version and the lines that were dirty at its capture, until they are hashed. Guarded by the monitor. */
+    private @Nullable PendingCapture pendingCapture;
+
+    private record PendingCapture(ImageVersion version, long[] dirtyBits) {}
 
     long getAddress() {
         return block.getAddress();
@@ -68,27 +78,52 @@ final class ImageMemory {
 
     /** Precedes the first write to a line after a capture. */
     void prepareFirstWrite(int line) {
-        cleanLinesHash -= hashLine(line);
+        overwrittenHash += hashLine(line);
         UndoLog log = activeLog;
         if (log != null) {
             log.append(line, getLineAddress(line));
         }
     }
 
+    /** Reads no line, so that the owner is delayed only by microseconds. {@link #finishCapture} does the rest. */
     synchronized ImageVersion capture(long index) {
-        for (int firstLine = 0; firstLine < length / Image.LINE_BYTES; firstLine += Long.SIZE) {
-            for (long bits = stamps.takeDirtyBits(firstLine); bits != 0; bits &= bits - 1) {
-                int line = firstLine + Long.numberOfTrailingZeros(bits);
-                cleanLinesHash += hashLine(line);
-                stamps.setStamp(line, index);
-            }
-        }
+        finishCapture();
+        capturedHash -= overwrittenHash;
+        overwrittenHash = 0;
         lastCaptureIndex = index;
         trim();
         UndoLog log = new UndoLog(heapKey, undoBytes);
         undoLogs.addLast(log);
         activeLog = log;
-        return new ImageVersion(this, log, index, length, cleanLinesHash);
+        ImageVersion version = new ImageVersion(this, log, index, length);
+        pendingCapture = new PendingCapture(version, stamps.takeDirtyBits(length / Image.LINE_BYTES));
+        return version;
+    }
+
+    /** Stamps and hashes the lines that were dirty at the last capture, unless that is done. Thread-safe. */
+    synchronized void finishCapture() {
+        PendingCapture capture = pendingCapture;
+        if (capture == null) {
+            return;
+        }
+        pendingCapture = null;
+        int[] lines = listSetBits(capture.dirtyBits);
+        long[] hashes = new long[lines.length];
+        for (int rank = 0; rank < lines.length; rank++) {
+            hashes[rank] = hashLine(lines[rank]);
+            stamps.setStamp(lines[rank], lastCaptureIndex);
+        }
+        VarHandle.loadLoadFence();
+        capture.version.getUndoLog().forEachLine(0, Integer.MAX_VALUE, (line, address) -> {
+            int rank = Arrays.binarySearch(lines, line);
+            if (rank >= 0) {
+                hashes[rank] = LineHash.hashLine(line, null, address);
+            }
+        });
+        for (long hash : hashes) {
+            capturedHash += hash;
+        }
+        capture.version.setHash(capturedHash);
     }
 
     /** Is called by the owner, which alone knows that nothing is being appended to the last log. */
@@ -97,6 +132,7 @@ final class ImageMemory {
     }
 
     synchronized void closeVersion(UndoLog log) {
+        finishCapture(log);
         log.isVersionOpen = false;
         freeUnneededLogs(1);
         if (!undoLogs.isEmpty() && !undoLogs.getFirst().isVersionOpen) {
@@ -110,6 +146,7 @@ final class ImageMemory {
         if (!version.getUndoLog().isVersionOpen) {
             throw new VersionClosedException(version.getIndex());
         }
+        finishCapture(version.getUndoLog());
         long indexCount = baseIndex == ImageVersion.NO_BASE ? Long.MAX_VALUE : lastCaptureIndex - baseIndex;
         int scanEnd = Math.min(endLine, fromLine + MAX_SCANNED_LINES);
         int maxTargetLength = target.getLength() + maxBytes;
@@ -148,6 +185,7 @@ final class ImageMemory {
     }
 
     synchronized int countChangedLines(long baseIndex) {
+        finishCapture();
         int count = 0;
         for (int line = Math.min(length / Image.LINE_BYTES, stamps.getLineCapacity()) - 1; line >= 0; line--) {
             count += stamps.isStampedAfter(line, baseIndex, lastCaptureIndex - baseIndex) || stamps.isDirty(line)
@@ -177,7 +215,8 @@ final class ImageMemory {
         for (int line = 0; line < length / Image.LINE_BYTES; line++) {
             hash += hashLine(line);
         }
-        cleanLinesHash = hash;
+        capturedHash = hash;
+        overwrittenHash = 0;
         lastCaptureIndex = index;
         return hash;
     }
@@ -194,7 +233,9 @@ final class ImageMemory {
         trim();
         stamps.free();
         length = 0;
-        cleanLinesHash = 0;
+        capturedHash = 0;
+        overwrittenHash = 0;
+        pendingCapture = null;
     }
 
     synchronized void close() {
@@ -209,6 +250,27 @@ final class ImageMemory {
         if (newLength / Image.LINE_BYTES > stamps.getLineCapacity()) {
             stamps.grow(newLength / Image.LINE_BYTES);
         }
+    }
+
+    /** Leaves the capture of a later version to that version's readers. */
+    private void finishCapture(UndoLog log) {
+        if (pendingCapture != null && pendingCapture.version.getUndoLog() == log) {
+            finishCapture();
+        }
+    }
+
+    private static int[] listSetBits(long[] words) {
+        int count = 0;
+        for (long word : words) {
+            count += Long.bitCount(word);
+        }
+        int[] indexes = new int[count];
+        for (int wordIndex = 0, rank = 0; wordIndex < words.length; wordIndex++) {
+            for (long bits = words[wordIndex]; bits != 0; bits &= bits - 1) {
+                indexes[rank++] = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(bits);
+            }
+        }
+        return indexes;
     }
 
     private void freeUnneededLogs(int keptCount) {

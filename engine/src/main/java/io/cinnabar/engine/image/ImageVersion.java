@@ -21,14 +21,16 @@ public final class ImageVersion implements AutoCloseable {
     private final UndoLog undoLog;
     private final long index;
     private final int length;
-    private final long hash;
+    private long hash;
 
-    ImageVersion(ImageMemory memory, UndoLog undoLog, long index, int length, long hash) {
+    /** Publishes {@link #hash}. */
+    private volatile boolean isHashed;
+
+    ImageVersion(ImageMemory memory, UndoLog undoLog, long index, int length) {
         this.memory = memory;
         this.undoLog = undoLog;
         this.index = index;
         this.length = length;
-        this.hash = hash;
     }
 
     public long getIndex() {
@@ -39,8 +41,19 @@ public final class ImageVersion implements AutoCloseable {
         return length;
     }
 
-    /** Returns the hash that the writes have maintained. */
+    /**
+     * Returns the hash that the writes have maintained. The first call reads the lines that changed since the previous
+     * version, which takes about a millisecond at peak.
+     *
+     * @throws VersionClosedException if the image was closed before that
+     */
     public long getHash() {
+        if (!isHashed) {
+            memory.finishCapture();
+            if (!isHashed) {
+                throw new VersionClosedException(index);
+            }
+        }
         return hash;
     }
 
@@ -94,6 +107,11 @@ public final class ImageVersion implements AutoCloseable {
     @Override
     public void close() {
         memory.closeVersion(undoLog);
+    }
+
+    void setHash(long newHash) {
+        hash = newHash;
+        isHashed = true;
     }
 
     UndoLog getUndoLog() {

@@ -47,12 +47,13 @@ final class LineStamps {
         UnsafeApi.putInt(address + (long) line * Integer.BYTES, (int) index);
     }
 
-    /** Returns and clears the dirty bits of the 64 lines from {@code firstLine}. */
-    long takeDirtyBits(int firstLine) {
-        long wordAddress = getDirtyBitsAddress() + firstLine / Byte.SIZE;
-        long word = UnsafeApi.getLong(wordAddress);
-        UnsafeApi.putLong(wordAddress, 0);
-        return word;
+    /** Returns and clears the dirty bits of the first {@code lineCount} lines. */
+    long[] takeDirtyBits(int lineCount) {
+        long[] words = new long[Math.ceilDiv(lineCount, Long.SIZE)];
+        long byteCount = (long) words.length * Long.BYTES;
+        UnsafeApi.copyMemory(null, getDirtyBitsAddress(), words, UnsafeApi.arrayBaseOffset(long[].class), byteCount);
+        UnsafeApi.setMemory(getDirtyBitsAddress(), byteCount, (byte) 0);
+        return words;
     }
 
     void grow(int lineCount) {

@@ -175,16 +175,16 @@ public final class Dispatcher {
             return;
         }
         maxWindowBytes = chooseMaxWindowBytes();
-        capturedSnapshots.removeIf(this::markReady);
+        capturedSnapshots.removeIf(this::tryMarkCaptured);
         details.updateRetention(dispatchedPoint.position());
         progressListener.run();
     }
 
-    private boolean markReady(Snapshot snapshot) {
+    private boolean tryMarkCaptured(Snapshot snapshot) {
         long index = snapshot.getPoint().index();
         boolean isReady = index <= appliedPoint.index() && details.hasStored(index);
         if (isReady) {
-            snapshot.markReady();
+            snapshot.markCaptured();
         }
         return isReady;
     }

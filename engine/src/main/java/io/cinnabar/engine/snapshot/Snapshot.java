@@ -4,10 +4,12 @@ import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.details.DetailsConsumer;
 import io.cinnabar.engine.image.ImageVersion;
+import io.cinnabar.engine.image.VersionClosedException;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.storage.LogPoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * until the snapshot is closed. Thread-safe unless a method says otherwise. Reading needs {@link #isReady}.
  */
 public final class Snapshot implements AutoCloseable {
+    /** A transfer waits for the hashes, and the workers need the other cores. */
+    private static final int HASH_TASK_COUNT = 4;
+
     private final LogPoint point;
     private final int formatVersion;
     private final Executor core;
@@ -26,6 +31,7 @@ public final class Snapshot implements AutoCloseable {
     private final AtomicReferenceArray<@Nullable ImageVersion> versions = new AtomicReferenceArray<>(Partition.COUNT);
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final List<Runnable> readyCallbacks = new ArrayList<>();
+    private int remainingHashTaskCount = HASH_TASK_COUNT;
     private volatile boolean isReady;
 
     /** Is called by an engine. {@code closeListener} runs once, on the thread that closes the snapshot. */
@@ -46,7 +52,7 @@ public final class Snapshot implements AutoCloseable {
         return formatVersion;
     }
 
-    /** Returns whether every image is captured, and the details up to the point are in their store. */
+    /** Returns whether every image is captured and hashed, and the details up to the point are in their store. */
     public boolean isReady() {
         return isReady;
     }
@@ -121,11 +127,30 @@ public final class Snapshot implements AutoCloseable {
         }
     }
 
-    /** Is called by the engine, on core. */
-    public void markReady() {
-        isReady = true;
-        readyCallbacks.forEach(this::postToCore);
-        readyCallbacks.clear();
+    /** Is called by the engine, on core, once all images are captured and the details are in their store. */
+    public void markCaptured() {
+        for (int task = 0; task < HASH_TASK_COUNT; task++) {
+            int firstPartitionNumber = task;
+            background.execute(() -> hashImages(firstPartitionNumber));
+        }
+    }
+
+    private void hashImages(int firstPartitionNumber) {
+        try {
+            for (int number = firstPartitionNumber; number < Partition.COUNT; number += HASH_TASK_COUNT) {
+                var _ = Objects.requireNonNull(versions.get(number)).getHash();
+            }
+        } catch (VersionClosedException e) {
+            close();
+            return;
+        }
+        core.execute(() -> {
+            if (--remainingHashTaskCount == 0) {
+                isReady = true;
+                readyCallbacks.forEach(this::postToCore);
+                readyCallbacks.clear();
+            }
+        });
     }
 
     private void closeVersion(int partitionNumber) {

@@ -115,7 +115,7 @@ final class SimulatedReplica implements Checkpointer.Listener, AutoCloseable {
         for (int number = 0; number < Partition.COUNT; number++) {
             snapshot.capture(number, engine.getState().getPartition(number));
         }
-        snapshot.markReady();
+        snapshot.markCaptured();
         updateRetainedPosition();
         return snapshot;
     }

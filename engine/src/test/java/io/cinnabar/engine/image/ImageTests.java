@@ -102,6 +102,23 @@ class ImageTests {
     }
 
     @Test
+    void versionThatIsClosedUnreadStillCountsInLaterOnes() {
+        int offset = image.allocate(1 << 16);
+        image.capture(1).close();
+        image.putLong(offset, 1);
+        ImageVersion unread = image.capture(2);
+        image.putLong(offset, 2);
+        unread.close();
+        image.trim();
+        image.putLong(offset + Image.LINE_BYTES, 3);
+
+        try (ImageVersion version = image.capture(3)) {
+            assertThat(version.getHash()).isEqualTo(version.computeHash());
+            assertThat(image.countChangedBytes(1)).isEqualTo(2 * Image.LINE_BYTES);
+        }
+    }
+
+    @Test
     void oneOverwrittenLineRetainsLittleMemory() {
         int offset = image.allocate(1 << 16);
         try (ImageVersion _ = image.capture(1)) {
