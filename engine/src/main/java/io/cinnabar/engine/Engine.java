@@ -1,6 +1,7 @@
 package io.cinnabar.engine;
 
 import io.cinnabar.engine.details.DetailsStore;
+import io.cinnabar.engine.partition.ChainLoader;
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.partition.PartitionInstaller;
@@ -10,6 +11,7 @@ import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.checkpoint.Checkpoint;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -27,6 +29,7 @@ public final class Engine implements AutoCloseable {
     private final EngineSettings settings;
     private final EngineExecutors executors;
     private final State state = new State();
+    private final ChainLoader chains = new ChainLoader(state);
     private volatile @Nullable DetailsStore details;
     private @Nullable PartitionInstaller installer;
     private @Nullable Dispatcher dispatcher;
@@ -44,6 +47,11 @@ public final class Engine implements AutoCloseable {
         this.executors = executors;
     }
 
+    /** Reads {@code checkpoint} in the background until the engine is started with pending partitions. */
+    public void preload(Checkpoint checkpoint, int taskCount) {
+        chains.startPreloading(checkpoint, taskCount, executors.background());
+    }
+
     /** Starts with an empty state at {@code point}. The caller closes {@code detailsStore}, after the engine. */
     public void start(LogPoint point, int stateFormatVersion, DetailsStore detailsStore) {
         PartitionInstaller installed = PartitionInstaller.createInstalled(state);
@@ -56,8 +64,10 @@ public final class Engine implements AutoCloseable {
      */
     public PartitionInstaller start(
             LogPoint point, int stateFormatVersion, DetailsStore detailsStore, PartitionSource source) {
+        chains.stopPreloading();
         PartitionInstaller pending = new PartitionInstaller(
                 state,
+                chains,
                 point.index(),
                 partition -> buildIndexes(partition, point.logTime()),
                 () -> executors.core().execute(this::reportInstalled));

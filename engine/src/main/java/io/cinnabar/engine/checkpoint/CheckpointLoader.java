@@ -1,6 +1,7 @@
 package io.cinnabar.engine.checkpoint;
 
 import io.cinnabar.engine.image.DamagedStateException;
+import io.cinnabar.engine.partition.ChainLoader;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.partition.PartitionInstaller;
 import io.cinnabar.engine.snapshot.Digests;
@@ -64,31 +65,13 @@ public final class CheckpointLoader implements AutoCloseable {
     }
 
     /**
-     * Applies the chunks of {@code image} to a partition that has begun, with blocking I/O into {@code buffer}.
-     *
-     * @throws DamagedFileException if a chunk is damaged
-     * @throws DamagedStateException if a chunk does not fit the partition's length
-     */
-    public static void writeChain(
-            StoredImage image, PartitionInstaller installer, int partitionNumber, ByteWriter buffer) {
-        for (StoredImage.Chunk chunk : image.chunks()) {
-            chunk.extent().read(buffer);
-            installer.writeLines(partitionNumber, chunk.index(), buffer.getArray(), 0, buffer.getLength());
-        }
-    }
-
-    /**
      * Replaces the content of {@code target} by a verified image, with blocking I/O into {@code buffer}.
      *
      * @throws DamagedFileException if its chain is damaged
      */
     public static void loadPartition(StoredImage image, Partition target, ByteWriter buffer) {
         try {
-            target.beginLoad(image.length());
-            for (StoredImage.Chunk chunk : image.chunks()) {
-                chunk.extent().read(buffer);
-                target.getImage().loadLines(chunk.index(), buffer.getArray(), 0, buffer.getLength());
-            }
+            ChainLoader.readChain(image, image.length(), target, buffer);
             target.endLoad(image.index(), image.hash());
         } catch (DamagedStateException e) {
             throw reportWrongChain(image, e);
@@ -106,7 +89,7 @@ public final class CheckpointLoader implements AutoCloseable {
             reportDamage(new DamagedFileException(CheckpointStore.MANIFEST_NAME, 0, reason));
         }
         for (int task = 0; task < settings.loadTaskCount(); task++) {
-            background.execute(() -> loadNext(installer, new ByteWriter()));
+            background.execute(() -> loadNext(installer));
         }
     }
 
@@ -135,15 +118,14 @@ public final class CheckpointLoader implements AutoCloseable {
         }
     }
 
-    private void loadNext(PartitionInstaller installer, ByteWriter buffer) {
+    private void loadNext(PartitionInstaller installer) {
         int partitionNumber = claimPartition();
         if (partitionNumber < 0) {
             return;
         }
         StoredImage image = checkpoint.getImage(partitionNumber);
         try (checkpoint) {
-            installer.begin(partitionNumber, image.length());
-            writeChain(image, installer, partitionNumber, buffer);
+            installer.begin(partitionNumber, image, image.length());
             loadedBytes.add(image.getChainBytes());
             installer.commit(partitionNumber, image.hash(), _ -> {});
         } catch (DamagedFileException e) {
@@ -151,7 +133,7 @@ public final class CheckpointLoader implements AutoCloseable {
         } catch (DamagedStateException e) {
             reportDamage(reportWrongChain(image, e));
         }
-        background.execute(() -> loadNext(installer, buffer));
+        background.execute(() -> loadNext(installer));
     }
 
     /** Returns the next partition, with a reference to the checkpoint for the caller, or -1. */

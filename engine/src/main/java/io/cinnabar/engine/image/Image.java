@@ -194,6 +194,11 @@ public final class Image {
         extend(newLength);
     }
 
+    /** Appends zeros to an image that is being loaded, up to {@code newLength}. */
+    public void extendLoad(int newLength) {
+        extend(newLength - length);
+    }
+
     /** Applies a {@link LineChunks chunk} whose lines last changed at or before log index {@code index}. */
     public void loadLines(long index, byte[] array, int offset, int byteCount) {
         memory.loadLines(index, array, offset, byteCount);

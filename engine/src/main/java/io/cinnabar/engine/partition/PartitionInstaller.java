@@ -2,6 +2,7 @@ package io.cinnabar.engine.partition;
 
 import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.engine.image.LineChunks;
+import io.cinnabar.storage.checkpoint.StoredImage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionInstaller {
     private final State state;
+    private final ChainLoader chains;
     private final long index;
     private final Consumer<Partition> indexBuilder;
     private final Runnable completionListener;
@@ -29,7 +31,13 @@ public final class PartitionInstaller {
      *
      * @param indexBuilder gets each verified partition, on the thread that installs it
      */
-    public PartitionInstaller(State state, long index, Consumer<Partition> indexBuilder, Runnable completionListener) {
+    public PartitionInstaller(
+            State state,
+            ChainLoader chains,
+            long index,
+            Consumer<Partition> indexBuilder,
+            Runnable completionListener) {
+        this.chains = chains;
         this.indexBuilder = indexBuilder;
         this.state = state;
         this.index = index;
@@ -41,6 +49,7 @@ public final class PartitionInstaller {
 
     private PartitionInstaller(State state) {
         this.state = state;
+        chains = new ChainLoader(state);
         index = 0;
         indexBuilder = _ -> {};
         completionListener = () -> {};
@@ -62,7 +71,12 @@ public final class PartitionInstaller {
 
     /** Starts to load a pending partition as {@code imageLength} zeros. A second call starts over. */
     public void begin(int partitionNumber, int imageLength) {
-        accessPending(partitionNumber, partition -> partition.beginLoad(imageLength));
+        begin(partitionNumber, StoredImage.NONE, imageLength);
+    }
+
+    /** Starts to load a pending partition as {@code base} and then zeros; see {@link ChainLoader#readChain}. Blocks. */
+    public void begin(int partitionNumber, StoredImage base, int imageLength) {
+        accessPending(partitionNumber, _ -> chains.load(partitionNumber, base, imageLength));
     }
 
     /**
@@ -111,6 +125,7 @@ public final class PartitionInstaller {
             callbacks.forEach(Runnable::run);
         }
         if (isLast) {
+            chains.releaseBuffers();
             completionListener.run();
         }
     }

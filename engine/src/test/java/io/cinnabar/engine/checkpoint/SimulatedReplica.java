@@ -6,6 +6,7 @@ import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.SynchronousEngine;
 import io.cinnabar.engine.details.DetailsStore;
 import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.partition.ChainLoader;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.partition.PartitionInstaller;
 import io.cinnabar.engine.snapshot.Snapshot;
@@ -62,7 +63,12 @@ final class SimulatedReplica implements Checkpointer.Listener, AutoCloseable {
         }
         engine = new SynchronousEngine(new SlotMachine(), new RetainingStore());
         engine.setPosition(store.getPoint().position());
-        installer = new PartitionInstaller(engine.getState(), store.getPoint().index(), _ -> {}, () -> {});
+        installer = new PartitionInstaller(
+                engine.getState(),
+                new ChainLoader(engine.getState()),
+                store.getPoint().index(),
+                _ -> {},
+                () -> {});
         for (int number = 0; number < Partition.COUNT; number++) {
             int partitionNumber = number;
             installer.whenInstalled(number, () -> installedPartitions.add(partitionNumber));

@@ -84,7 +84,8 @@ class PartitionTests {
         segment.setRoot(segment.getImage().allocate(1));
         ImageVersion version = segment.getImage().capture(1);
         try (State target = new State()) {
-            PartitionInstaller installer = new PartitionInstaller(target, 1, _ -> {}, () -> {});
+            PartitionInstaller installer =
+                    new PartitionInstaller(target, new ChainLoader(target), 1, _ -> {}, () -> {});
             List<Integer> installed = new ArrayList<>();
             installer.whenInstalled(7, () -> installed.add(target.getSegment(7).getRoot()));
 

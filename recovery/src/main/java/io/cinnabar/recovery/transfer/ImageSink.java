@@ -1,14 +1,12 @@
 package io.cinnabar.recovery.transfer;
 
 import io.cinnabar.engine.StateMachine;
-import io.cinnabar.engine.checkpoint.CheckpointLoader;
 import io.cinnabar.engine.details.GarbageRecount;
 import io.cinnabar.engine.details.ReferencedIds;
 import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.engine.image.ImageVersion;
 import io.cinnabar.engine.partition.PartitionInstaller;
-import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.recovery.message.ImageList;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointWriter;
@@ -40,7 +38,6 @@ final class ImageSink {
     private final GarbageRecount recount;
     private final Supplier<StateMachine> stateMachines;
     private final Queue<StateMachine> idleStateMachines = new ConcurrentLinkedQueue<>();
-    private final Queue<ByteWriter> idleBuffers = new ConcurrentLinkedQueue<>();
 
     /** The caller of {@link #loadBase} holds a reference to {@code base}. */
     ImageSink(
@@ -92,16 +89,12 @@ final class ImageSink {
     }
 
     private boolean tryLoad(ImageList.Entry image, StoredImage stored) {
-        installer.begin(image.partitionNumber(), image.length());
-        ByteWriter buffer = Objects.requireNonNullElseGet(idleBuffers.poll(), ByteWriter::new);
         try {
-            CheckpointLoader.writeChain(stored, installer, image.partitionNumber(), buffer);
+            installer.begin(image.partitionNumber(), stored, image.length());
             return true;
         } catch (DamagedFileException e) {
             LOGGER.warn("partitionNumber={} is fetched whole: {}", image.partitionNumber(), e.getMessage());
             return false;
-        } finally {
-            idleBuffers.add(buffer);
         }
     }
 

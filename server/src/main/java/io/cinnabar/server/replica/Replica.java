@@ -104,6 +104,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
             ReplicaStorage storage,
             ReplicaObserver observer) {
         Replica replica = new Replica(environment, settings, storage, observer);
+        replica.state.preloadCheckpoint();
         replica.core.execute(() -> {
             replica.raft.tick(environment.getNanos(), environment.wallClock().getAsLong());
 

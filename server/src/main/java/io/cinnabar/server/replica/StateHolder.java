@@ -71,6 +71,13 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         engine = createEngine();
     }
 
+    /** Starts to read the checkpoint. Half of the load tasks leave threads for what the replica needs to vote. */
+    void preloadCheckpoint() {
+        try (Checkpoint checkpoint = store.acquireReusable()) {
+            engine.preload(checkpoint, Math.ceilDiv(settings.checkpoint().loadTaskCount(), 2));
+        }
+    }
+
     Engine getEngine() {
         return engine;
     }
@@ -99,8 +106,10 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     /** Replaces the state by one at {@code point} that has the details of {@code base}, and no partitions yet. */
     PartitionInstaller restartEngine(LogPoint point, Checkpoint base, PartitionSource source) {
         abandonWork();
-        close();
-        engine = createEngine();
+        if (engine.isStarted()) {
+            close();
+            engine = createEngine();
+        }
         int generation = engineGeneration;
         FileDetailsStore newDetails = new FileDetailsStore(
                 store, base, environment.executors().background(), damage -> reportDamage(generation, damage));
