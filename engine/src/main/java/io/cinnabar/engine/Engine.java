@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,11 @@ import org.jspecify.annotations.Nullable;
  * their own, so they may call the engine.
  */
 public final class Engine implements AutoCloseable {
+    static {
+        // Otherwise the first snapshot would discard the workers' compiled code.
+        UnsafeApi.ensureClassInitialized(Snapshot.class);
+    }
+
     private final Supplier<StateMachine> stateMachines;
     private final EngineSettings settings;
     private final EngineExecutors executors;

@@ -26,6 +26,11 @@ public final class Image {
 
     private static final int FULL_LENGTH = MAX_LENGTH - (256 << 20);
 
+    static {
+        // Compiled code does not cover a class that is not initialized, so the first snapshot would discard all of it.
+        UnsafeApi.ensureClassInitialized(UndoLog.class);
+    }
+
     private final ImageMemory memory = new ImageMemory();
 
     // Copies of the fields of memory that every access needs.
