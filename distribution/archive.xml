@@ -20,6 +20,10 @@
         <exclude>bin/test</exclude>
       </excludes>
     </fileSet>
+    <fileSet>
+      <directory>../cli/target/lib/native</directory>
+      <outputDirectory>lib/native</outputDirectory>
+    </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet>

@@ -40,3 +40,26 @@ A wall-clock profile of the receiver, on a loaded machine, had two causes.
 - In the next 0.4 s half were in the hash function's `VarHandle` reads, still interpreted. The cached profiles queue
   about 10 CPU-seconds of C2 compilation at once, and the hash waited among them. `HashWarmUp` now runs it while the network
   starts.
+
+## From the launcher to the vote
+
+Method: one 8-core virtual machine runs four idle replicas with TLS, and the fifth is killed and restarted 2.5 s later, with its
+variants in turn. The host has taken the freed memory back by then: a start whose pages were still backed took 306 ms to
+`recovery_started`, and the next ones 460 to 650. Figures are medians of five starts, in milliseconds to `voting`.
+
+| Variant | Voting | |
+|---|---|---|
+| Before | 839 | |
+| A logging provider that searches no jar, unpacked native libraries, the process's set-up in the training run, and sockets prepared in parallel | 803 | Together. Each removed 30 to 60 ms from one thread of a profile, but another thread then became the longest. |
+| With the AOT cache at its own address (`ArchiveRelocationMode=0`) | 909 | No gain, and it gives up address randomization. |
+| That, and no prefaulting of the heap | 932 | No gain. |
+| That, and no huge pages for `malloc` | 665 | |
+| That, and no `-XX:+UseTransparentHugePages` | 600 | |
+
+**Huge pages were the largest cost.** One takes 5 to 12 ms to fault in here, and a starting JVM touches about twenty regions
+sparsely: two arenas, the code heaps, the collector's tables. The process now starts with small pages. `HugePages` enables huge
+ones for the state's regions, and the prefaulting thread for the Java heap and the code cache. In a second series that gave 558
+(535 to 593) against 786 (728 to 908) before.
+
+**Opening the jars** cannot be avoided, because parsing a certificate makes the JDK search the class path for a `LoggerFinder`. It took
+145 ms, mostly for the signed manifests of Bouncy Castle, which a replica never uses. The launcher now leaves those jars out.

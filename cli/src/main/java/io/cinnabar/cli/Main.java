@@ -14,6 +14,7 @@ import io.cinnabar.cli.inventory.OperateCommand;
 import io.cinnabar.cli.inventory.ReadCommands;
 import io.cinnabar.cli.inventory.SaleCommand;
 import io.cinnabar.cli.inventory.UpdateCommand;
+import io.cinnabar.cli.logging.LoggingProvider;
 import io.cinnabar.cli.security.CertificateCommand;
 import io.cinnabar.cli.security.TokenCommand;
 import io.cinnabar.cli.server.BackupCommand;
@@ -53,6 +54,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        LoggingProvider.select();
         Optional<StartCommand> start = StartArguments.tryParse(arguments, System.getenv());
         System.exit(start.isPresent() ? runReplica(start.get()) : runCommand(arguments));
     }

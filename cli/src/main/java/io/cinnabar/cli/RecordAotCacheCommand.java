@@ -2,6 +2,7 @@ package io.cinnabar.cli;
 
 import io.cinnabar.benchmark.scenario.TrainingRun;
 import io.cinnabar.cli.server.StartArguments;
+import io.cinnabar.cli.server.StartCommand;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.server.Server;
 import io.cinnabar.server.http.HttpSettings;
@@ -19,6 +20,7 @@ final class RecordAotCacheCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        StartCommand.prepareProcess();
         TrainingRun.run(RecordAotCacheCommand::startReplica);
         return ExitCode.OK;
     }

@@ -90,6 +90,7 @@ public final class PeerCluster implements AutoCloseable {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "@" + binDirectory.resolve("jvm.options"),
                 "@" + binDirectory.resolve("replica.options"),
+                "-XX:+UseTransparentHugePages",
                 "-cp",
                 System.getProperty("java.class.path")));
         command.addAll(javaOptions);

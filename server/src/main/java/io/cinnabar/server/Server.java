@@ -1,5 +1,6 @@
 package io.cinnabar.server;
 
+import io.cinnabar.client.transport.Transport;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.server.backup.BackupLinkPurger;
 import io.cinnabar.server.config.ListenAddresses;
@@ -71,6 +72,7 @@ public final class Server implements AutoCloseable {
                     new ReplicaThreads(configuration.settings().engine().workerCount(), this::onTaskFailure);
             closeActions.add(threads::close);
             Executor background = threads.getBackground();
+            background.execute(Transport::preload);
             SpaceReclaimer reclaimer = new SpaceReclaimer();
             FileSystem fileSystem = new DiskFileSystem(configuration.dataDirectory(), reclaimer::tryReclaim);
             // The disk and the network stack each take about a tenth of a second to start, so they start together.

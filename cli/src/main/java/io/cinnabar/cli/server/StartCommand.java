@@ -90,9 +90,8 @@ public final class StartCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        ProcessOutput.install();
+        prepareProcess();
         LogLayout.selectFormat(logFormat, replica.replicaId);
-        JavaHeapPrefaulter.start();
         AtomicReference<Server> started = new AtomicReference<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownServer(started.get()), "shutdown"));
         Server server = startServer();
@@ -107,6 +106,14 @@ public final class StartCommand implements Callable<Integer> {
         }
         halted.join();
         return ExitCode.SOFTWARE;
+    }
+
+    /** Does what a replica's process needs once, before {@link #startServer}. */
+    public static void prepareProcess() {
+        // The AOT cache has the classes, but the JDK's first search for a service would open every jar.
+        Thread.ofPlatform().name("open-jars").daemon().start(() -> ClassLoader.getSystemResource("absent"));
+        ProcessOutput.install();
+        JavaHeapPrefaulter.start();
     }
 
     /** Starts the replica, and leaves the end of the process to the caller. */

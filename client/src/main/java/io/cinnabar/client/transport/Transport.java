@@ -6,6 +6,7 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -43,6 +44,17 @@ public final class Transport {
     private static final Executor RESOLVER = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
 
     private Transport() {}
+
+    /** Runs the slow initialization that the first socket of a process would otherwise wait for. */
+    public static void preload() {
+        Channel channel = HAS_EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
+        channel.pipeline().addLast(new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel unregistered) {}
+        });
+        channel.alloc().directBuffer(1).release();
+        channel.unsafe().closeForcibly();
+    }
 
     /** Creates daemon threads, each of which starts on its first task. */
     public static EventLoopGroup createEventLoops(String name, int threadCount) {

@@ -1,5 +1,6 @@
 package io.cinnabar.engine.image;
 
+import io.cinnabar.engine.memory.HugePages;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -8,14 +9,14 @@ import org.agrona.UnsafeApi;
 
 /**
  * Reserves the addresses of large images, many with one allocation. The C library writes a header before each block
- * while it holds its lock, which wastes a huge page and makes the threads that load images fault one at a time.
+ * while it holds its lock, which makes the threads that load images fault one at a time.
  * Thread-safe.
  */
 final class AddressSlots {
     /** A multiple of a huge page. A JVM that records an AOT cache touches all that it allocates, and needs less. */
     static final int SLOT_BYTES = Integer.getInteger("cinnabar.imageSlotBytes", 128 << 20);
 
-    static final int HUGE_PAGE_BYTES = 2 << 20;
+    static final int HUGE_PAGE_BYTES = HugePages.PAGE_BYTES;
     static final AddressSlots SHARED = new AddressSlots();
 
     /** Linux refuses one allocation that exceeds the machine's memory, even if it is never touched. */
@@ -53,7 +54,9 @@ final class AddressSlots {
 
     private Region addRegion() {
         long allocation = UnsafeApi.allocateMemory(REGION_BYTES + HUGE_PAGE_BYTES);
-        regions.add(new Region(allocation, BitUtil.align(allocation, (long) HUGE_PAGE_BYTES), new BitSet()));
+        long address = BitUtil.align(allocation, (long) HUGE_PAGE_BYTES);
+        HugePages.tryEnable(address, REGION_BYTES);
+        regions.add(new Region(allocation, address, new BitSet()));
         return regions.getLast();
     }
 }

@@ -1,5 +1,6 @@
 package io.cinnabar.engine.image;
 
+import io.cinnabar.engine.memory.HugePages;
 import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 
@@ -37,6 +38,9 @@ final class GrowingBlock {
                 ? AddressSlots.SHARED.allocate()
                 : UnsafeApi.allocateMemory(newCapacity + alignment);
         long newAddress = BitUtil.align(newAllocation, alignment);
+        if (newCapacity > AddressSlots.SLOT_BYTES) {
+            HugePages.tryEnable(newAddress, newCapacity);
+        }
         if (length > 0) {
             UnsafeApi.copyMemory(address, newAddress, length);
         }

@@ -13,9 +13,9 @@ import org.agrona.UnsafeApi;
 final class PageAllocator {
     static final int PAGE_BYTES = 4096;
 
-    private static final int HUGE_PAGE_BYTES = 2 << 20;
+    private static final int HUGE_PAGE_BYTES = HugePages.PAGE_BYTES;
 
-    /** Address space only. The C library maps a block of this size by itself, with huge pages if it is told to. */
+    /** Address space only. The C library maps a block of this size by itself. */
     private static final long REGION_BYTES = 256L << 20;
 
     private record Run(long byteCount, long address) implements Comparable<Run> {
@@ -130,6 +130,7 @@ final class PageAllocator {
             untouchedAddress =
                     BitUtil.align(UnsafeApi.allocateMemory(regionBytes + HUGE_PAGE_BYTES), (long) HUGE_PAGE_BYTES);
             untouchedEnd = untouchedAddress + regionBytes;
+            HugePages.tryEnable(untouchedAddress, regionBytes);
         }
         footprintBytes += byteCount;
         untouchedAddress += byteCount;

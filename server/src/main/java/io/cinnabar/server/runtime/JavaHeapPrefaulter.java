@@ -1,5 +1,6 @@
 package io.cinnabar.server.runtime;
 
+import io.cinnabar.engine.memory.HugePages;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,16 +15,19 @@ import org.slf4j.LoggerFactory;
  * Touches the Java heap's pages on several threads while the replica starts. Otherwise a transfer spends its first
  * second in page faults, and a collection that copies into new pages pauses for 100 ms instead of 5.
  * {@code -XX:+AlwaysPreTouch} does the same before the start instead of beside it. This needs Linux, and a heap that
- * does not shrink meanwhile, which {@code bin/replica.options} ensures.
+ * does not shrink meanwhile, which {@code bin/replica.options} ensures. It first enables huge pages for the heap and the
+ * compiled code, which {@code -XX:+UseTransparentHugePages} would make the main thread fault on.
  */
 public final class JavaHeapPrefaulter {
     private static final int THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 8);
 
     private static final int PAGE_BYTES = 4096;
-    private static final long HUGE_PAGE_BYTES = 2L << 20;
+    private static final long HUGE_PAGE_BYTES = HugePages.PAGE_BYTES;
 
     /** Compressed references put the heap below 4 GiB, where the JVM maps nothing else of this size. */
     private static final Pattern LOW_WRITABLE_MAPPING = Pattern.compile("(\\p{XDigit}{8})-(\\p{XDigit}+) rw-p .*");
+
+    private static final Pattern CODE_MAPPING = Pattern.compile("(\\p{XDigit}+)-(\\p{XDigit}+) rwxp .*");
 
     private static final long MIN_HEAP_BYTES = 128L << 20;
 
@@ -35,7 +39,12 @@ public final class JavaHeapPrefaulter {
         Thread.Builder builder = Thread.ofPlatform().name("prefault-heap").daemon();
         builder.start(() -> {
             try {
-                for (AddressRange range : findHeapRanges(Files.readAllLines(Path.of("/proc/self/maps")))) {
+                List<String> mappings = Files.readAllLines(Path.of("/proc/self/maps"));
+                for (AddressRange range : findCodeRanges(mappings)) {
+                    HugePages.tryEnable(range.start(), range.end() - range.start());
+                }
+                for (AddressRange range : findHeapRanges(mappings)) {
+                    HugePages.tryEnable(range.start(), range.end() - range.start());
                     AtomicLong untouchedEnd = new AtomicLong(range.end());
                     for (int index = 0; index < THREAD_COUNT; index++) {
                         builder.start(() -> touchPages(range.start(), untouchedEnd));
@@ -49,11 +58,19 @@ public final class JavaHeapPrefaulter {
     }
 
     static List<AddressRange> findHeapRanges(List<String> mappings) {
+        return findRanges(mappings, LOW_WRITABLE_MAPPING, MIN_HEAP_BYTES);
+    }
+
+    static List<AddressRange> findCodeRanges(List<String> mappings) {
+        return findRanges(mappings, CODE_MAPPING, HugePages.PAGE_BYTES);
+    }
+
+    private static List<AddressRange> findRanges(List<String> mappings, Pattern pattern, long minBytes) {
         return mappings.stream()
-                .map(LOW_WRITABLE_MAPPING::matcher)
+                .map(pattern::matcher)
                 .filter(Matcher::matches)
                 .map(match -> new AddressRange(Long.parseLong(match.group(1), 16), Long.parseLong(match.group(2), 16)))
-                .filter(range -> range.end() - range.start() >= MIN_HEAP_BYTES)
+                .filter(range -> range.end() - range.start() >= minBytes)
                 .toList();
     }
 

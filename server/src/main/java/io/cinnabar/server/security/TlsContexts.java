@@ -5,11 +5,14 @@ import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyPairGenerator;
+import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 
 /** The TLS 1.3 contexts of one certificate. Netty uses BoringSSL where it loads, and the JDK elsewhere. */
 record TlsContexts(SslContext forClients, SslContext forAcceptedPeers, SslContext forDialledPeers, long expiryMillis) {
@@ -35,7 +38,7 @@ record TlsContexts(SslContext forClients, SslContext forAcceptedPeers, SslContex
 
     /** Checks first that peers would accept {@code credential} as {@code expectedSubject}. */
     static TlsContexts create(Credential credential, X509Certificate authority, ReplicaSubject expectedSubject)
-            throws GeneralSecurityException, SSLException {
+            throws GeneralSecurityException, IOException {
         X509Certificate certificate = credential.certificate();
         if (!expectedSubject.isProvedBy(certificate.getSubjectX500Principal())) {
             throw new CertificateException("expected subject='%s', but subject='%s'"
@@ -44,6 +47,9 @@ record TlsContexts(SslContext forClients, SslContext forAcceptedPeers, SslContex
 
         certificate.checkValidity();
         certificate.verify(authority.getPublicKey());
+        X509TrustManager trustManager = createTrustManager(authority);
+        // This also prepares the code of a handshake, while BoringSSL is still loading.
+        trustManager.checkClientTrusted(new X509Certificate[] {certificate}, "EC");
         return new TlsContexts(
                 SslContextBuilder.forServer(credential.key(), certificate)
                         .protocols(PROTOCOL)
@@ -67,5 +73,15 @@ record TlsContexts(SslContext forClients, SslContext forAcceptedPeers, SslContex
                 Math.min(
                         certificate.getNotAfter().toInstant().toEpochMilli(),
                         authority.getNotAfter().toInstant().toEpochMilli()));
+    }
+
+    private static X509TrustManager createTrustManager(X509Certificate authority)
+            throws GeneralSecurityException, IOException {
+        KeyStore store = KeyStore.getInstance(KEY_STORE_TYPE);
+        store.load(null, null);
+        store.setCertificateEntry("authority", authority);
+        TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        factory.init(store);
+        return (X509TrustManager) factory.getTrustManagers()[0];
     }
 }

@@ -18,4 +18,15 @@ class JavaHeapPrefaulterTests {
         assertThat(JavaHeapPrefaulter.findHeapRanges(mappings))
                 .containsExactly(new AddressRange(0x80000000L, 0xb0000000L));
     }
+
+    @Test
+    void findsOnlyTheCommittedCodeCache() {
+        List<String> mappings = List.of(
+                "7f1000000000-7f1002000000 rwxp 00000000 00:00 0 ",
+                "7f1002000000-7f1007000000 ---p 00000000 00:00 0 ",
+                "7f2000000000-7f2001000000 r-xp 00000000 fe:00 7 libjvm.so");
+
+        assertThat(JavaHeapPrefaulter.findCodeRanges(mappings))
+                .containsExactly(new AddressRange(0x7f1000000000L, 0x7f1002000000L));
+    }
 }
