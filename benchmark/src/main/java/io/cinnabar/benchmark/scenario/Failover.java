@@ -7,13 +7,17 @@ import io.cinnabar.benchmark.metrics.Window;
 import io.cinnabar.benchmark.report.Report;
 import io.cinnabar.benchmark.system.ClusterObserver;
 import io.cinnabar.localcluster.ReplicaProcess;
+import io.cinnabar.protocol.admin.ReplicaStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 
-/** The {@code failover} scenario: loses the leader {@code repeatCount} times, and reports the longest gap. */
+/**
+ * The {@code failover} scenario: loses the leader {@code repeatCount} times, and reports the longest gap. On a running
+ * cluster the operator stops each leader, and starts it again.
+ */
 public record Failover(Fault fault, int repeatCount) implements Scenario {
     private static final Duration SETTLE_DURATION = Duration.ofSeconds(3);
 
@@ -42,7 +46,7 @@ public record Failover(Fault fault, int repeatCount) implements Scenario {
     public Measurement measure(BenchmarkRun run) {
         List<Measurement> cycles = new ArrayList<>();
         while (cycles.size() < repeatCount) {
-            cycles.add(loseLeader(run));
+            cycles.add(run.getSystem().getProcesses().isEmpty() ? waitForLeaderLoss(run) : loseLeader(run));
         }
         Measurement worst = cycles.stream()
                 .max(Comparator.comparingDouble(cycle -> cycle.fields().getNumber("longest_gap_ms")))
@@ -64,6 +68,30 @@ public record Failover(Fault fault, int repeatCount) implements Scenario {
             case SILENT -> leader.pause();
             case PLANNED -> leader.stop();
         }
+        Measurement measurement = measureGap(run, leaderId, faultNanos);
+        if (fault == Fault.SILENT) {
+            leader.resume();
+        } else {
+            leader.start();
+        }
+        run.getObserver().waitUntilAllServe();
+        return measurement;
+    }
+
+    private static Measurement waitForLeaderLoss(BenchmarkRun run) {
+        ClusterObserver observer = run.getObserver();
+        ReplicaStatus leader = observer.fetchLeaderStatus();
+        observer.waitUntil(
+                "another leader is elected",
+                ClusterObserver.RECOVERY_TIMEOUT,
+                () -> observer.fetchLeaderStatus().term() > leader.term());
+        Measurement measurement =
+                measureGap(run, leader.replicaId(), EpochClock.getNanos() - SETTLE_DURATION.toNanos());
+        observer.waitUntilAllServe();
+        return measurement;
+    }
+
+    private static Measurement measureGap(BenchmarkRun run, int leaderId, long faultNanos) {
         // A gap is recorded when it ends, so the window must reach past the first replies of the new leader.
         run.getObserver().waitUntil("commands succeed again", ClusterObserver.RECOVERY_TIMEOUT, () -> {
             long nowNanos = EpochClock.getNanos();
@@ -80,13 +108,6 @@ public record Failover(Fault fault, int repeatCount) implements Scenario {
                 .put("max_ms", sum.getPercentileMillis(Latency.COMMAND, 100))
                 .put("failed_commands", sum.getFailedCount());
         run.log("%s", fields.getFields());
-
-        if (fault == Fault.SILENT) {
-            leader.resume();
-        } else {
-            leader.start();
-        }
-        run.getObserver().waitUntilAllServe();
         return new Measurement(window, fields);
     }
 }

@@ -34,6 +34,9 @@ final class LeadershipMonitor {
             LOGGER.info("votingState={} term={} lastIndex={}", votingState, raft.getTerm(), raft.getLastIndex());
         }
         if (raft.getLeaderId() == Raft.NO_REPLICA) {
+            if (leaderTerm != 0) {
+                LOGGER.info("the leader of term={} is lost: lastIndex={}", leaderTerm, raft.getLastIndex());
+            }
             leaderTerm = 0;
             return false;
         }
