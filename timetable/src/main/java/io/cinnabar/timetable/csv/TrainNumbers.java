@@ -10,6 +10,7 @@ public final class TrainNumbers {
     /** The sign is required, because 1E05 is a British train number. */
     private static final Pattern EXPONENT_FORM = Pattern.compile("[0-9](?:[.,][0-9]{1,20})?[Ee]\\+[0-9]{1,2}");
 
+    private static final Pattern PLAIN_NUMBER = Pattern.compile("[1-9][0-9]*");
     private static final Pattern ZERO_FRACTION = Pattern.compile("^([0-9]+)[.,]00?$");
     private static final Pattern THOUSANDS_GROUPS = Pattern.compile("[1-9][0-9]{0,2}(?:[,.' ][0-9]{3})+");
     private static final Pattern SPREADSHEET_ERROR = Pattern.compile("#(?:N/A|[A-Z/0]+[!?]|#+)");
@@ -40,6 +41,9 @@ public final class TrainNumbers {
 
     /** Returns a key that is equal for all spellings of a number: it also ignores case, spaces and leading zeros. */
     public static String toKey(String number) {
+        if (PLAIN_NUMBER.matcher(number).matches()) {
+            return number;
+        }
         return IGNORED_IN_KEY.matcher(normalize(number)).replaceAll("").toLowerCase(Locale.ROOT);
     }
 

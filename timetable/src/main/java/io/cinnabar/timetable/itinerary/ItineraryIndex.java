@@ -20,8 +20,11 @@ public final class ItineraryIndex<T> {
 
     private final List<T> items;
     private final Function<T, Itinerary> getItinerary;
-    /** By code and by name: sorted entries of an epoch second, followed by {@link #INDEX_BITS} of an item's index. */
-    private final Map<String, long[]> entriesByStation = new HashMap<>();
+    /** By code and by name, for each station: sorted entries of an epoch second and {@link #INDEX_BITS} of an item's index. */
+    private final Map<String, List<long[]>> entriesByStation = new HashMap<>();
+
+    /** Code and name usually lead to the same array, which a search then visits once. */
+    private final Map<Station, List<long[]>> matchingEntries = new HashMap<>();
 
     public ItineraryIndex(List<T> items, Function<T, Itinerary> getItinerary) {
         if (items.size() > 1 << INDEX_BITS) {
@@ -30,12 +33,12 @@ public final class ItineraryIndex<T> {
         }
         this.items = items;
         this.getItinerary = getItinerary;
-        Map<String, LongStream.Builder> builders = new HashMap<>();
+        Map<Station, LongStream.Builder> builders = new HashMap<>();
         for (int index = 0; index < items.size(); index++) {
             Itinerary itinerary = getItinerary.apply(items.get(index));
             for (Call call : itinerary.calls()) {
-                for (String key : listKeys(call)) {
-                    LongStream.Builder entries = builders.computeIfAbsent(key, _ -> LongStream.builder());
+                if (call.hasTime()) {
+                    LongStream.Builder entries = builders.computeIfAbsent(call.station(), _ -> LongStream.builder());
                     entries.add((itinerary.originSeconds() + call.departureSeconds()) << INDEX_BITS | index);
                     if (call.arrivalSeconds() + LONG_DWELL_SECONDS < call.departureSeconds()) {
                         entries.add((itinerary.originSeconds() + call.arrivalSeconds()) << INDEX_BITS | index);
@@ -43,8 +46,12 @@ public final class ItineraryIndex<T> {
                 }
             }
         }
-        builders.forEach((key, entries) ->
-                entriesByStation.put(key, entries.build().sorted().toArray()));
+        builders.forEach((station, builder) -> {
+            long[] entries = builder.build().sorted().toArray();
+            for (String key : listKeys(station)) {
+                entriesByStation.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(entries);
+            }
+        });
     }
 
     /**
@@ -68,10 +75,12 @@ public final class ItineraryIndex<T> {
         LongStream.Builder hitBuilder = LongStream.builder();
         for (int callIndex = 0; callIndex < itinerary.calls().size(); callIndex++) {
             Call call = itinerary.calls().get(callIndex);
+            if (!call.hasTime()) {
+                continue;
+            }
             long start = (itinerary.originSeconds() + call.arrivalSeconds() - windowSeconds) << INDEX_BITS;
             long end = (itinerary.originSeconds() + call.departureSeconds() + windowSeconds + 1) << INDEX_BITS;
-            for (String key : listKeys(call)) {
-                long[] entries = entriesByStation.getOrDefault(key, new long[0]);
+            for (long[] entries : matchingEntries.computeIfAbsent(call.station(), this::findEntries)) {
                 int position = Arrays.binarySearch(entries, start);
                 for (position = position < 0 ? -position - 1 : position;
                         position < entries.length && entries[position] < end;
@@ -110,7 +119,8 @@ public final class ItineraryIndex<T> {
 
     private Optional<T> findAdjacent(T item, boolean isForward, Predicate<T> isAccepted) {
         Itinerary section = getItinerary.apply(item);
-        return findNear(section, Itinerary.MAX_JUNCTION_SECONDS).stream()
+        int endIndex = isForward ? section.calls().size() - 1 : 0;
+        return findNear(section.getSection(endIndex, endIndex), Itinerary.MAX_JUNCTION_SECONDS).stream()
                 .filter(other -> isForward
                         ? section.isContinuedBy(getItinerary.apply(other))
                         : getItinerary.apply(other).isContinuedBy(section))
@@ -119,11 +129,14 @@ public final class ItineraryIndex<T> {
                         other -> Math.abs(getItinerary.apply(other).getStartSeconds() - section.getStartSeconds())));
     }
 
-    private static List<String> listKeys(Call call) {
-        Station station = call.station();
-        if (!call.hasTime()) {
-            return List.of();
-        }
+    private List<long[]> findEntries(Station station) {
+        return listKeys(station).stream()
+                .flatMap(key -> entriesByStation.getOrDefault(key, List.of()).stream())
+                .distinct()
+                .toList();
+    }
+
+    private static List<String> listKeys(Station station) {
         return station.name().isEmpty() ? List.of(station.code()) : List.of(station.code(), station.name());
     }
 }

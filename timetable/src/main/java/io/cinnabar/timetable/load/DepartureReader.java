@@ -17,6 +17,7 @@ import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.itinerary.Call;
 import io.cinnabar.timetable.itinerary.Itinerary;
+import io.cinnabar.timetable.match.DefinitionPart;
 import io.cinnabar.timetable.match.LoadedDeparture;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,6 +47,7 @@ final class DepartureReader {
     List<LoadedDeparture> readDepartures(DateRange dates) {
         List<LoadedDeparture> departures = new ArrayList<>();
         Map<List<Call>, List<Call>> sharedCalls = new HashMap<>();
+        DefinitionPart.Hasher hasher = new DefinitionPart.Hasher();
         Pipeline.run(
                 listDepartures(dates).stream(),
                 Pipeline.WINDOW,
@@ -53,8 +55,8 @@ final class DepartureReader {
                 (summary, result) -> result.ifPresent(definition -> {
                     Itinerary itinerary = Itinerary.fromStops(definition.stops());
                     List<Call> calls = sharedCalls.computeIfAbsent(itinerary.calls(), key -> key);
-                    departures.add(
-                            new LoadedDeparture(summary, definition, new Itinerary(itinerary.originSeconds(), calls)));
+                    departures.add(new LoadedDeparture(
+                            summary, definition, new Itinerary(itinerary.originSeconds(), calls), hasher));
                 }));
         return departures;
     }

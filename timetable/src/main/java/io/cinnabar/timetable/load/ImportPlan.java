@@ -40,6 +40,7 @@ final class ImportPlan {
     private final Timetable timetable;
     private final LoadOptions options;
     private final DateRange dates;
+    private final DefinitionPart.Hasher hasher = new DefinitionPart.Hasher();
 
     /**
      * A departure to send. Its definition is built when it is sent, so that a plan takes little memory.
@@ -95,7 +96,8 @@ final class ImportPlan {
     }
 
     private ImportRecord createRecord(Match match, DepartureDefinition definition) {
-        return ImportRecord.create(options.feedName(), timetable.settings(), match.train(), definition);
+        return ImportRecord.create(
+                options.feedName(), timetable.settings(), match.train(), hasher.computeHashes(definition));
     }
 
     private void planAmbiguity(Matching.Ambiguity ambiguity, int bookingCount) {

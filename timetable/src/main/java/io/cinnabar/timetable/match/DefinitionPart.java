@@ -5,9 +5,10 @@ import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Stop;
 import java.time.LocalDate;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** A part of a definition that an operator and an import can change independently. */
 public enum DefinitionPart {
@@ -22,11 +23,27 @@ public enum DefinitionPart {
             List.of(new Stop("0", ""), new Stop("1", "")),
             List.of(Coach.createNumbered("0", "0", 1)));
 
-    /** Returns the hash of each part, by ordinal. */
-    public static List<Integer> computeHashes(DepartureDefinition definition) {
-        return Stream.of(values())
-                .map(part -> replaceParts(FILLER, Set.of(part), definition).computeHash())
-                .toList();
+    /** Hashes the parts of definitions. Encoding seat labels is slow, and most departures have the same coaches. */
+    public static final class Hasher {
+        /** With the largest compositions, about 50 MB. */
+        private static final int MAX_COMPOSITION_COUNT = 64;
+
+        private final Map<List<Coach>, Integer> coachHashes = new HashMap<>();
+
+        /** Returns the hash of each part, by ordinal. */
+        public List<Integer> computeHashes(DepartureDefinition definition) {
+            if (coachHashes.size() == MAX_COMPOSITION_COUNT) {
+                coachHashes.clear();
+            }
+            return List.of(
+                    STOPS.computeHash(definition),
+                    coachHashes.computeIfAbsent(definition.coaches(), _ -> COACHES.computeHash(definition)),
+                    SCHEDULE.computeHash(definition));
+        }
+    }
+
+    private int computeHash(DepartureDefinition definition) {
+        return replaceParts(FILLER, Set.of(this), definition).computeHash();
     }
 
     /** Returns {@code base} with the {@code parts} of {@code source}. */

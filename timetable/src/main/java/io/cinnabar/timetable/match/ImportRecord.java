@@ -2,7 +2,6 @@ package io.cinnabar.timetable.match;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.timetable.gtfs.ImportSettings;
 import io.cinnabar.timetable.gtfs.Train;
 import java.util.EnumSet;
@@ -41,18 +40,12 @@ public record ImportRecord(String feedName, String number, long tripHash, List<I
         ASSIGNED_NAME
     }
 
-    public static ImportRecord create(
-            String feedName, ImportSettings settings, Train train, DepartureDefinition definition) {
+    public static ImportRecord create(String feedName, ImportSettings settings, Train train, List<Integer> partHashes) {
         Set<Input> inputs = listInputs(settings);
         if (train.getAssignedName() != null) {
             inputs.add(Input.ASSIGNED_NAME);
         }
-        return new ImportRecord(
-                feedName,
-                train.getNumber(),
-                hashTripId(train.getTripId()),
-                DefinitionPart.computeHashes(definition),
-                inputs);
+        return new ImportRecord(feedName, train.getNumber(), hashTripId(train.getTripId()), partHashes, inputs);
     }
 
     /** Returns the inputs that apply to all trains. */

@@ -22,10 +22,14 @@ public final class LoadedDeparture {
     private final List<String> numberKeys = new ArrayList<>(1);
 
     /** {@code itinerary} is that of {@code definition}; the caller shares its calls between departures. */
-    public LoadedDeparture(DepartureSummary summary, DepartureDefinition definition, Itinerary itinerary) {
+    public LoadedDeparture(
+            DepartureSummary summary,
+            DepartureDefinition definition,
+            Itinerary itinerary,
+            DefinitionPart.Hasher hasher) {
         this.summary = summary;
         this.itinerary = itinerary;
-        partHashes = DefinitionPart.computeHashes(definition);
+        partHashes = hasher.computeHashes(definition);
         record = ImportRecord.parse(summary.state().importSource());
         inputs = record != null ? record.inputs() : inferInputs(definition);
         if (record == null) {
