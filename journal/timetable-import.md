@@ -69,6 +69,20 @@ four more:
 Four times the trips took 32 s instead of 11 s to load, and 95 s instead of 25 s with every train changed, so the cost
 is linear (single runs, one replica, load average about 25).
 
+## The time of an unchanged import
+
+An import of 72,000 unchanged departures took three times as long as in 0.1.2, which matched nothing. The profile is flat:
+the feed takes 32% of the main thread, the matching 36%, reading and hashing the departures 18%, and the plan 12%.
+The largest functions were the search by station (19%) and the hashes of definitions (18%). Runs alternate, on 32 shared cores:
+
+| Change | Seconds before | After | Processor time |
+|---|---|---|---|
+| Searches and hashes on parallel streams; not kept | 18.0; 14.9 | 15.4; 13.3 | 60% more |
+| A station is searched once for code and name, a junction only at a train's end, and equal coaches are hashed once | 15.1; 14.0; 13.1 | 13.4; 12.7; 11.9 | 10% less |
+
+The parts of the second were not timed alone. Most of the difference to 0.1.2 remains. Reading the cluster while the feed is
+parsed would gain about a fifth, and was not built.
+
 ## A guard after the matching
 
 Scripted editions then sold a seat twice in five more ways, all outside the property test's model: its operator
