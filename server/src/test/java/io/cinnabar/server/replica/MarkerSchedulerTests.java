@@ -16,17 +16,24 @@ class MarkerSchedulerTests {
 
     @ParameterizedTest
     @CsvSource({
-        "0, false, 60000",
-        "2, false, 16000",
-        "20, false, 4000",
-        "100, false, 4000",
-        "20, true, 25600",
-        "2, true, 60000",
+        "32, 0, false, 60000",
+        "32, 2, false, 16000",
+        "32, 20, false, 4000",
+        "32, 100, false, 4000",
+        "32, 20, true, 25600",
+        "32, 2, true, 60000",
+        "  , 2, false, 60000",
+        "  , 20, false, 16000",
+        "  , 100, false, 4000",
+        "  , 20, true, 25600",
     })
-    void checkpointIntervalFollowsTheLogRate(int mebibytesPerSecond, boolean isPeerRecovering, long expectedMillis) {
+    void checkpointIntervalFollowsTheLogRate(
+            Integer triggerMebibytes, int mebibytesPerSecond, boolean isPeerRecovering, long expectedMillis) {
         List<EntryType> proposals = new ArrayList<>();
         MarkerScheduler markers = new MarkerScheduler(
-                MaintenanceSettings.DEFAULT.withCheckpointLogBytes(32 << 20),
+                triggerMebibytes == null
+                        ? MaintenanceSettings.DEFAULT
+                        : MaintenanceSettings.DEFAULT.withCheckpointLogBytes(triggerMebibytes << 20),
                 RETENTION_BYTES,
                 (type, _) -> proposals.add(type));
         byte[] payload = new byte[(mebibytesPerSecond << 20) / (1000 / STEP_MILLIS)];

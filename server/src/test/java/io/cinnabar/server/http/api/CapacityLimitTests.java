@@ -113,6 +113,44 @@ class CapacityLimitTests {
     }
 
     @Test
+    @Tag("full")
+    void bookingsFillTheMemoryUntilTheirDepartureIsRetired() throws Exception {
+        startCluster(3);
+        DepartureId pastTrain = createDepartureId("2");
+        client.submit(new Command.LoadDeparture(createLargeDefinition(pastTrain)))
+                .join()
+                .getValue();
+        cluster.getServer(3).getReplica().setMemoryLimit(new MemoryLimit(8 << 20));
+
+        Throwable refusal = catchThrowable(() -> {
+            for (int stop = 0; stop < Limits.MAX_STOPS - 1; stop++) {
+                List<LineRequest> lines = List.of(new LineRequest.BestAvailable(pastTrain, stop, stop + 1, 0, 1));
+                CompletableFuture.allOf(IntStream.range(0, 2048)
+                                .mapToObj(_ -> client.submit(
+                                        new Command.Buy(idsOfOnePart.next(), lines, new byte[0]),
+                                        UUID.randomUUID(),
+                                        Duration.ofSeconds(5)))
+                                .toArray(CompletableFuture[]::new))
+                        .join();
+            }
+        });
+        assertThat(refusal).cause().hasMessageStartingWith("MEMORY_FULL");
+        waitForPressure(MemoryPressure.FULL);
+
+        client.submit(new Command.SetSalesOpen(pastTrain, false)).join().getValue();
+        int bookingCount = client.submit(new Command.RetireDeparture(pastTrain))
+                .join()
+                .getRejection()
+                .bookingCount();
+        client.submit(new Command.RetireDeparture(pastTrain, bookingCount))
+                .join()
+                .getValue();
+        waitForPressure(MemoryPressure.NONE);
+        assertThat(client.submit(createPurchase(TRAIN, new byte[1])).join().isAccepted())
+                .isTrue();
+    }
+
+    @Test
     void retryOfAnAppliedSaleIsAnsweredAtTheMemoryLimit() throws Exception {
         startCluster(3);
         Command.Buy purchase = createPurchase(TRAIN, new byte[1]);
@@ -249,17 +287,11 @@ class CapacityLimitTests {
     /** Gives one replica a limit, and returns the departures, of 32 KiB each, that were loaded until it was reached. */
     private List<DepartureId> fillMemory() {
         cluster.getServer(3).getReplica().setMemoryLimit(new MemoryLimit(4 << 20));
-        List<Stop> stops = IntStream.range(0, Limits.MAX_STOPS)
-                .mapToObj(index -> new Stop("S" + index, "S"))
-                .toList();
-        List<Coach> coaches = IntStream.range(0, 8)
-                .mapToObj(index -> Coach.createNumbered("C" + index, "second", 256))
-                .toList();
         List<DepartureId> loaded = new ArrayList<>();
         Throwable refusal = catchThrowable(() -> {
             while (loaded.size() < 1000) {
                 DepartureId id = createDepartureId("P" + loaded.size());
-                client.submitTo(1, new Command.LoadDeparture(new DepartureDefinition(id, stops, coaches)))
+                client.submitTo(1, new Command.LoadDeparture(createLargeDefinition(id)))
                         .join()
                         .getValue();
                 loaded.add(id);
@@ -268,6 +300,16 @@ class CapacityLimitTests {
         assertThat(refusal).cause().hasMessageStartingWith("MEMORY_FULL (not applied)");
         waitForPressure(MemoryPressure.FULL);
         return loaded;
+    }
+
+    private static DepartureDefinition createLargeDefinition(DepartureId id) {
+        List<Stop> stops = IntStream.range(0, Limits.MAX_STOPS)
+                .mapToObj(index -> new Stop("S" + index, "S"))
+                .toList();
+        List<Coach> coaches = IntStream.range(0, 8)
+                .mapToObj(index -> Coach.createNumbered("C" + index, "second", 256))
+                .toList();
+        return new DepartureDefinition(id, stops, coaches);
     }
 
     private void waitForPressure(MemoryPressure expected) {

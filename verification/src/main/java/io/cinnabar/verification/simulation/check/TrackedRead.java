@@ -33,8 +33,10 @@ public final class TrackedRead {
         return query instanceof Query.ListDepartures;
     }
 
-    public void checkReply(int replicaId, byte[] reply) {
-        boolean isValid = reply.length == 0 ? maySkip() : isAllowed(reply) || (isList() && isAllowedList(reply));
+    /** {@code mayLackDetails} is whether the replica found damage, or was fetching details, during this attempt. */
+    public void checkReply(int replicaId, byte[] reply, boolean mayLackDetails) {
+        boolean isValid =
+                reply.length == 0 ? maySkip(mayLackDetails) : isAllowed(reply) || (isList() && isAllowedList(reply));
         if (!isValid) {
             throw Invariant.READ_MATCHES_ORACLE.createViolation(
                     "replicaId=%d answered query=%s with a result that the oracle had at no index from %d on",
@@ -52,10 +54,10 @@ public final class TrackedRead {
      * An empty reply tells the client to send the read again. A replica gives it for a second list in one batch, and for
      * details that are damaged or whose transfer has failed.
      */
-    private boolean maySkip() {
-        return isList()
-                || query instanceof Query.GetBooking
+    private boolean maySkip(boolean mayLackDetails) {
+        boolean readsDetails = query instanceof Query.GetBooking
                 || (query instanceof Query.GetManifest manifest && manifest.includeDetails());
+        return isList() || (readsDetails && mayLackDetails);
     }
 
     /** A replica may end a page early, so lists are compared by their rows. */

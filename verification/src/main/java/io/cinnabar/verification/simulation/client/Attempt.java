@@ -25,7 +25,10 @@ public final class Attempt implements RequestBatch.Callback {
 
     private final SimulationContext context;
     private final int replicaId;
+    private final SimulatedMachine machine;
     private final ReplicaChecker checker;
+    private final int earlierRepairCount;
+    private final boolean wasFetchingDetails;
     private final List<TrackedCommand> commands;
     private final List<TrackedRead> reads;
     private final long startIndex;
@@ -43,7 +46,10 @@ public final class Attempt implements RequestBatch.Callback {
         this.commands = commands;
         this.reads = reads;
         replicaId = machine.getId();
+        this.machine = machine;
         checker = machine.getChecker();
+        earlierRepairCount = checker.getStartedRepairCount();
+        wasFetchingDetails = checker.isFetchingDetails();
         startIndex = context.oracle().getLastIndex();
     }
 
@@ -97,7 +103,7 @@ public final class Attempt implements RequestBatch.Callback {
         }
         for (TrackedRead read : reads) {
             results.add(reader.readSizedBytes());
-            read.checkReply(replicaId, results.getLast());
+            checkRead(read, results.getLast());
             context.counters().add(Counter.DEPARTURE_LISTS, read.isList() && results.getLast().length > 0 ? 1 : 0);
         }
         reader.requireEnd();
@@ -112,6 +118,14 @@ public final class Attempt implements RequestBatch.Callback {
 
         commands.forEach(command -> command.recordRefusal(cause));
         finish();
+    }
+
+    private void checkRead(TrackedRead read, byte[] reply) {
+        boolean hasFoundDamage = checker.getStartedRepairCount() > earlierRepairCount;
+        read.checkReply(replicaId, reply, hasFoundDamage || wasFetchingDetails || checker.isFetchingDetails());
+        if (reply.length == 0 && !read.isList() && !hasFoundDamage && machine.isServing()) {
+            checker.expectTransferFailure();
+        }
     }
 
     private void submit(SimulatedMachine machine, List<byte[]> envelopes) {

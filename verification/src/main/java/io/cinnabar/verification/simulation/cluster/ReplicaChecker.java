@@ -28,6 +28,11 @@ public final class ReplicaChecker implements ReplicaObserver {
     private long checkpointIndex;
     private long countedRecoveryMillis = -1;
     private int repairCount;
+    private int startedRepairCount;
+
+    /** The statuses until one must show that the replica has stopped serving; 0 if none must. */
+    private int remainingServingStatusCount;
+
     private Set<String> eventNames = Set.of();
 
     ReplicaChecker(
@@ -56,6 +61,18 @@ public final class ReplicaChecker implements ReplicaObserver {
     /** Returns whether the latest status showed a transfer that lacks only details. */
     public boolean isFetchingDetails() {
         return eventNames.contains("images_verified") && !eventNames.contains("details_received");
+    }
+
+    /** Counts over all processes. A repair without a data fault is a violation. */
+    public int getStartedRepairCount() {
+        return startedRepairCount;
+    }
+
+    /** A failed transfer answers its waiting reads at once. The recovery handles the failure by its next tick. */
+    public void expectTransferFailure() {
+        if (remainingServingStatusCount == 0) {
+            remainingServingStatusCount = 2;
+        }
     }
 
     @Override
@@ -98,6 +115,7 @@ public final class ReplicaChecker implements ReplicaObserver {
 
     @Override
     public void onRepairStarted() {
+        startedRepairCount++;
         repairListener.run();
     }
 
@@ -115,6 +133,12 @@ public final class ReplicaChecker implements ReplicaObserver {
 
     /** Counts what has happened since the previous status. */
     void observeStatus(ReplicaStatus status) {
+        if (!status.isServing()) {
+            remainingServingStatusCount = 0;
+        } else if (remainingServingStatusCount > 0 && --remainingServingStatusCount == 0) {
+            throw Invariant.READ_MATCHES_ORACLE.createViolation(
+                    "replicaId=%d skipped a read of details, although its transfer has not failed", replicaId);
+        }
         Counters counters = context.counters();
         if (status.checkpointIndex() > checkpointIndex) {
             counters.increment(Counter.CHECKPOINTS);
@@ -142,6 +166,7 @@ public final class ReplicaChecker implements ReplicaObserver {
 
     void onProcessEnded() {
         matchingDigestIndex = 0;
+        remainingServingStatusCount = 0;
         countedRecoveryMillis = -1;
         repairCount = 0;
         eventNames = Set.of();
