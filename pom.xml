@@ -39,8 +39,9 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Tests tagged "full" run only under bin/test with its full option. -->
     <excludedGroups>full</excludedGroups>
-    <!-- How many classes of integration tests run at a time. -->
-    <it.forkCount>1</it.forkCount>
+    <!-- How many test classes of a module run at a time, and how many of its integration tests. -->
+    <test.forkCount>1</test.forkCount>
+    <it.forkCount>${test.forkCount}</it.forkCount>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:ReferenceEquality:OFF -XepOpt:NullAway:AnnotatedPackages=io.cinnabar -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine</errorprone.options>
   </properties>
 
@@ -168,6 +169,7 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>@${maven.multiModuleProjectDirectory}/bin/jvm.options -Xmx3g</argLine>
+            <forkCount>${test.forkCount}</forkCount>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
           </configuration>

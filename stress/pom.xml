@@ -7,7 +7,7 @@
     <version>0.1.2</version>
   </parent>
   <artifactId>cinnabar-stress</artifactId>
-  <description>jcstress tests of the code that threads share. Not shipped.</description>
+  <description>jcstress tests of the code that threads share, and the long simulation. Not shipped.</description>
 
   <properties>
     <jcstress.version>0.16</jcstress.version>
@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.cinnabar</groupId>
-      <artifactId>cinnabar-server</artifactId>
+      <artifactId>cinnabar-verification</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

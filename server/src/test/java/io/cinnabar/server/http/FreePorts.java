@@ -4,31 +4,35 @@ import io.cinnabar.server.config.ReplicaAddress;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Finds addresses below the ephemeral range and that of local clusters, so that nothing takes one after its check. */
 public final class FreePorts {
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(4200, 6800));
+    private static final int FIRST_PORT = 4200;
+    private static final int END_PORT = 7000;
+
+    /** A listener on the port before each address keeps other test processes away, also while its replica is down. */
+    private static final List<ServerSocket> GUARDS = new ArrayList<>();
 
     private FreePorts() {}
 
-    public static ReplicaAddress findAddress() {
-        while (true) {
-            int port = NEXT_PORT.getAndAdd(ReplicaAddress.PORT_COUNT);
-            if (IntStream.range(port, port + ReplicaAddress.PORT_COUNT).allMatch(FreePorts::isFree)) {
-                return new ReplicaAddress("127.0.0.1", port);
+    public static synchronized ReplicaAddress findAddress() {
+        for (int guardPort = FIRST_PORT; guardPort < END_PORT; guardPort += 1 + ReplicaAddress.PORT_COUNT) {
+            try {
+                GUARDS.add(listen(guardPort));
+                for (int offset = 1; offset <= ReplicaAddress.PORT_COUNT; offset++) {
+                    listen(guardPort + offset).close();
+                }
+                return new ReplicaAddress("127.0.0.1", guardPort + 1);
+            } catch (IOException inUse) {
+                // The next range may be free.
             }
         }
+        throw new IllegalStateException("no free ports in %d..%d".formatted(FIRST_PORT, END_PORT));
     }
 
-    private static boolean isFree(int port) {
-        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return socket.isBound();
-        } catch (IOException inUse) {
-            return false;
-        }
+    private static ServerSocket listen(int port) throws IOException {
+        return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
     }
 }

@@ -24,12 +24,15 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Slow and interrupted recoveries. */
+@Execution(ExecutionMode.CONCURRENT)
 class RecoveryScenarioTests {
     private static final List<String> REPLAY_PHASES = List.of(
             "recovery_started",

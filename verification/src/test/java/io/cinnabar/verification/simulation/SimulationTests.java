@@ -10,19 +10,17 @@ import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class SimulationTests {
     @Test
     void fixedSeedsPassAndCoverEveryFaultAndRoute() throws InterruptedException {
-        checkSeeds(300);
-    }
+        SimulationRunner.Report report = SimulationRunner.runSeeds(
+                1, 300, Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 16));
 
-    @Test
-    @Tag("full")
-    void manySeedsPass() throws InterruptedException {
-        checkSeeds(10_000);
+        assertThat(report.failures()).isEmpty();
+        assertThat(report.seedCount()).isEqualTo(300);
+        assertThat(report.counters().listZeroCounters()).isEmpty();
     }
 
     @Test
@@ -66,15 +64,5 @@ class SimulationTests {
                 .as("the fingerprint without a trace")
                 .isEqualTo(fingerprint);
         return trace + " " + fingerprint;
-    }
-
-    private static void checkSeeds(int seedCount) throws InterruptedException {
-        // The stress module may be running beside this one, and its races need two free cores.
-        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() - 2, 2, 16);
-        SimulationRunner.Report report = SimulationRunner.runSeeds(1, seedCount, threadCount);
-
-        assertThat(report.failures()).isEmpty();
-        assertThat(report.seedCount()).isEqualTo(seedCount);
-        assertThat(report.counters().listZeroCounters()).isEmpty();
     }
 }
