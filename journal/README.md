@@ -19,6 +19,7 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [Checkpoint layout, pacing and loading](checkpoint-store.md)
 - [Checkpoints as chains of lines](checkpoint-chains.md)
 - [Details in files](details-store.md)
+- [A bound on disk use](disk-bound.md)
 - [The stall at the end of a checkpoint](checkpoint-stalls.md)
 - [Stalls and the tail on one machine](tail-latency.md)
 - [What limits throughput on one machine](shared-disk.md)

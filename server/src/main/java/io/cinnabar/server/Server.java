@@ -81,6 +81,7 @@ public final class Server implements AutoCloseable {
                             fileSystem,
                             configuration.getIdentity(),
                             configuration.settings(),
+                            stateMachines,
                             background,
                             InventoryMigration::new),
                     background);
@@ -132,7 +133,7 @@ public final class Server implements AutoCloseable {
             closeActions.remove(closeStorage);
             closeActions.addLast(replica::close);
             threads.startTimer(replica::tick, replica::isIdle);
-            reclaimer.pauseWhile(replica::isPeerRecovering);
+            reclaimer.pauseWhile(replica::isYieldingToPeer);
             closeActions.add(() -> reclaimer.pauseWhile(() -> false));
             StatePrefaulter prefaulter = new StatePrefaulter(replica::prefaultState);
             closeActions.add(prefaulter::close);

@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * The pacing of checkpoints, garbage collection, loading and scrubbing.
  *
- * @param writeBytesPerSecond the rate of a checkpoint that is not urgent, and of garbage collection
+ * @param writeBytesPerSecond the rate of a checkpoint that is not urgent, and of a purge
  * @param startDelay the wait before a checkpoint that is not urgent
  * @param maxDuration a checkpoint is urgent while it would otherwise take longer
  * @param loadTaskCount the concurrent tasks that load images

@@ -2,15 +2,19 @@ package io.cinnabar.engine.checkpoint;
 
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.details.DetailsCollection;
+import io.cinnabar.engine.details.DetailsCollection.MarkedState;
+import io.cinnabar.engine.details.DetailsCollection.Order;
 import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.details.GarbageRecount;
 import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.engine.image.VersionClosedException;
-import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.CheckpointWriter;
+import io.cinnabar.storage.checkpoint.DetailsRun;
+import io.cinnabar.storage.checkpoint.DiskFullException;
 import io.cinnabar.storage.file.StorageException;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -21,19 +25,25 @@ import org.jspecify.annotations.Nullable;
  * details files. Each image version is closed as soon as it is written. Confined to the core thread.
  */
 public final class Checkpointer {
+    /** The garbage is recounted at an engine's first checkpoint, and once this many times the state has been appended. */
+    private static final int RECOUNT_STATE_FACTOR = 2;
+
     private final CheckpointStore store;
     private final CheckpointSettings settings;
     private final Supplier<StateMachine> stateMachineFactory;
     private final Executor core;
     private final Executor background;
     private final Listener listener;
-    private final TokenBucket collectionBucket = new TokenBucket();
+    private final DetailsCollector collector;
 
     private long nowNanos;
     private boolean isYielding;
     private @Nullable Run run;
-    private @Nullable DetailsCollection collection;
-    private boolean isCollectionStepRunning;
+    private long spareGarbageBytes = Long.MAX_VALUE;
+    private boolean isDiskShort;
+
+    /** The {@link FileDetailsStore#getAppendedBytes} from which a recount is due. */
+    private long recountBytes;
 
     /** Called on core. A checkpoint that is cancelled, or that the store refuses as outdated, reports nothing. */
     public interface Listener {
@@ -62,15 +72,16 @@ public final class Checkpointer {
         this.core = core;
         this.background = background;
         this.listener = listener;
+        collector = new DetailsCollector(store, settings, stateMachineFactory, core, background);
     }
 
     public boolean isRunning() {
         return run != null;
     }
 
-    /** Returns whether details are being moved. The checkpoint after that frees their old files. */
+    /** Returns whether details are being moved. */
     public boolean isCollecting() {
-        return collection != null;
+        return !collector.isIdle();
     }
 
     /**
@@ -93,13 +104,23 @@ public final class Checkpointer {
         if (run != null) {
             run.tick();
         }
-        collectionBucket.refill(nowNanos, settings.writeBytesPerSecond());
-        startCollectionStep();
+        collector.tick(nowNanos, isDiskShort);
     }
 
     /**
-     * Gives way to another snapshot, which is open for a peer that needs the disk and the cores. Garbage collection
-     * pauses, and so does a checkpoint that is not expedited, during the first half of {@code maxDuration}.
+     * Limits the garbage in the details files.
+     *
+     * @param spareBytes by how much it may grow; if negative, by how much it must shrink
+     * @param isShort whether collection is unpaced, and checkpoints do not yield
+     */
+    public void setDiskSpace(long spareBytes, boolean isShort) {
+        spareGarbageBytes = spareBytes;
+        isDiskShort = isShort;
+    }
+
+    /**
+     * Gives way to another snapshot, which is open for a peer that needs the disk and the cores. A checkpoint that is not
+     * expedited pauses during the first half of {@code maxDuration}.
      */
     public void setYielding(boolean isYielding) {
         this.isYielding = isYielding;
@@ -117,50 +138,21 @@ public final class Checkpointer {
         if (run != null) {
             run.end();
         }
-        endCollection();
+        collector.cancel();
+        recountBytes = 0;
     }
 
-    private void startCollectionStep() {
-        DetailsCollection current = collection;
-        if (current == null
-                || isCollectionStepRunning
-                || isYielding
-                || !collectionBucket.hasCredit()
-                || !current.canMove()) {
-            return;
-        }
-        isCollectionStepRunning = true;
-        background.execute(() -> {
-            long byteCount = current.runStep();
-            core.execute(() -> {
-                isCollectionStepRunning = false;
-                collectionBucket.charge(byteCount);
-                if (collection == current && current.isFinished()) {
-                    endCollection();
-                }
-            });
-        });
-    }
-
-    private void endCollection() {
-        if (collection != null) {
-            collection.close();
-            collection = null;
-        }
-    }
-
-    /** What the steps of one checkpoint share. {@code marking} receives the details that the images refer to. */
-    private record Job(
-            CheckpointWriter writer,
-            ImageWriter images,
-            @Nullable DetailsCollection marking) {}
+    /** What the steps of one checkpoint share. */
+    private record Job(CheckpointWriter writer, ImageWriter images, DetailsScan scan) {}
 
     /** One checkpoint. Its fields are confined to core; the methods passed to {@link #submit} run in the background. */
     private final class Run {
         private final Snapshot snapshot;
         private final FileDetailsStore details;
         private final int purgeEpoch = store.getPurgeEpoch();
-        private final boolean mayMark = collection == null && !isCollectionStepRunning;
+        private final boolean mayScan = collector.isIdle();
+        private final long spareBytes = spareGarbageBytes;
+        private final boolean isRecountDue;
         private final TokenBucket bucket = new TokenBucket();
         private @Nullable Job job;
         private long preparedNanos;
@@ -170,6 +162,7 @@ public final class Checkpointer {
         Run(Snapshot snapshot, FileDetailsStore details) {
             this.snapshot = snapshot;
             this.details = details;
+            isRecountDue = mayScan && details.getAppendedBytes() >= recountBytes;
         }
 
         void tick() {
@@ -212,23 +205,29 @@ public final class Checkpointer {
                 if (base.getPoint().index() > point.index()) {
                     return this::end;
                 }
-                DetailsCollection marking = mayMark
-                        ? DetailsCollection.plan(store, details, point.position(), base.getImageBytes(), purgeEpoch)
-                        : null;
+                DetailsScan scan = planScan(base);
                 CheckpointWriter writer =
                         store.createBackgroundWriter(base, point, snapshot.getFormatVersion(), purgeEpoch);
-                StateMachine stateMachine = marking == null ? null : stateMachineFactory.get();
                 ImageWriter images = new ImageWriter(
                         snapshot, base, writer, store.getSettings().chunkBytes(), number -> {
-                            if (marking != null && stateMachine != null) {
-                                try (Partition scratch = new Partition(number)) {
-                                    snapshot.listDetails(number, stateMachine, scratch, marking);
-                                }
-                            }
+                            scan.scanPartition(number);
                             snapshot.getVersion(number).close();
                         });
-                return () -> onPrepared(new Job(writer, images, marking));
+                return () -> onPrepared(new Job(writer, images, scan));
             }
+        }
+
+        private DetailsScan planScan(Checkpoint base) {
+            long position = snapshot.getPoint().position();
+            MarkedState state = new MarkedState(position, base.getImageBytes(), purgeEpoch);
+            return new DetailsScan(
+                    snapshot,
+                    stateMachineFactory.get(),
+                    mayScan
+                            ? DetailsCollection.plan(
+                                    store, details, state, DetailsRun::getGarbageBytes, spareBytes, Order.BY_ID)
+                            : null,
+                    isRecountDue ? new GarbageRecount(details, position) : null);
         }
 
         private void onPrepared(Job newJob) {
@@ -248,7 +247,7 @@ public final class Checkpointer {
             long writingNanos = nowNanos - preparedNanos - settings.startDelay().toNanos();
             double elapsedShare = (double) writingNanos / settings.maxDuration().toNanos();
             boolean isUrgent = isExpedited || currentJob.images.getProgress() < elapsedShare;
-            boolean isPaused = isYielding && !isExpedited && elapsedShare < 0.5;
+            boolean isPaused = isYielding && !isExpedited && !isDiskShort && elapsedShare < 0.5;
             if (isPaused || (!isUrgent && (writingNanos < 0 || !bucket.hasCredit()))) {
                 return;
             }
@@ -269,6 +268,7 @@ public final class Checkpointer {
         }
 
         private Runnable commit(Job currentJob) {
+            currentJob.scan.finish();
             details.addTo(currentJob.writer);
             // Once the snapshot is closed, the details that it refers to may have been dropped.
             if (snapshot.isClosed() || !currentJob.writer.commit(snapshot.getDigest())) {
@@ -277,17 +277,31 @@ public final class Checkpointer {
             return () -> {
                 if (run == this) {
                     end();
-                    if (currentJob.marking != null) {
-                        collection = currentJob.marking;
-                    }
+                    finishScan(currentJob.scan);
                     listener.onCompleted(snapshot.getPoint(), snapshot.getDigest());
                 }
             };
         }
 
+        private void finishScan(DetailsScan scan) {
+            if (scan.recount() != null) {
+                try (Checkpoint stored = store.acquire()) {
+                    long stateBytes = stored.getImageBytes() + details.getLiveBytes();
+                    recountBytes = details.getAppendedBytes() + RECOUNT_STATE_FACTOR * stateBytes;
+                }
+            }
+            DetailsCollection collection = scan.collection();
+            if (collection != null) {
+                collector.start(collection, details);
+            }
+        }
+
         private void fail(RuntimeException cause) {
             if (run == this) {
                 end();
+                if (cause instanceof DiskFullException) {
+                    collector.startCompaction(details, Math.min(spareGarbageBytes, 0));
+                }
                 listener.onFailed(snapshot.getPoint(), cause);
             }
         }

@@ -1,139 +1,152 @@
 package io.cinnabar.engine.details;
 
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.checkpoint.CheckpointWriter;
 import io.cinnabar.storage.checkpoint.DataFile;
 import io.cinnabar.storage.checkpoint.DetailsRecords;
 import io.cinnabar.storage.checkpoint.DetailsRun;
 import io.cinnabar.storage.checkpoint.FileAppender;
-import io.cinnabar.storage.checkpoint.StoreSettings;
 import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.StorageException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.SequencedSet;
+import java.util.function.ToIntFunction;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One garbage collection of some details files. First it receives every id that a snapshot refers to. Then it copies
- * those details into new files, in steps, each of which replaces some runs. Used by one thread at a time, except for
- * {@link #canMove} and {@link #close}.
+ * One garbage collection of some details files. First it receives every id that the state at one position refers to.
+ * Once a checkpoint at that position is stored, it copies those details into new files, in steps. It frees each old file
+ * as soon as it is done with it, so it needs little room. Used by one thread at a time, except
+ * for {@link #canMove} and {@link #close}.
  */
 public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(DetailsCollection.class);
 
-    /** A collection moves about this fraction of the state. */
-    private static final int STATE_DIVISOR = 8;
-
-    /** To bound the memory of the marks, it also covers only that fraction of the records, or else this many. */
-    private static final int MIN_RECORD_LIMIT = 2 << 20;
-
-    /** Outside a purge, at most this many bytes are moved for each byte freed. */
-    private static final int MAX_AMPLIFICATION = 4;
-
-    /** A step reads at most this many times the size of a run. */
+    /** A step usually reads at most this many times the size of a run. */
     private static final int MAX_STEP_RUNS = 2;
 
     private final CheckpointStore store;
     private final FileDetailsStore details;
     private final FileAppender appender;
     private final long position;
-    private final long imageBytes;
+    private final boolean isPurging;
     private final int runBytes;
-    private final List<Victim> victims = new ArrayList<>();
+    private final List<Victim> victimsById = new ArrayList<>();
     private final RunRanges ranges;
+
+    /** In the order of the steps. */
+    private final List<Victim> victims;
+
+    private final Map<DataFile, Integer> remainingRunCounts = new HashMap<>();
+
     private final ByteWriter input = new ByteWriter();
     private final ByteWriter output = new ByteWriter();
     private int nextIndex;
 
-    /**
-     * A run to be replaced.
-     *
-     * @param followsVictim whether the run before it is one too, so that they may be merged
-     * @param markedGarbageBytes its garbage at the snapshot
-     */
-    private record Victim(DetailsRun run, boolean followsVictim, int markedGarbageBytes, LongArrayList liveIds) {}
+    /** The order in which runs are replaced. */
+    public enum Order {
+        /** Merges adjacent runs of different files, which keeps the runs few. */
+        BY_ID,
 
-    /** The sums over the runs of one file. */
-    private static final class FileUsage {
-        private final DataFile file;
-        private long liveBytes;
-        private long garbageBytes;
-        private long recordCount;
-
-        FileUsage(DataFile file) {
-            this.file = file;
-        }
-
-        double getLiveShare() {
-            return (double) liveBytes / (liveBytes + garbageBytes);
-        }
+        /** Starts with the sparsest, and needs room only for the live part of one file. */
+        BY_FILE
     }
+
+    /** The sizes of the runs that a step has replaced, and of the one that it has written. */
+    public record Step(long readBytes, long writtenBytes) {}
+
+    /** A run to be replaced. Runs with consecutive values of {@code rank} among all runs may be merged. */
+    private record Victim(DetailsRun run, int rank, LongArrayList liveIds) {}
 
     private DetailsCollection(
             CheckpointStore store,
             FileDetailsStore details,
             FileAppender appender,
             long position,
-            long imageBytes,
             List<DetailsRun> runs,
-            Set<DataFile> files) {
+            SequencedSet<DataFile> files,
+            Order order) {
+        this.store = store;
         this.details = details;
         this.appender = appender;
         this.position = position;
-        this.imageBytes = imageBytes;
-        this.store = store;
-        this.runBytes = store.getSettings().runBytes();
-        boolean followsVictim = false;
-        for (DetailsRun run : runs) {
-            boolean isVictim = files.contains(run.getFile());
-            if (isVictim) {
-                victims.add(new Victim(run, followsVictim, run.getGarbageBytes(), new LongArrayList()));
+        isPurging = files.stream().anyMatch(DataFile::isExpired);
+        runBytes = store.getSettings().runBytes();
+        Map<DataFile, List<Victim>> victimsByFile = new LinkedHashMap<>();
+        files.forEach(file -> victimsByFile.put(file, new ArrayList<>()));
+        for (int rank = 0; rank < runs.size(); rank++) {
+            List<Victim> fileVictims = victimsByFile.get(runs.get(rank).getFile());
+            if (fileVictims != null) {
+                fileVictims.add(new Victim(runs.get(rank), rank, new LongArrayList()));
+                victimsById.add(fileVictims.getLast());
             }
-            followsVictim = isVictim;
         }
-        ranges = new RunRanges(victims.stream().map(Victim::run).toList());
+        victimsByFile.forEach((file, fileVictims) -> remainingRunCounts.put(file, fileVictims.size()));
+        victims = order == Order.BY_ID
+                ? victimsById
+                : victimsByFile.values().stream().flatMap(List::stream).toList();
+        ranges = new RunRanges(victimsById.stream().map(Victim::run).toList());
     }
 
     /**
-     * Returns a collection of the expired files, or of the sparsest if there is too much garbage, or null. Does no I/O.
-     * The result needs no {@link #close} before its first step.
+     * The state that a collection marks.
      *
-     * @param position that of the snapshot
-     * @param purgeEpoch the store's when the snapshot was opened
+     * @param purgeEpoch the store's at a time when none of the details that this state refers to were garbage
+     */
+    public record MarkedState(long position, long imageBytes, int purgeEpoch) {}
+
+    /**
+     * Returns a collection of the files that {@link VictimSelector} chooses, or null. Does no I/O. The result needs no
+     * {@link #close} before its first step.
+     *
+     * @param garbageFunction returns the part of a run's details that {@code state} does not refer to
+     * @param spareBytes by how much the garbage may grow on this disk; if negative, by how much it must shrink
      */
     public static @Nullable DetailsCollection plan(
-            CheckpointStore store, FileDetailsStore details, long position, long imageBytes, int purgeEpoch) {
+            CheckpointStore store,
+            FileDetailsStore details,
+            MarkedState state,
+            ToIntFunction<DetailsRun> garbageFunction,
+            long spareBytes,
+            Order order) {
         List<DetailsRun> runs = details.listRuns();
-        Set<DataFile> files = selectFiles(runs, imageBytes, store.getSettings());
+        SequencedSet<DataFile> files = new VictimSelector(runs, garbageFunction, state.imageBytes, store.getSettings())
+                .selectFiles(spareBytes, state.purgeEpoch == store.getPurgeEpoch());
         if (files.isEmpty()) {
             return null;
         }
         details.closeFlushFile();
-        FileAppender appender = store.createDetailsAppender(/* isUrgent= */ false, purgeEpoch);
-        return new DetailsCollection(store, details, appender, position, imageBytes, runs, files);
+        FileAppender appender = store.createCollectionAppender(state.purgeEpoch);
+        return new DetailsCollection(store, details, appender, state.position, runs, files, order);
     }
 
-    /** Marks details that the snapshot refers to. */
+    /** Marks details that the state refers to. */
     @Override
     public void accept(long id, int length) {
         int index = ranges.findRunIndex(id);
         if (index >= 0) {
-            victims.get(index).liveIds.addLong(id);
+            victimsById.get(index).liveIds.addLong(id);
         }
     }
 
-    /** Returns whether no read or snapshot before the marking one is open. */
+    /** Returns whether no read or snapshot before the marked state is open. */
     public boolean canMove() {
         return details.getRetainedPosition() >= position;
+    }
+
+    public boolean isPurging() {
+        return isPurging;
     }
 
     public boolean isFinished() {
@@ -141,27 +154,32 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
     }
 
     /**
-     * Replaces some adjacent runs by at most one, with blocking I/O, and returns the bytes read. A failure finishes the
-     * collection; a later one tries again.
+     * Replaces some adjacent runs by at most one, with blocking I/O. A failure finishes the collection; a later one tries
+     * again.
      */
-    public long runStep() {
-        List<Victim> sources = new ArrayList<>();
+    public Step runStep() {
+        List<DetailsRun> sources = new ArrayList<>();
         long readBytes = 0;
         output.truncate(0);
         try {
+            Victim victim;
             do {
-                Victim victim = victims.get(nextIndex++);
+                victim = victims.get(nextIndex++);
                 if (!copyLiveRecords(victim)) {
                     nextIndex = victims.size();
-                    return readBytes;
+                    return new Step(readBytes, 0);
                 }
-                sources.add(victim);
+                sources.add(victim.run);
                 readBytes += victim.run.getExtent().length();
-            } while (!isFinished()
-                    && victims.get(nextIndex).followsVictim
-                    && output.getLength() < runBytes / 2
-                    && readBytes < (long) MAX_STEP_RUNS * runBytes);
-            details.replaceRuns(sources.stream().map(Victim::run).toList(), writeRun(sources));
+            } while (!isFinished() && victims.get(nextIndex).rank == victim.rank + 1 && isOutputSmall(readBytes));
+            details.replaceRuns(sources, writeRun(sources));
+            boolean isFileDone = false;
+            for (DetailsRun source : sources) {
+                isFileDone |= remainingRunCounts.merge(source.getFile(), -1, Integer::sum) == 0;
+            }
+            if (isFileDone) {
+                storeRuns();
+            }
         } catch (DamagedFileException e) {
             details.reportDamage(e);
             nextIndex = victims.size();
@@ -169,7 +187,7 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
             LOGGER.warn("Garbage collection of details stopped: {}", e.getMessage());
             nextIndex = victims.size();
         }
-        return readBytes;
+        return new Step(readBytes, output.getLength());
     }
 
     @Override
@@ -177,49 +195,23 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
         appender.close();
     }
 
-    private static Set<DataFile> selectFiles(List<DetailsRun> runs, long imageBytes, StoreSettings settings) {
-        Map<DataFile, FileUsage> usages = new LinkedHashMap<>();
-        long stateBytes = imageBytes;
-        long garbageBytes = 0;
-        long recordCount = 0;
-        for (DetailsRun run : runs) {
-            FileUsage usage = usages.computeIfAbsent(run.getFile(), FileUsage::new);
-            int runGarbageBytes = run.getGarbageBytes();
-            usage.liveBytes += run.getDetailsBytes() - runGarbageBytes;
-            usage.garbageBytes += runGarbageBytes;
-            usage.recordCount += run.getRecordCount();
-            recordCount += run.getRecordCount();
-            stateBytes += run.getDetailsBytes() - runGarbageBytes;
-            garbageBytes += runGarbageBytes;
-        }
-        List<FileUsage> candidates = new ArrayList<>();
-        if (garbageBytes * 100 > stateBytes * settings.garbagePercent()) {
-            usages.values().stream()
-                    .filter(usage -> usage.liveBytes <= MAX_AMPLIFICATION * usage.garbageBytes)
-                    .sorted(Comparator.comparingDouble(FileUsage::getLiveShare))
-                    .forEach(candidates::add);
-        }
-        usages.values().stream().filter(usage -> usage.file.isExpired()).forEach(candidates::add);
-        Set<DataFile> files = new HashSet<>();
-        long remainingBytes = Math.max(stateBytes / STATE_DIVISOR, settings.fileBytes());
-        long remainingCount = Math.max(recordCount / STATE_DIVISOR, MIN_RECORD_LIMIT);
-        for (FileUsage usage : candidates) {
-            if (remainingBytes > 0 && remainingCount > 0 && !usage.file.isDamaged() && files.add(usage.file)) {
-                remainingBytes -= usage.liveBytes;
-                remainingCount -= usage.recordCount;
-            }
-        }
-        return files;
+    /** A run that is mostly padding would free nothing, so it takes more sources whatever they cost to read. */
+    private boolean isOutputSmall(long readBytes) {
+        return output.getLength() < FileSystem.BLOCK_BYTES / 2
+                || (output.getLength() < runBytes / 2 && readBytes < (long) MAX_STEP_RUNS * runBytes);
     }
 
-    /** Appends the marked records, and those after the snapshot, to the output. Returns false if the store is closed. */
+    /** Appends the marked records, and those after the position, to the output. Returns false if the store is closed. */
     private boolean copyLiveRecords(Victim victim) {
         DetailsRun run = details.retainRun(victim.run.getFirstId());
         if (run == null) {
             return false;
         }
+        input.truncate(0);
         try {
-            run.readAll(input);
+            if (!victim.liveIds.isEmpty() || run.getLastId() > position) {
+                run.readAll(input);
+            }
         } finally {
             run.getFile().release();
         }
@@ -243,13 +235,9 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
         return true;
     }
 
-    private @Nullable DetailsRun writeRun(List<Victim> sources) {
+    private @Nullable DetailsRun writeRun(List<DetailsRun> sources) {
         if (output.getLength() == 0) {
             return null;
-        }
-        // Only the next checkpoint frees the old files, so it must still fit, even if it writes every image.
-        if (store.getSpareBytes() - output.getLength() < imageBytes) {
-            throw new StorageException("the disk has no room beside imageBytes=%d".formatted(imageBytes));
         }
         DetailsRun run = DetailsRun.write(appender, output);
         try {
@@ -258,7 +246,23 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
             run.getFile().release();
             throw e;
         }
-        sources.forEach(source -> run.addGarbage(source.run.getGarbageBytes() - source.markedGarbageBytes));
+        // Details that were released after the position have been copied, and remain garbage.
+        long liveBytes = sources.stream()
+                .mapToLong(source -> source.getDetailsBytes() - source.getGarbageBytes())
+                .sum();
+        run.addGarbage(Math.max(0, run.getDetailsBytes() - liveBytes));
         return run;
+    }
+
+    /** Stores the same checkpoint with the present runs, which frees the files that it no longer lists. */
+    private void storeRuns() {
+        try (Checkpoint base = store.acquire();
+                CheckpointWriter writer = store.createWriter(base, base.getPoint(), base.getFormatVersion())) {
+            if (base.getPoint().position() >= position) {
+                writer.keepImages();
+                details.addTo(writer);
+                writer.commit(base.getDigest());
+            }
+        }
     }
 }

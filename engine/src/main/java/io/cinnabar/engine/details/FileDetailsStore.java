@@ -23,7 +23,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +46,7 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
     private final Consumer<DamagedFileException> damageListener;
     private final AtomicBoolean isDamageReported = new AtomicBoolean();
     private final AtomicLong liveBytes = new AtomicLong();
+    private final AtomicLong appendedBytes = new AtomicLong();
     private final PendingReads pendingReads = new PendingReads();
     private volatile long retainedPosition;
 
@@ -61,9 +61,6 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
 
     /** Their ids are above those of all runs. */
     private final DetailsBuffers buffers;
-
-    /** Pairs of id and garbage bytes, for details that were released before they arrived. */
-    private LongArrayList earlyReleases = new LongArrayList();
 
     private @Nullable FileAppender flushAppender;
     private @Nullable FileAppender receiveAppender;
@@ -116,6 +113,7 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
             lastId = id;
         }
         liveBytes.addAndGet(length);
+        appendedBytes.addAndGet(DetailsRecords.HEADER_BYTES + length);
         if (isFlushDue) {
             background.execute(() -> {
                 synchronized (this) {
@@ -139,10 +137,6 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         } else if (run != null) {
             run.addGarbage(garbageBytes);
         } else {
-            if (receiveAppender != null) {
-                earlyReleases.addLong(id);
-                earlyReleases.addLong(garbageBytes);
-            }
             return;
         }
         liveBytes.addAndGet(-garbageBytes);
@@ -162,14 +156,22 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
             }
             run = retainRun(id);
             if (run == null) {
-                if (receiveAppender == null || id > receivedPosition) {
-                    return CompletableFuture.failedFuture(createAbsenceError(id));
+                if (isClosed) {
+                    return CompletableFuture.failedFuture(new CancellationException("the details store is closed"));
                 }
-                result = new CompletableFuture<>();
-                if (pendingReads.add(id, target, targetOffset, length, result)) {
-                    listener = missingListener;
+                if (receiveAppender != null && id <= receivedPosition) {
+                    result = new CompletableFuture<>();
+                    if (pendingReads.add(id, target, targetOffset, length, result)) {
+                        listener = missingListener;
+                    }
                 }
             }
+        }
+        if (run == null && result == DONE) {
+            DamagedFileException damage = new DamagedFileException(
+                    CheckpointStore.MANIFEST_NAME, 0, "no run has the details with id=%d".formatted(id));
+            reportDamage(damage);
+            return CompletableFuture.failedFuture(damage);
         }
         if (run == null) {
             listener.accept(id);
@@ -203,6 +205,11 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
             olderBytes += run.getDetailsBytes() - run.getGarbageBytes();
         }
         return Math.max(0, getLiveBytes() - olderBytes);
+    }
+
+    /** Returns the size of the records of all calls to {@link #append}. */
+    public long getAppendedBytes() {
+        return appendedBytes.get();
     }
 
     /** Returns the native memory of the details that are not yet in a file. */
@@ -325,19 +332,13 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
 
     /** Declares that no details are missing any more. */
     public void finishReceiving() {
-        LongArrayList releases;
         synchronized (this) {
-            releases = isClosed ? new LongArrayList() : earlyReleases;
-            earlyReleases = new LongArrayList();
             if (receiveAppender != null) {
                 receiveAppender.close();
                 receiveAppender = null;
             }
         }
         pendingReads.cancelAll();
-        for (int index = 0; index < releases.size(); index += 2) {
-            release(releases.getLong(index), (int) releases.getLong(index + 1), false, 0);
-        }
     }
 
     /**
@@ -507,12 +508,6 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
             closeFlushFile();
             buffers.freeAll();
         }
-    }
-
-    private synchronized RuntimeException createAbsenceError(long id) {
-        return isClosed
-                ? new CancellationException("the details store is closed")
-                : new IllegalStateException("no details have id=%d and the expected length".formatted(id));
     }
 
     private synchronized @Nullable DetailsRun findRun(long id) {

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Finds the garbage in the stored details from the references to them. A transfer needs that, because the replica never
- * executes the commands that released them. Thread-safe.
+ * Finds the garbage in the stored details from the references to them. The estimates of the runs lack what a transfer
+ * has skipped, and what a state machine does not report. Thread-safe.
  *
  * <p>A bitmap over each run's id range counts shared details once. In a sparse run two ids may share a bit, which
  * overstates its garbage by at most 3% of its size on average. A race on a word only counts a reference twice.
@@ -25,10 +25,12 @@ public final class GarbageRecount {
 
     private final long[] referencedBytes;
 
-    /** In a transfer, it precedes the first command on the transferred state. */
-    public GarbageRecount(FileDetailsStore store) {
+    /** Counts the runs that end at or before {@code position}, which is that of the state that will be listed. */
+    public GarbageRecount(FileDetailsStore store, long position) {
         this.store = store;
-        runs = store.listRuns();
+        runs = store.listRuns().stream()
+                .filter(run -> run.getLastId() <= position)
+                .toList();
         ranges = new RunRanges(runs);
         countedIds = new IdBitmap[runs.size()];
         estimatedBytes = new long[runs.size()];
@@ -36,7 +38,7 @@ public final class GarbageRecount {
         for (int index = 0; index < runs.size(); index++) {
             DetailsRun run = runs.get(index);
             countedIds[index] = new IdBitmap(run);
-            estimatedBytes[index] = run.getDetailsBytes() - run.getGarbageBytes();
+            estimatedBytes[index] = (long) run.getDetailsBytes() - run.getGarbageBytes();
         }
     }
 
@@ -52,6 +54,12 @@ public final class GarbageRecount {
         synchronized (this) {
             Arrays.setAll(referencedBytes, index -> referencedBytes[index] + addedBytes[index]);
         }
+    }
+
+    /** Returns the bytes of the details in {@code run} that no partition refers to, or 0 if it was not counted. */
+    public synchronized int getGarbageBytes(DetailsRun run) {
+        int index = ranges.findRunIndex(run.getFirstId());
+        return index < 0 ? 0 : (int) Math.max(0, run.getDetailsBytes() - referencedBytes[index]);
     }
 
     /** Adds the result to the store's estimates, once all partitions are counted. */

@@ -31,14 +31,8 @@ public final class ReferencedIds {
 
     /** Adds the ids of a partition that the caller owns. It precedes the first {@link #takeIds}. */
     public void addPartition(Partition partition, StateMachine stateMachine) {
-        addPartition(partition, stateMachine, (_, _) -> {});
-    }
-
-    /** Also passes every reference to {@code listener}, so that it needs no scan of its own. */
-    public void addPartition(Partition partition, StateMachine stateMachine, DetailsConsumer listener) {
         LongArrayList list = new LongArrayList();
         partition.forEachSegment(segment -> stateMachine.listDetails(segment, (id, length) -> {
-            listener.accept(id, length);
             if (id > skippedId) {
                 list.addLong(id << SIZE_BITS | Math.ceilDiv(DetailsRecords.HEADER_BYTES + length, UNIT_BYTES));
             }

@@ -219,27 +219,6 @@ class CheckpointerTests {
     }
 
     @Test
-    void garbageCollectionLeavesRoomForTheCheckpointThatFreesItsFiles() {
-        MemoryFileSystem.Image initialFiles = storeInitialCheckpoints();
-        for (int freeKibibytes = 64; freeKibibytes < 200; freeKibibytes += 4) {
-            disk.setCapacityBytes(Long.MAX_VALUE);
-            disk.restore(initialFiles, MemoryFileSystem.RestoreMode.REPLACE_DIRECTORY);
-            try (SimulatedReplica replica = SimulatedReplica.start(disk, history, 1)) {
-                disk.setCapacityBytes(disk.getUsedBytes() + 1024L * freeKibibytes);
-                replica.store.expireFiles();
-                replica.storeCheckpointAt(400);
-                if (replica.failures.isEmpty()) {
-                    assertThat(replica.store.getSpareBytes()).isPositive();
-                    replica.storeCheckpointAt(400);
-                    assertThat(replica.failures)
-                            .as("freeKibibytes=%d", freeKibibytes)
-                            .isEmpty();
-                }
-            }
-        }
-    }
-
-    @Test
     void cancelAtAnyStepReportsNothingAndLeavesNoLines() {
         for (int stepCount = 0; ; stepCount += 3) {
             disk.erase();

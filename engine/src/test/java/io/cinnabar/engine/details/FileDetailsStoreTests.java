@@ -171,15 +171,6 @@ class FileDetailsStoreTests {
     }
 
     @Test
-    void detailsThatAreReleasedBeforeTheyArriveCountAsGarbage() {
-        details.startReceiving(POSITION, _ -> {});
-        details.release(3, createBytes(3).length, true, POSITION + 1);
-        addRecords(details, new long[] {3, 6});
-        details.finishReceiving();
-        assertThat(details.getLiveBytes()).isEqualTo(createBytes(6).length);
-    }
-
-    @Test
     void answeredReadLeavesItsDetailsMissingAndClosingFailsTheOthers() {
         details.startReceiving(POSITION, _ -> {});
         CompletableFuture<?> answered = details.read(3, new byte[1000], 0, createBytes(3).length);

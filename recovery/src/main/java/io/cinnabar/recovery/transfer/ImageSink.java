@@ -1,7 +1,6 @@
 package io.cinnabar.recovery.transfer;
 
 import io.cinnabar.engine.StateMachine;
-import io.cinnabar.engine.details.GarbageRecount;
 import io.cinnabar.engine.details.ReferencedIds;
 import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.engine.image.Image;
@@ -35,7 +34,6 @@ final class ImageSink {
     private final CheckpointWriter writer;
     private final Checkpoint base;
     private final ReferencedIds neededDetails;
-    private final GarbageRecount recount;
     private final Supplier<StateMachine> stateMachines;
     private final Queue<StateMachine> idleStateMachines = new ConcurrentLinkedQueue<>();
 
@@ -45,14 +43,12 @@ final class ImageSink {
             CheckpointWriter writer,
             Checkpoint base,
             ReferencedIds neededDetails,
-            GarbageRecount recount,
             Supplier<StateMachine> stateMachines) {
         this.stateMachines = stateMachines;
         this.installer = installer;
         this.writer = writer;
         this.base = base;
         this.neededDetails = neededDetails;
-        this.recount = recount;
     }
 
     /** Adds a reference to the base, which the caller closes. The transfer must not have ended. */
@@ -103,8 +99,7 @@ final class ImageSink {
         installer.commit(
                 image.partitionNumber(),
                 image.hash(),
-                partition -> recount.addPartition(
-                        listener -> neededDetails.addPartition(partition, stateMachine, listener)));
+                partition -> neededDetails.addPartition(partition, stateMachine));
         idleStateMachines.add(stateMachine);
     }
 

@@ -4,7 +4,6 @@ import static io.cinnabar.recovery.RecoverySettings.MAX_STALL_NANOS;
 
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.details.FileDetailsStore;
-import io.cinnabar.engine.details.GarbageRecount;
 import io.cinnabar.engine.details.ReferencedIds;
 import io.cinnabar.engine.partition.PartitionInstaller;
 import io.cinnabar.recovery.RecoveryContext;
@@ -67,7 +66,6 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
             long digest,
             PartitionInstaller installer,
             FileDetailsStore store,
-            GarbageRecount recount,
             CheckpointWriter writer,
             ImageFetcher images,
             DetailsFetcher details) {
@@ -249,17 +247,15 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         store.startReceiving(getPoint().position(), id -> context.core().execute(() -> demandDetails(id)));
         CheckpointWriter writer = context.store().createWriter(base, getPoint(), FormatVersion.CURRENT);
         ReferencedIds needed = new ReferencedIds(base.getCompletePosition());
-        GarbageRecount recount = new GarbageRecount(store);
         return new Download(
                 imageList.computeDigest(),
                 installer,
                 store,
-                recount,
                 writer,
                 new ImageFetcher(
                         context,
                         this,
-                        new ImageSink(installer, writer, base, needed, recount, context.stateMachines()),
+                        new ImageSink(installer, writer, base, needed, context.stateMachines()),
                         imageList),
                 new DetailsFetcher(context, this, store, needed));
     }
@@ -314,7 +310,6 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
     private void commit(Download current, LogPoint point) {
         try {
             current.store().finishReceiving();
-            current.recount().finish();
             current.store().addTo(current.writer());
             boolean isCommitted = current.writer().commit(current.digest());
             context.core().execute(() -> {

@@ -21,10 +21,17 @@ final class DiskMonitor {
     private final Executor core;
     private final Runnable checkpointRequest;
     private final Scrubber checkpointScrubber;
+    private final SpaceListener spaceListener;
     private long stepNanos;
     private boolean isStepRunning;
     private long freeBytes = Long.MAX_VALUE;
     private int damageCount;
+
+    /** Called on core. */
+    @FunctionalInterface
+    interface SpaceListener {
+        void onMeasured(long freeBytes, long logBytes);
+    }
 
     DiskMonitor(
             ReplicaEnvironment environment,
@@ -32,7 +39,9 @@ final class DiskMonitor {
             ReplicaStorage storage,
             Executor core,
             Runnable checkpointRequest,
-            Consumer<String> lossListener) {
+            Consumer<String> lossListener,
+            SpaceListener spaceListener) {
+        this.spaceListener = spaceListener;
         this.environment = environment;
         this.storage = storage;
         this.core = core;
@@ -52,12 +61,15 @@ final class DiskMonitor {
                 });
     }
 
-    void tick(long nowNanos) {
-        checkpointScrubber.tick(nowNanos);
+    /** @param mayScrub false while the replica catches up */
+    void tick(long nowNanos, boolean mayScrub) {
+        if (mayScrub) {
+            checkpointScrubber.tick(nowNanos);
+        }
         if (!isStepRunning && Math.abs(nowNanos - stepNanos) >= INTERVAL_NANOS) {
             stepNanos = nowNanos;
             isStepRunning = true;
-            environment.executors().background().execute(this::examineDisk);
+            environment.executors().background().execute(() -> examineDisk(mayScrub));
         }
     }
 
@@ -69,15 +81,19 @@ final class DiskMonitor {
         return damageCount;
     }
 
-    private void examineDisk() {
+    private void examineDisk(boolean mayScrub) {
         try {
-            storage.log().scrub(LOG_SCRUB_BYTES);
+            if (mayScrub) {
+                storage.log().scrub(LOG_SCRUB_BYTES);
+            }
         } catch (DamagedFileException e) {
             core.execute(() -> onDamage(e));
         }
         long measuredBytes = environment.fileSystem().getFreeBytes();
+        long logBytes = storage.log().getDiskBytes();
         core.execute(() -> {
             freeBytes = measuredBytes;
+            spaceListener.onMeasured(measuredBytes, logBytes);
             isStepRunning = false;
         });
     }

@@ -1,14 +1,24 @@
 package io.cinnabar.server.replica;
 
+import io.cinnabar.consensus.Raft;
+import io.cinnabar.consensus.Role;
+import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.recovery.Recovery;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.checkpoint.Checkpoint;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps a replica's disk and memory use within their bounds. Confined to the core thread unless stated. */
 final class Maintenance {
-    private final MaintenanceSettings settings;
+    private static final Logger LOGGER = LoggerFactory.getLogger(Maintenance.class);
+
+    private final ReplicaSettings settings;
+    private final Executor background;
     private final ReplicaStorage storage;
     private final StateHolder state;
     private final MarkerScheduler markers;
@@ -17,28 +27,36 @@ final class Maintenance {
     private final MemoryMonitor memory;
 
     private volatile MemoryLimit memoryLimit = MemoryLimit.NONE;
+    private DiskBudget budget;
+    private long refusedWriteCount;
+
+    /** Whether the checkpoint store refused a write before {@link #budget} was measured, and nothing has responded. */
+    private boolean isWriteRefused;
 
     Maintenance(
             ReplicaEnvironment environment,
-            ReplicaSettings replicaSettings,
+            ReplicaSettings settings,
             ReplicaStorage storage,
             StateHolder state,
             ProposalRouter proposals,
             Executor core,
             ReplicaObserver observer,
             Consumer<String> damageListener) {
-        this.settings = replicaSettings.maintenance();
+        this.settings = settings;
+        background = environment.executors().background();
         this.storage = storage;
         this.state = state;
-        markers = new MarkerScheduler(settings, replicaSettings.log().retentionBytes(), proposals::propose);
+        markers = new MarkerScheduler(settings.maintenance(), settings.log().retentionBytes(), proposals::propose);
         disk = new DiskMonitor(
                 environment,
-                replicaSettings,
+                settings,
                 storage,
                 core,
                 () -> proposals.propose(EntryType.CHECKPOINT, new byte[0]),
-                damageListener);
-        purges = new PurgeScheduler(environment, settings.purgeMillis(), storage, core, observer);
+                damageListener,
+                this::applyDiskBudget);
+        purges = new PurgeScheduler(environment, settings.maintenance().purgeMillis(), storage, core, observer);
+        budget = DiskBudget.create(settings, disk.getFreeBytes(), 0, 0, 0);
         memory = new MemoryMonitor(environment.getReplicaId(), environment.getReplicaCount(), environment.transport());
     }
 
@@ -46,7 +64,8 @@ final class Maintenance {
         markers.onDispatched(entry);
     }
 
-    void tick(long nowNanos, long logTime, StateApplier applier, Recovery recovery, boolean isLeader) {
+    void tick(long nowNanos, long logTime, StateApplier applier, Recovery recovery, Raft raft) {
+        boolean isLeader = raft.getRole() == Role.LEADER;
         memory.update(memoryLimit.computeUtilization(state.getEngine().getMemoryUsage()), nowNanos);
         if (applier.isBasedOnCheckpoint()) {
             storage.log().discardBefore(storage.checkpoints().getPoint().index(), recovery.getRetainIndex());
@@ -54,18 +73,28 @@ final class Maintenance {
         if (isLeader && applier.isMigrating()) {
             markers.proposeCurrentFormat(nowNanos);
         }
+        disk.tick(nowNanos, applier.isCurrent());
+        if (isWriteRefused && !applier.isBasedOnCheckpoint()) {
+            makeRoomForTransfer(raft);
+        }
+        isWriteRefused = false;
         if (applier.isCurrent()) {
-            disk.tick(nowNanos);
             purges.tick(logTime);
             if (isLeader) {
-                markers.proposeDueMarkers(recovery.isPeerRecovering());
+                markers.proposeDueMarkers(recovery.isPeerRecovering() && !isDiskShort());
+            } else if (recovery.isPeerRecovering() && isDiskShort()) {
+                markers.proposeCheckpointIfDue(false);
             }
         }
     }
 
     boolean isDiskFull() {
-        return disk.getFreeBytes()
-                < settings.minFreeBytes() + state.getEngine().getMemoryUsage().mutableBytes();
+        return budget.isFull();
+    }
+
+    /** See {@link DiskBudget#isShort}. */
+    boolean isDiskShort() {
+        return budget.isShort();
     }
 
     DiskMonitor getDiskMonitor() {
@@ -84,5 +113,34 @@ final class Maintenance {
     /** Thread-safe. */
     void setMemoryLimit(MemoryLimit limit) {
         memoryLimit = limit;
+    }
+
+    private void applyDiskBudget(long freeBytes, long logBytes) {
+        MemoryUsage usage = state.getEngine().getMemoryUsage();
+        budget = DiskBudget.create(settings, freeBytes, logBytes, usage.mutableBytes(), usage.getStateBytes());
+        storage.log().setSizeLimit(budget.getLogLimitBytes());
+        state.setDiskBudget(budget);
+        long newCount = storage.checkpoints().getRefusedWriteCount();
+        isWriteRefused |= newCount > refusedWriteCount;
+        refusedWriteCount = newCount;
+    }
+
+    /** Deletes a checkpoint that is part of no complete copy, unless the disk is too small even without it. */
+    private void makeRoomForTransfer(Raft raft) {
+        CheckpointStore store = storage.checkpoints();
+        boolean isIncomplete = raft.getGapIndex() > store.getPoint().index() || raft.isAwaitingRepair();
+        if (!isIncomplete || budget.isShortWithout(store.getDiskBytes())) {
+            return;
+        }
+        Checkpoint checkpoint = store.acquire();
+        background.execute(() -> {
+            try (checkpoint) {
+                if (store.discard(checkpoint)) {
+                    LOGGER.warn(
+                            "deleted the checkpoint at index={} to make room for a transfer",
+                            checkpoint.getPoint().index());
+                }
+            }
+        });
     }
 }

@@ -56,14 +56,19 @@ final class MarkerScheduler {
      * @param isPeerRecovering defers a checkpoint until the limit of time or of log retention requires it
      */
     void proposeDueMarkers(boolean isPeerRecovering) {
-        if (logTime >= proposalExpiryTime && isCheckpointDue(isPeerRecovering)) {
-            proposalExpiryTime = logTime + PROPOSAL_TIMEOUT_MILLIS;
-            proposer.accept(EntryType.CHECKPOINT, NO_PAYLOAD);
-        }
+        proposeCheckpointIfDue(isPeerRecovering);
         if (logTime - sweepTime >= Math.max(1, settings.sweepMillis() / Partition.COUNT)) {
             sweepTime = logTime;
             nextPartition = (nextPartition + 1) % Partition.COUNT;
             proposer.accept(EntryType.SWEEP, SweepEntry.encode(nextPartition));
+        }
+    }
+
+    /** Is the part of {@link #proposeDueMarkers} that a follower calls if its disk cannot afford the leader's deferral. */
+    void proposeCheckpointIfDue(boolean isPeerRecovering) {
+        if (logTime >= proposalExpiryTime && isCheckpointDue(isPeerRecovering)) {
+            proposalExpiryTime = logTime + PROPOSAL_TIMEOUT_MILLIS;
+            proposer.accept(EntryType.CHECKPOINT, NO_PAYLOAD);
         }
     }
 

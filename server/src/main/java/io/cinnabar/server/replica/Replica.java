@@ -54,7 +54,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private final AtomicBoolean isTickQueued = new AtomicBoolean();
     private volatile long logTime;
     private volatile boolean isIdle;
-    private volatile boolean isPeerRecovering;
+    private volatile boolean isYieldingToPeer;
     private volatile boolean isLeader;
     private long lastCommandLogTime;
     private int repairCount;
@@ -93,6 +93,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 environment.fileSystem(),
                 environment.identity(),
                 settings,
+                environment.stateMachines(),
                 environment.executors().background());
         return start(environment, settings, storage, observer);
     }
@@ -223,9 +224,9 @@ public final class Replica implements RequestHandler, AutoCloseable {
         return logTime;
     }
 
-    /** Returns whether a recovering peer is using this replica, whose other disk work should then wait. */
-    public boolean isPeerRecovering() {
-        return isPeerRecovering;
+    /** Returns whether a recovering peer is using this replica, whose disk has the room to free space later. */
+    public boolean isYieldingToPeer() {
+        return isYieldingToPeer;
     }
 
     /** Touches the memory that the state will grow into next. It may block for milliseconds. */
@@ -276,12 +277,12 @@ public final class Replica implements RequestHandler, AutoCloseable {
         reads.tick(nowNanos);
         latencyMonitor.tick(nowNanos, commands.getUncommittedNanos(nowNanos));
         state.tick(nowNanos, recovery.isServingTransfer());
-        maintenance.tick(nowNanos, logTime, applier, recovery, isLeader);
+        maintenance.tick(nowNanos, logTime, applier, recovery, raft);
         if (applier.isCurrent()) {
             requests.setDiskFull(maintenance.isDiskFull());
         }
         health.tick(nowNanos, state.getEngine());
-        isPeerRecovering = recovery.isPeerRecovering();
+        isYieldingToPeer = recovery.isPeerRecovering() && !maintenance.isDiskShort();
         isIdle = logTime - lastCommandLogTime > IDLE_AFTER_MILLIS
                 && isServing()
                 && raft.getLeaderId() != Raft.NO_REPLICA

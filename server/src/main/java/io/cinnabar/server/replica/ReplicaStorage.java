@@ -2,6 +2,7 @@ package io.cinnabar.server.replica;
 
 import io.cinnabar.consensus.RaftMetadata;
 import io.cinnabar.consensus.RestartState;
+import io.cinnabar.engine.StateMachine;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.StoreSettings;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,8 +75,12 @@ public record ReplicaStorage(
 
     /** Opens the data directory of a state machine without earlier formats, with blocking I/O. */
     public static ReplicaStorage open(
-            FileSystem fileSystem, DirectoryIdentity identity, ReplicaSettings settings, Executor background) {
-        return open(fileSystem, identity, settings, background, _ -> Migration.NONE);
+            FileSystem fileSystem,
+            DirectoryIdentity identity,
+            ReplicaSettings settings,
+            Supplier<StateMachine> stateMachines,
+            Executor background) {
+        return open(fileSystem, identity, settings, stateMachines, background, _ -> Migration.NONE);
     }
 
     /** Opens the data directory, with blocking I/O. An earlier release refuses it afterwards, unless this throws. */
@@ -82,6 +88,7 @@ public record ReplicaStorage(
             FileSystem fileSystem,
             DirectoryIdentity identity,
             ReplicaSettings settings,
+            Supplier<StateMachine> stateMachines,
             Executor background,
             Function<FileSystem, Migration> migrationFactory) {
         DataDirectory directory = DataDirectory.open(fileSystem, identity);
@@ -91,8 +98,11 @@ public record ReplicaStorage(
                 // A restore over existing files can mix their ages, and a transfer reuses details without reading them.
                 CheckpointStore.markSuspect(fileSystem);
             }
-            CheckpointStore checkpoints = CheckpointStore.open(fileSystem, settings.store(), background);
             Migration migration = migrationFactory.apply(fileSystem);
+            if (!directory.isOutdated() && migration.getPoint().index() == 0) {
+                SpaceRecovery.freeSpaceIfFull(fileSystem, settings, stateMachines);
+            }
+            CheckpointStore checkpoints = CheckpointStore.open(fileSystem, settings.store(), background);
             boolean hasCheckpoint = checkpoints.getPoint().index() > 0;
             LogPoint point = hasCheckpoint ? checkpoints.getPoint() : migration.getPoint();
             OpenedLog log = Log.open(fileSystem, settings.log(), point);

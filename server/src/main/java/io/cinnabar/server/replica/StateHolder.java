@@ -147,6 +147,10 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         }
     }
 
+    void setDiskBudget(DiskBudget budget) {
+        checkpointer.setDiskSpace(budget.getSpareGarbageBytes(), budget.isShort());
+    }
+
     /** @param isServingTransfer whether a peer is fetching the state, which takes priority over a checkpoint */
     void tick(long nowNanos, boolean isServingTransfer) {
         checkpointer.setYielding(isServingTransfer);

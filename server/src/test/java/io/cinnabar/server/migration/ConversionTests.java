@@ -383,7 +383,12 @@ class ConversionTests {
         ReplicaSettings settings =
                 ReplicaSettings.create(EngineSettings.DEFAULT.scheduler(), 1, RouteChoice.AUTO, 1 << 20, 1 << 30);
         return ReplicaStorage.open(
-                files, IDENTITY, settings, Runnable::run, _ -> new InventoryMigration(files, maxTableBytes));
+                files,
+                IDENTITY,
+                settings,
+                InventoryStateMachine::create,
+                Runnable::run,
+                _ -> new InventoryMigration(files, maxTableBytes));
     }
 
     private static Map<String, ByteBuffer> readContent(MemoryFileSystem files) {

@@ -6,6 +6,7 @@ import io.cinnabar.consensus.RestartState;
 import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.partition.Partition;
+import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
@@ -100,6 +101,6 @@ class ReplicaStorageTests {
     private ReplicaStorage openStorage() {
         ReplicaSettings settings =
                 ReplicaSettings.create(EngineSettings.DEFAULT.scheduler(), 1, RouteChoice.AUTO, 1 << 20, 1 << 30);
-        return ReplicaStorage.open(fileSystem, IDENTITY, settings, Runnable::run);
+        return ReplicaStorage.open(fileSystem, IDENTITY, settings, InventoryStateMachine::create, Runnable::run);
     }
 }

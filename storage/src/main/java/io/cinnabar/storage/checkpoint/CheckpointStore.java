@@ -2,6 +2,7 @@ package io.cinnabar.storage.checkpoint;
 
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.checkpoint.FileAppender.Priority;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.FileHandle;
 import io.cinnabar.storage.file.FileSystem;
@@ -97,13 +98,15 @@ public final class CheckpointStore implements AutoCloseable {
 
     /** Starts a checkpoint that shares bytes with {@code base}, and holds its own reference to it. */
     public CheckpointWriter createWriter(Checkpoint base, LogPoint point, int formatVersion) {
-        FileAppender appender = new FileAppender(dataFiles, DataFile.Kind.LINES, settings, true, getPurgeEpoch());
+        FileAppender appender =
+                new FileAppender(dataFiles, DataFile.Kind.LINES, settings, Priority.URGENT, getPurgeEpoch());
         return new CheckpointWriter(this, base, point, formatVersion, appender);
     }
 
     /** Is {@link #createWriter} with shorter writes, which give a tenth less throughput but delay the log less. */
     public CheckpointWriter createBackgroundWriter(Checkpoint base, LogPoint point, int formatVersion, int purgeEpoch) {
-        FileAppender appender = new FileAppender(dataFiles, DataFile.Kind.LINES, settings, false, purgeEpoch);
+        FileAppender appender =
+                new FileAppender(dataFiles, DataFile.Kind.LINES, settings, Priority.BACKGROUND, purgeEpoch);
         return new CheckpointWriter(this, base, point, formatVersion, appender);
     }
 
@@ -113,7 +116,13 @@ public final class CheckpointStore implements AutoCloseable {
      * @param purgeEpoch a {@link #getPurgeEpoch} from a time when none of the details were garbage
      */
     public FileAppender createDetailsAppender(boolean isUrgent, int purgeEpoch) {
-        return new FileAppender(dataFiles, DataFile.Kind.DETAILS, settings, isUrgent, purgeEpoch);
+        Priority priority = isUrgent ? Priority.URGENT : Priority.BACKGROUND;
+        return new FileAppender(dataFiles, DataFile.Kind.DETAILS, settings, priority, purgeEpoch);
+    }
+
+    /** Is {@link #createDetailsAppender} for garbage collection, which may borrow from the log's reserve. */
+    public FileAppender createCollectionAppender(int purgeEpoch) {
+        return new FileAppender(dataFiles, DataFile.Kind.DETAILS, settings, Priority.COLLECTION, purgeEpoch);
     }
 
     /** Has the next checkpoints replace every current file, so that no byte remains that the state has dropped. */
@@ -131,9 +140,28 @@ public final class CheckpointStore implements AutoCloseable {
         return dataFiles.hasExpiredFiles();
     }
 
-    /** Returns the bytes that data files may still take on the disk, with blocking I/O. */
-    public long getSpareBytes() {
-        return fileSystem.getFreeBytes() - settings.getReservedBytes();
+    /** Returns the number of {@link DiskFullException}s so far. */
+    public long getRefusedWriteCount() {
+        return dataFiles.getRefusedWriteCount();
+    }
+
+    /**
+     * Durably deletes the stored checkpoint and any saved progress, unless {@code expected} has been replaced, and returns
+     * whether it did. Their files are freed once nothing reads them. Blocks.
+     */
+    public boolean discard(Checkpoint expected) {
+        synchronized (manifestLock) {
+            try (Checkpoint stored = acquire()) {
+                if (stored != expected) {
+                    return false;
+                }
+            }
+            fileSystem.delete(PROGRESS_NAME);
+            fileSystem.delete(MANIFEST_NAME);
+            fileSystem.syncDirectory();
+            setCurrent(Checkpoint.createEmpty());
+            return true;
+        }
     }
 
     /** Returns the size of all data files, including those that only readers and writers still use. */

@@ -75,6 +75,11 @@ public final class CheckpointWriter implements AutoCloseable {
         finishedPartitions.set(partitionNumber);
     }
 
+    /** Finishes every partition as it is in the base, which must be at this writer's point. */
+    public synchronized void keepImages() {
+        finishedPartitions.set(0, Checkpoint.PARTITION_COUNT);
+    }
+
     /** Replaces the details by runs with ascending ids up to the point's position, and retains their files. */
     public synchronized void setDetails(List<DetailsRun> newRuns) {
         if (!isClosed) {

@@ -108,7 +108,7 @@ public final class DataFile {
         return name;
     }
 
-    long getLength() {
+    public long getLength() {
         return length;
     }
 
@@ -121,8 +121,8 @@ public final class DataFile {
     /** Appends zeros up to a whole block too. Fails rather than leave less than {@code reservedBytes} free. */
     void append(byte[] source, int sourceOffset, int byteCount, int writeBytes, long reservedBytes) {
         if (fileSystem.getFreeBytes() - byteCount < reservedBytes) {
-            throw new StorageException(
-                    "No space for file=%s beside reservedBytes=%d".formatted(fileSystem.getPath(name), reservedBytes));
+            owner.countRefusedWrite();
+            throw new DiskFullException(fileSystem.getPath(name), reservedBytes);
         }
         long position = length;
         if (position == 0) {

@@ -13,6 +13,7 @@ final class DataFiles {
     private final Executor background;
     private final Map<String, DataFile> filesByName = new TreeMap<>();
     private long nextId = 1;
+    private long refusedWriteCount;
     private volatile int purgeEpoch;
 
     DataFiles(FileSystem fileSystem, Executor background) {
@@ -66,6 +67,14 @@ final class DataFiles {
             totalBytes += file.getLength();
         }
         return totalBytes;
+    }
+
+    synchronized void countRefusedWrite() {
+        refusedWriteCount++;
+    }
+
+    synchronized long getRefusedWriteCount() {
+        return refusedWriteCount;
     }
 
     synchronized void close() {

@@ -7,19 +7,34 @@ import java.util.List;
 
 /** Appends extents to data files of one kind, at block boundaries. Thread-safe: concurrent calls use different files. */
 public final class FileAppender implements AutoCloseable {
+    enum Priority {
+        /** Has long writes, which delay the log more. */
+        URGENT,
+
+        BACKGROUND,
+
+        /** Is {@link #BACKGROUND}, and may borrow most of the log's reserve, since it frees more than it writes. */
+        COLLECTION
+    }
+
+    private static final int COLLECTION_RESERVE_DIVISOR = 16;
+
     private final DataFiles dataFiles;
     private final DataFile.Kind kind;
     private final StoreSettings settings;
     private final int writeBytes;
+    private final long reservedBytes;
     private final int purgeEpoch;
     private final ArrayDeque<DataFile> idleFiles = new ArrayDeque<>();
     private boolean isClosed;
 
-    FileAppender(DataFiles dataFiles, DataFile.Kind kind, StoreSettings settings, boolean isUrgent, int purgeEpoch) {
+    FileAppender(DataFiles dataFiles, DataFile.Kind kind, StoreSettings settings, Priority priority, int purgeEpoch) {
         this.dataFiles = dataFiles;
         this.kind = kind;
         this.settings = settings;
-        this.writeBytes = isUrgent ? 4 * FileSystem.BACKGROUND_WRITE_BYTES : FileSystem.BACKGROUND_WRITE_BYTES;
+        this.writeBytes = (priority == Priority.URGENT ? 4 : 1) * FileSystem.BACKGROUND_WRITE_BYTES;
+        this.reservedBytes =
+                settings.getReservedBytes() / (priority == Priority.COLLECTION ? COLLECTION_RESERVE_DIVISOR : 1);
         this.purgeEpoch = purgeEpoch;
     }
 
@@ -47,7 +62,7 @@ public final class FileAppender implements AutoCloseable {
         DataFile file = takeFile();
         int fileOffset = (int) file.getLength();
         try {
-            file.append(array, offset, length, writeBytes, settings.getReservedBytes());
+            file.append(array, offset, length, writeBytes, reservedBytes);
         } catch (StorageException e) {
             file.release();
             throw e;

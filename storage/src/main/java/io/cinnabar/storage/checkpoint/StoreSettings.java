@@ -12,7 +12,7 @@ import io.cinnabar.storage.file.FileSystem;
  */
 public record StoreSettings(int fileBytes, int chunkBytes, int runBytes, int garbagePercent) {
     public static final StoreSettings DEFAULT = new StoreSettings(
-            /* fileBytes= */ 64 << 20, /* chunkBytes= */ 1 << 20, /* runBytes= */ 4 << 20, /* garbagePercent= */ 25);
+            /* fileBytes= */ 64 << 20, /* chunkBytes= */ 1 << 20, /* runBytes= */ 4 << 20, /* garbagePercent= */ 100);
 
     /** For simulations and tests, in which a state of a few kilobytes must still span files. */
     public static final StoreSettings TINY = new StoreSettings(16 << 10, FileSystem.BLOCK_BYTES, 2 << 10, 25);

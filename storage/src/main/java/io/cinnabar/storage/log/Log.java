@@ -48,6 +48,21 @@ public final class Log implements AutoCloseable {
     }
 
     /**
+     * Frees what it can of a log that is not open, and writes no data: deletes the files that {@code checkpoint} makes
+     * obsolete, and shrinks the spare files.
+     */
+    public static void freeSpace(FileSystem fileSystem, LogSettings settings, LogPoint checkpoint) {
+        OpenedLog opened = open(fileSystem, settings, checkpoint);
+        try (Log log = opened.log()) {
+            if (opened.damage() == null) {
+                log.files.setSizeLimit(0);
+                log.spareFileProvider.deleteUnneededFiles();
+            }
+            log.files.listSpareFiles().forEach(LogFile::shrinkSpare);
+        }
+    }
+
+    /**
      * Asynchronously removes a torn or damaged tail, and then writes what is appended.
      *
      * @param writerExecutor runs the writes, one task at a time
@@ -149,6 +164,17 @@ public final class Log implements AutoCloseable {
      */
     public void discardBefore(long checkpointIndex, long retainIndex) {
         if (files.setDiscardLimits(checkpointIndex, retainIndex)) {
+            spareFileProvider.schedule();
+        }
+    }
+
+    /**
+     * Overrides the retention and the peers' needs on a small disk. Above {@code byteCount}, the log keeps only its
+     * entries from the checkpoint or the last skip on.
+     */
+    public void setSizeLimit(long byteCount) {
+        files.setSizeLimit(byteCount);
+        if (files.getDiskBytes() > byteCount) {
             spareFileProvider.schedule();
         }
     }

@@ -149,6 +149,13 @@ final class LogFile implements AutoCloseable {
         lastIndex = firstIndex - 1;
     }
 
+    /** Durably truncates a spare file to the smallest size. */
+    void shrinkSpare() {
+        handle.truncate(LogSettings.SMALLEST_FILE_BYTES);
+        handle.sync();
+        sectorCount = LogSettings.SMALLEST_FILE_BYTES / FileSystem.SECTOR_BYTES;
+    }
+
     void eraseGapMarker() {
         writeHeader(getHeader().withoutGap());
     }

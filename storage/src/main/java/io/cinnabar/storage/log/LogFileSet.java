@@ -29,6 +29,7 @@ final class LogFileSet implements AutoCloseable {
     private long examinedReadableIndex;
     private long checkpointIndex;
     private long retainIndex = Long.MAX_VALUE;
+    private long sizeLimitBytes = Long.MAX_VALUE;
     private volatile long lastReadableIndex;
     private volatile int firstUnexpiredNumber;
 
@@ -137,6 +138,14 @@ final class LogFileSet implements AutoCloseable {
         return isChanged;
     }
 
+    synchronized void setSizeLimit(long byteCount) {
+        sizeLimitBytes = byteCount;
+    }
+
+    synchronized List<LogFile> listSpareFiles() {
+        return List.copyOf(spareFiles);
+    }
+
     void expireFilesBefore(int fileNumber) {
         firstUnexpiredNumber = fileNumber;
     }
@@ -174,6 +183,9 @@ final class LogFileSet implements AutoCloseable {
                 + sumFileBytes(usedFiles)
                 + sumFileBytes(replacedFiles)
                 - Sectors.toBytes(lastFile.getSectorCount() - lastFile.getEndSector());
+        if (!replacedFiles.isEmpty() && logBytes > sizeLimitBytes) {
+            return replacedFiles.removeFirst();
+        }
         if (!replacedFiles.isEmpty()
                 && replacedFiles.getFirst().getLastIndex() <= checkpointIndex
                 && (growthBytes > 0 || logBytes > settings.retentionBytes() || isExpired(replacedFiles.getFirst()))) {
@@ -181,7 +193,8 @@ final class LogFileSet implements AutoCloseable {
         }
         LogFile oldestFile = usedFiles.getFirst();
         boolean isRetained = oldestFile.getLastIndex() >= retainIndex;
-        boolean isOverLimit = (isRetained ? logBytes / 2 : logBytes) > settings.retentionBytes();
+        boolean isOverLimit =
+                (isRetained ? logBytes / 2 : logBytes) > settings.retentionBytes() || logBytes > sizeLimitBytes;
         boolean isObsolete = (isExpired(oldestFile) && !isRetained) || hasDiscardableDamage();
         if (!isDiscardable(oldestFile) || !(isOverLimit || isObsolete)) {
             return null;

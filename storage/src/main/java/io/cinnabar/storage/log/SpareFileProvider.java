@@ -85,6 +85,13 @@ final class SpareFileProvider implements AutoCloseable {
         }
     }
 
+    /** Blocks, and is only for a provider that has not started. */
+    void deleteUnneededFiles() {
+        for (boolean isDeleted = true; isDeleted; ) {
+            isDeleted = deleteUnneededFile();
+        }
+    }
+
     @Override
     public void close() {
         if (newFile != null) {
@@ -101,18 +108,25 @@ final class SpareFileProvider implements AutoCloseable {
             fillNewFile(newFile);
         } else if (newFile == null && files.getNextSpareFile() == null) {
             provideSpareFile();
-        } else if (!obsoleteNames.isEmpty() && files.getLastUsedFile() != null) {
+        } else {
+            return deleteUnneededFile();
+        }
+        return true;
+    }
+
+    /** Returns false if there is none. */
+    private boolean deleteUnneededFile() {
+        if (!obsoleteNames.isEmpty() && files.getLastUsedFile() != null) {
             // Until a pending reset is durable, deleting the old files would make an intact log look lost.
             fileSystem.delete(obsoleteNames.removeFirst());
-        } else {
-            LogFile excessFile = files.removeExcessFile(0);
-            if (excessFile == null) {
-                return false;
-            }
+            return true;
+        }
+        LogFile excessFile = files.removeExcessFile(0);
+        if (excessFile != null) {
             excessFile.close();
             fileSystem.deleteUnused(LogFile.getName(excessFile.getNumber()));
         }
-        return true;
+        return excessFile != null;
     }
 
     private void provideSpareFile() {

@@ -24,6 +24,8 @@ final class TestProfile {
     private long shortLogBytes = 32 * KIB;
     private long maxBacklogEntries = 5000;
     private long checkpointMillis = 1000;
+    private long checkpointLogBytes = Long.MAX_VALUE;
+    private long minFreeBytes = 8 * KIB;
     private long purgeMillis = MaintenanceSettings.DEFAULT.purgeMillis();
     private SchedulerKind scheduler = EngineSettings.DEFAULT.scheduler();
     private int workerCount = 3;
@@ -60,6 +62,16 @@ final class TestProfile {
         return this;
     }
 
+    TestProfile setCheckpointLogKib(int kib) {
+        checkpointLogBytes = (long) kib * KIB;
+        return this;
+    }
+
+    TestProfile setMinFreeKib(int kib) {
+        minFreeBytes = (long) kib * KIB;
+        return this;
+    }
+
     TestProfile setPurgeMillis(long millis) {
         purgeMillis = millis;
         return this;
@@ -92,7 +104,7 @@ final class TestProfile {
                         route, 2 * KIB, shortLogBytes, maxBacklogEntries, 20 * EventQueue.MILLISECOND, Long.MAX_VALUE),
                 RequestSettings.DEFAULT,
                 new MaintenanceSettings(
-                        Long.MAX_VALUE, checkpointMillis, checkpointMillis, 30_000, purgeMillis, 8 * KIB));
+                        checkpointLogBytes, checkpointMillis, checkpointMillis, 30_000, purgeMillis, minFreeBytes));
         return new MachineProfile(
                 settings, 15 * EventQueue.MILLISECOND, 20_000, workerNanos, EventQueue.MILLISECOND, backgroundNanos);
     }

@@ -1,0 +1,137 @@
+package io.cinnabar.engine.checkpoint;
+
+import io.cinnabar.engine.StateMachine;
+import io.cinnabar.engine.details.DetailsCollection;
+import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one {@link DetailsCollection} at a time, in background steps. It frees bytes faster than commands store them,
+ * whatever their rate, and no faster than that unless the disk is short. Confined to the core thread.
+ */
+final class DetailsCollector {
+    /** A collection frees this many bytes for each byte of new details. */
+    private static final double SPEEDUP = 1.5;
+
+    /** Without new details, a collection that is no purge reads at this fraction of a checkpoint's rate. */
+    private static final int IDLE_RATE_DIVISOR = 8;
+
+    private final CheckpointStore store;
+    private final CheckpointSettings settings;
+    private final Supplier<StateMachine> stateMachineFactory;
+    private final Executor core;
+    private final Executor background;
+    private final TokenBucket bucket = new TokenBucket();
+    private @Nullable Job job;
+    private boolean isTaskRunning;
+
+    private static final class Job {
+        private final FileDetailsStore details;
+
+        /** Null while a compaction is planned. */
+        private @Nullable DetailsCollection collection;
+
+        /** The {@link FileDetailsStore#getAppendedBytes} that the freed bytes have made up for. */
+        private long coveredBytes;
+
+        Job(FileDetailsStore details) {
+            this.details = details;
+        }
+
+        void setCollection(DetailsCollection newCollection) {
+            collection = newCollection;
+            coveredBytes = details.getAppendedBytes();
+        }
+    }
+
+    DetailsCollector(
+            CheckpointStore store,
+            CheckpointSettings settings,
+            Supplier<StateMachine> stateMachineFactory,
+            Executor core,
+            Executor background) {
+        this.store = store;
+        this.settings = settings;
+        this.stateMachineFactory = stateMachineFactory;
+        this.core = core;
+        this.background = background;
+    }
+
+    /** Returns whether no run will be replaced until the next start. */
+    boolean isIdle() {
+        return job == null && !isTaskRunning;
+    }
+
+    /** Takes a collection whose marks are those of the stored checkpoint. */
+    void start(DetailsCollection collection, FileDetailsStore details) {
+        job = new Job(details);
+        job.setCollection(collection);
+    }
+
+    /** Starts a {@link Compaction}, unless a collection is running. */
+    void startCompaction(FileDetailsStore details, long spareBytes) {
+        if (!isIdle()) {
+            return;
+        }
+        Job newJob = new Job(details);
+        job = newJob;
+        isTaskRunning = true;
+        background.execute(() -> {
+            DetailsCollection collection = Compaction.plan(store, details, stateMachineFactory.get(), spareBytes);
+            core.execute(() -> {
+                isTaskRunning = false;
+                if (collection == null) {
+                    cancel();
+                } else {
+                    newJob.setCollection(collection);
+                }
+            });
+        });
+    }
+
+    void tick(long nowNanos, boolean isUrgent) {
+        Job current = job;
+        DetailsCollection collection = current == null ? null : current.collection;
+        if (current == null || collection == null) {
+            return;
+        }
+        long bytesPerSecond = settings.writeBytesPerSecond();
+        bucket.refill(
+                nowNanos, collection.isPurging() ? bytesPerSecond : Math.ceilDiv(bytesPerSecond, IDLE_RATE_DIVISOR));
+        long appendedBytes = current.details.getAppendedBytes();
+        if (!collection.canMove()) {
+            // Making up for the wait at once would saturate the disk.
+            current.coveredBytes = appendedBytes;
+        } else if (!isTaskRunning) {
+            boolean isPaced = !isUrgent && current.coveredBytes >= appendedBytes;
+            if (!isPaced || bucket.hasCredit()) {
+                startStep(current, collection, isPaced);
+            }
+        }
+    }
+
+    void cancel() {
+        if (job != null && job.collection != null) {
+            job.collection.close();
+        }
+        job = null;
+    }
+
+    private void startStep(Job current, DetailsCollection collection, boolean isPaced) {
+        isTaskRunning = true;
+        background.execute(() -> {
+            DetailsCollection.Step step = collection.runStep();
+            core.execute(() -> {
+                isTaskRunning = false;
+                bucket.charge(isPaced ? step.readBytes() : 0);
+                current.coveredBytes += (long) (Math.max(0, step.readBytes() - step.writtenBytes()) / SPEEDUP);
+                if (collection.isFinished()) {
+                    cancel();
+                }
+            });
+        });
+    }
+}

@@ -1,0 +1,136 @@
+package io.cinnabar.engine.details;
+
+import io.cinnabar.storage.checkpoint.DataFile;
+import io.cinnabar.storage.checkpoint.DetailsRun;
+import io.cinnabar.storage.checkpoint.StoreSettings;
+import io.cinnabar.storage.file.FileSystem;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.ToIntFunction;
+import org.agrona.BitUtil;
+
+/**
+ * Chooses the details files that a collection replaces. The more garbage may stay, the fewer bytes are copied, so it
+ * takes all that the settings and the disk allow. See journal/disk-bound.md.
+ */
+final class VictimSelector {
+    /** Outside a purge, at most this many bytes are copied for each byte freed. */
+    private static final int MAX_AMPLIFICATION = 4;
+
+    /** A collection scans all images, so it frees this fraction of the limit at once. */
+    private static final int HYSTERESIS_DIVISOR = 4;
+
+    /** A scan is not worth less than this fraction of the state. */
+    private static final int MIN_GAIN_DIVISOR = 64;
+
+    /** A collection copies this fraction of the records, which bounds its marks, and a purge that of the bytes. */
+    private static final int STATE_DIVISOR = 8;
+
+    /** A collection may always copy this many records. */
+    private static final int MIN_RECORD_LIMIT = 2 << 20;
+
+    private final StoreSettings settings;
+    private final List<FileUsage> usages;
+    private long stateBytes;
+    private long garbageBytes;
+    private long liveRecordCount;
+
+    /** The sums over the runs of one file. Headers and padding count as live in proportion to the details. */
+    private static final class FileUsage {
+        private final DataFile file;
+        private long liveBytes;
+        private long liveRecordCount;
+
+        FileUsage(DataFile file) {
+            this.file = file;
+        }
+
+        /** Includes the runs that have been replaced. */
+        long getGarbageBytes() {
+            return Math.max(0, file.getLength() - liveBytes);
+        }
+    }
+
+    /** @param garbageFunction returns the part of a run's {@link DetailsRun#getDetailsBytes} that can be dropped */
+    VictimSelector(
+            List<DetailsRun> runs, ToIntFunction<DetailsRun> garbageFunction, long imageBytes, StoreSettings settings) {
+        this.settings = settings;
+        Map<DataFile, FileUsage> usagesByFile = new LinkedHashMap<>();
+        for (DetailsRun run : runs) {
+            FileUsage usage = usagesByFile.computeIfAbsent(run.getFile(), FileUsage::new);
+            double liveShare = 1 - (double) garbageFunction.applyAsInt(run) / run.getDetailsBytes();
+            usage.liveBytes +=
+                    Math.round(liveShare * BitUtil.align(run.getExtent().length(), FileSystem.BLOCK_BYTES));
+            usage.liveRecordCount += Math.round(liveShare * run.getRecordCount());
+        }
+        usages = new ArrayList<>(usagesByFile.values());
+        stateBytes = imageBytes;
+        for (FileUsage usage : usages) {
+            stateBytes += usage.liveBytes;
+            garbageBytes += usage.getGarbageBytes();
+            liveRecordCount += usage.liveRecordCount;
+        }
+    }
+
+    /**
+     * Returns the sparsest files if there is too much garbage, and then some expired files if {@code mayPurge}.
+     *
+     * @param spareBytes by how much the garbage may grow on this disk; if negative, by how much it must shrink
+     */
+    SequencedSet<DataFile> selectFiles(long spareBytes, boolean mayPurge) {
+        SequencedSet<DataFile> files = selectSparseFiles(spareBytes);
+        long remainingBytes = Math.max(stateBytes / STATE_DIVISOR, settings.fileBytes());
+        long remainingCount = getRecordLimit();
+        for (FileUsage usage : usages) {
+            boolean isDue = mayPurge && usage.file.isExpired() && !usage.file.isDamaged();
+            if (isDue && remainingBytes > 0 && remainingCount > 0 && files.add(usage.file)) {
+                remainingBytes -= usage.liveBytes;
+                remainingCount -= usage.liveRecordCount;
+            }
+        }
+        return files;
+    }
+
+    private SequencedSet<DataFile> selectSparseFiles(long spareBytes) {
+        SequencedSet<DataFile> files = new LinkedHashSet<>();
+        long allowedBytes = stateBytes * settings.garbagePercent() / 100;
+        long limitBytes = Math.clamp(garbageBytes + Math.min(spareBytes, allowedBytes), 0, allowedBytes);
+        if (garbageBytes <= limitBytes) {
+            return files;
+        }
+        long excessBytes = garbageBytes - limitBytes + limitBytes / HYSTERESIS_DIVISOR;
+        long freedBytes = 0;
+        long remainingCount = getRecordLimit();
+        for (FileUsage usage : listCandidates()) {
+            if (freedBytes < excessBytes && remainingCount > 0) {
+                files.add(usage.file);
+                freedBytes += usage.getGarbageBytes();
+                remainingCount -= usage.liveRecordCount;
+            }
+        }
+        if (freedBytes < stateBytes / MIN_GAIN_DIVISOR && remainingCount > 0) {
+            files.clear();
+        }
+        return files;
+    }
+
+    /** Sorts by a copy of the keys, since a file may grow meanwhile. */
+    private List<FileUsage> listCandidates() {
+        record Candidate(FileUsage usage, double amplification) {}
+        return usages.stream()
+                .map(usage -> new Candidate(usage, (double) usage.liveBytes / usage.getGarbageBytes()))
+                .filter(candidate -> candidate.amplification <= MAX_AMPLIFICATION && !candidate.usage.file.isDamaged())
+                .sorted(Comparator.comparingDouble(Candidate::amplification))
+                .map(Candidate::usage)
+                .toList();
+    }
+
+    private long getRecordLimit() {
+        return Math.max(liveRecordCount / STATE_DIVISOR, MIN_RECORD_LIMIT);
+    }
+}

@@ -1,0 +1,44 @@
+package io.cinnabar.server.replica;
+
+import io.cinnabar.engine.StateMachine;
+import io.cinnabar.engine.checkpoint.Compaction;
+import io.cinnabar.storage.checkpoint.Checkpoint;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.checkpoint.DetailsRun;
+import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.log.Log;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Frees space before a replica starts on a full disk, where its first write would stop it again. */
+final class SpaceRecovery {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SpaceRecovery.class);
+
+    private SpaceRecovery() {}
+
+    /** Blocks. The directory must be locked and of the current version, and its checkpoint and log not open. */
+    static void freeSpaceIfFull(FileSystem fileSystem, ReplicaSettings settings, Supplier<StateMachine> stateMachines) {
+        long initialBytes = fileSystem.getFreeBytes();
+        if (initialBytes >= settings.maintenance().minFreeBytes()) {
+            return;
+        }
+        // Opening deletes the data files that no manifest lists.
+        try (CheckpointStore store = CheckpointStore.open(fileSystem, settings.store(), Runnable::run)) {
+            DiskBudget budget;
+            try (Checkpoint checkpoint = store.acquire()) {
+                Log.freeSpace(fileSystem, settings.log(), checkpoint.getPoint());
+                long stateBytes = checkpoint.getImageBytes();
+                for (DetailsRun run : checkpoint.getDetailsRuns()) {
+                    stateBytes += run.getDetailsBytes() - run.getGarbageBytes();
+                }
+                budget = DiskBudget.create(
+                        settings, fileSystem.getFreeBytes(), 0, checkpoint.getImageBytes(), stateBytes);
+            }
+            if (store.getPoint().index() > 0) {
+                Compaction.freeBytes(store, stateMachines.get(), budget.getShortageBytes());
+            }
+        }
+        LOGGER.warn("the disk had freeBytes={}, and now has {}", initialBytes, fileSystem.getFreeBytes());
+    }
+}
