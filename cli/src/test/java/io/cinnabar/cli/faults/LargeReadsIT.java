@@ -97,6 +97,14 @@ class LargeReadsIT extends ClusterUnderLoad {
                                         .formatted(id.getTrain(), id.getServiceDate()))
                                 .collect(Collectors.joining(",", "{\"ranges\":[", "]}"))));
         assertThat(readStatuses()).contains(200).isSubsetOf(200, 503);
+        for (String suffix : List.of("", "/seats")) {
+            closeSockets();
+            sendTogether(
+                    getAddress().resolveHttpAddress(),
+                    LARGE_DEPARTURE_COUNT,
+                    index -> encodeHttp("GET " + formatPath(departures.get(index)) + suffix, ""));
+            assertThat(readStatuses()).contains(200).isSubsetOf(200, 503);
+        }
         load.stopAndAudit();
     }
 
