@@ -93,7 +93,9 @@ final class Request {
 
     /** Throws {@link MalformedMessageException} if the body is invalid by itself, whatever the part masks. */
     void parse(byte[] newArray, int newOffset, boolean isCommand) {
-        array = newArray;
+        if (array != newArray) { // The test avoids a garbage collector barrier.
+            array = newArray;
+        }
         offset = newOffset;
         keyCount = Envelope.getKeyCount(array, offset);
         referenceKeyCount = keyCount;

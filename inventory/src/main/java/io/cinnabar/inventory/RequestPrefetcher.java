@@ -13,7 +13,6 @@ final class RequestPrefetcher {
     }
 
     void prefetch(RequestGroup group) {
-        departures.begin(group);
         for (int index = 0; index < group.getCount(); index++) {
             byte[] array = group.getArray(index);
             int offset = group.getOffset(index);
@@ -23,7 +22,7 @@ final class RequestPrefetcher {
                 addRequest(group, index);
             }
         }
-        departures.finish();
+        departures.finish(group);
     }
 
     private void addRequest(RequestGroup group, int index) {
@@ -40,7 +39,8 @@ final class RequestPrefetcher {
                             group.getSegment(index, request.getTailByte(offset)),
                             group.getLogTime(index),
                             request.getTailByte(offset + 1),
-                            request.getTailByte(offset + 2));
+                            request.getTailByte(offset + 2),
+                            group.getPrefetcher());
                 }
             }
             default -> {} // The other requests are rare, or read memory in sequence.
@@ -54,7 +54,8 @@ final class RequestPrefetcher {
                     group.getLogTime(index),
                     request.idHigh,
                     request.idLow,
-                    freesSeats);
+                    freesSeats,
+                    group.getPrefetcher());
         }
     }
 
@@ -67,7 +68,9 @@ final class RequestPrefetcher {
                     request.idHigh,
                     request.idLow,
                     requested.line,
-                    requested.isBestAvailable ? requested.classIndex : DeparturePrefetcher.NAMED_SEATS);
+                    requested.isBestAvailable ? requested.classIndex : DeparturePrefetcher.NAMED_SEATS,
+                    request.lineCount > 1,
+                    group.getPrefetcher());
         }
     }
 }

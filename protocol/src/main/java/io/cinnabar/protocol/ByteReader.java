@@ -25,7 +25,9 @@ public final class ByteReader {
 
     /** Points this reader at other bytes, so that a hot path allocates nothing. */
     public ByteReader wrap(byte[] newArray, int newOffset, int length) {
-        array = newArray;
+        if (array != newArray) { // The test avoids a garbage collector barrier.
+            array = newArray;
+        }
         offset = newOffset;
         limit = newOffset + length;
         return this;

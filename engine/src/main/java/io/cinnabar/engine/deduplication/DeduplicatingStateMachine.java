@@ -30,6 +30,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     private final ResultPolicy policy;
     private final int capacityBytes;
     private final ResultStore results = new ResultStore();
+    private final ByteWriter encodedRecord = new ByteWriter();
 
     public DeduplicatingStateMachine(StateMachine delegate) {
         this(delegate, ResultPolicy.DEFAULT);
@@ -52,15 +53,18 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
             if (group.isCommand(index)) {
                 byte[] array = group.getArray(index);
                 int offset = group.getOffset(index);
-                results.prefetch(
+                results.prefetchLookup(
                         group.getSharedSegment(index),
-                        Envelope.getSegmentKey(array, offset, 0),
-                        Envelope.getRequestIdHigh(array, offset),
-                        Envelope.getRequestIdLow(array, offset),
+                        ResultIndex.computeHash(
+                                Envelope.getSegmentKey(array, offset, 0),
+                                Envelope.getRequestIdHigh(array, offset),
+                                Envelope.getRequestIdLow(array, offset)),
+                        Envelope.getDeadline(array, offset) - group.getLogTime(index),
                         group.getPrefetcher());
             }
         }
         delegate.prefetch(group);
+        results.prefetchAppends(group);
     }
 
     @Override
@@ -106,7 +110,6 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
         results.sweep(context.getSharedSegment(), context.getLogTime());
     }
 
-    /** Keeps a share of the capacity for administrative commands, so that no load can prevent closing sales. */
     @Override
     public void buildSharedIndexes(Segment segment, long logTime) {
         if (segment.getRoot() != Image.NULL) {
@@ -114,6 +117,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
         }
     }
 
+    /** Keeps a share of the capacity for administrative commands, so that no load can prevent closing sales. */
     private boolean hasRoom(byte[] array, int offset, Segment shared) {
         int chunkBytes = ResultStore.getChunkBytes(shared);
         int reserveBytes = capacityBytes / RESERVE_DIVISOR;
@@ -137,14 +141,14 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
         if (length > MAX_RESULT_LENGTH) {
             throw new IllegalStateException("a result of length=%d exceeds %d".formatted(length, MAX_RESULT_LENGTH));
         }
-        ByteWriter record = results.beginRecord(
+        ResultRecords.writeHeader(
+                encodedRecord,
                 Envelope.getSegmentKey(array, offset, 0),
                 Envelope.getRequestIdHigh(array, offset),
-                Envelope.getRequestIdLow(array, offset));
-        boolean isLongLived = retentionEnd > Envelope.getDeadline(array, offset);
-        ResultRecords.writeFields(record, retentionEnd, isLongLived, length, policy.getFingerprint(array, offset));
-        record.writeBytes(result.getArray(), resultOffset, length);
-        results.endRecord(shared, retentionEnd, logTime);
+                Envelope.getRequestIdLow(array, offset),
+                ResultRecords.packFields(retentionEnd, retentionEnd > Envelope.getDeadline(array, offset), length),
+                policy.getFingerprint(array, offset));
+        results.append(shared, encodedRecord.writeBytes(result.getArray(), resultOffset, length), logTime);
     }
 
     private void answerRetry(Segment shared, int record, int fingerprint, long deadline, ByteWriter result) {

@@ -81,11 +81,10 @@ final class ResultIndex {
 
     void prefetch(Segment segment, int hash, Prefetcher prefetcher) {
         wrapTables(segment);
-        for (IndexBuffer table : tables) {
-            if (table.getLength() > 0) {
-                table.prefetch(BASE_TICK_OFFSET, prefetcher);
-                table.prefetch(getHomeBucket(table, hash), prefetcher);
-            }
+        getTable().prefetch(BASE_TICK_OFFSET, prefetcher);
+        getTable().prefetch(getHomeBucket(getTable(), hash), prefetcher);
+        if (getSmallerTable().getLength() > 0) {
+            getSmallerTable().prefetch(getHomeBucket(getSmallerTable(), hash), prefetcher);
         }
     }
 

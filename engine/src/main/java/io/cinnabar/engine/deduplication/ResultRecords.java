@@ -2,6 +2,7 @@ package io.cinnabar.engine.deduplication;
 
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Bytes;
 
 /**
  * The layout of a stored result. Records are not aligned.
@@ -25,14 +26,38 @@ final class ResultRecords {
 
     private ResultRecords() {}
 
-    static void writeIdentity(ByteWriter target, long key, long idHigh, long idLow) {
-        target.writeLong(key).writeLong(idHigh).writeLong(idLow);
+    static long packFields(long retentionEnd, boolean isLongLived, int length) {
+        return retentionEnd << Character.SIZE | (isLongLived ? LONG_LIVED_FLAG : 0) | length;
     }
 
-    /** Follows {@link #writeIdentity}, and precedes the result. */
-    static void writeFields(ByteWriter target, long retentionEnd, boolean isLongLived, int length, int fingerprint) {
-        target.writeLong(retentionEnd << Character.SIZE | (isLongLived ? LONG_LIVED_FLAG : 0) | length)
-                .writeInt(fingerprint);
+    /** Replaces the content of {@code target} by a header, to which the caller appends the result. */
+    static void writeHeader(ByteWriter target, long key, long idHigh, long idLow, long fields, int fingerprint) {
+        target.truncate(0);
+        target.reserve(HEADER_BYTES);
+        byte[] array = target.getArray();
+        Bytes.putInt(array, FINGERPRINT_OFFSET, fingerprint);
+        Bytes.putLong(array, FIELDS_OFFSET, fields);
+        Bytes.putLong(array, ID_LOW_OFFSET, idLow);
+        Bytes.putLong(array, ID_HIGH_OFFSET, idHigh);
+        Bytes.putLong(array, 0, key);
+    }
+
+    static long getFields(ByteWriter encoded) {
+        return Bytes.getLong(encoded.getArray(), FIELDS_OFFSET);
+    }
+
+    static long getFields(Image image, int record) {
+        return image.getLong(record + FIELDS_OFFSET);
+    }
+
+    static int computeHash(ByteWriter encoded) {
+        byte[] array = encoded.getArray();
+        return ResultIndex.computeHash(
+                Bytes.getLong(array, 0), Bytes.getLong(array, ID_HIGH_OFFSET), Bytes.getLong(array, ID_LOW_OFFSET));
+    }
+
+    static long getRetentionEnd(long fields) {
+        return fields >> Character.SIZE;
     }
 
     static boolean hasIdentity(Image image, int record, long key, long idHigh, long idLow) {
@@ -47,7 +72,7 @@ final class ResultRecords {
     }
 
     static long getRetentionEnd(Image image, int record) {
-        return image.getLong(record + FIELDS_OFFSET) >> Character.SIZE;
+        return getRetentionEnd(getFields(image, record));
     }
 
     static void setRetentionEnd(Image image, int record, long retentionEnd) {
@@ -57,26 +82,26 @@ final class ResultRecords {
         }
     }
 
-    static boolean isLongLived(Image image, int record) {
-        return (image.getChar(record + FIELDS_OFFSET) & LONG_LIVED_FLAG) != 0;
+    static boolean isLongLived(long fields) {
+        return (fields & LONG_LIVED_FLAG) != 0;
     }
 
     static int getFingerprint(Image image, int record) {
         return image.getInt(record + FINGERPRINT_OFFSET);
     }
 
-    static int getRecordBytes(Image image, int record) {
-        return HEADER_BYTES + (image.getChar(record + FIELDS_OFFSET) & (LONG_LIVED_FLAG - 1));
+    static int getRecordBytes(long fields) {
+        return HEADER_BYTES + ((int) fields & (LONG_LIVED_FLAG - 1));
     }
 
     static void copyResult(Image image, int record, ByteWriter target) {
-        int length = getRecordBytes(image, record) - HEADER_BYTES;
+        int length = getRecordBytes(getFields(image, record)) - HEADER_BYTES;
         int offset = target.reserve(length);
         image.getBytes(record + HEADER_BYTES, target.getArray(), offset, length);
     }
 
     static StoredResult read(Image image, int record) {
-        ByteWriter result = new ByteWriter(getRecordBytes(image, record));
+        ByteWriter result = new ByteWriter(getRecordBytes(getFields(image, record)));
         copyResult(image, record, result);
         return new StoredResult(
                 image.getLong(record),
@@ -84,7 +109,7 @@ final class ResultRecords {
                 image.getLong(record + ID_LOW_OFFSET),
                 getFingerprint(image, record),
                 getRetentionEnd(image, record),
-                isLongLived(image, record),
+                isLongLived(getFields(image, record)),
                 result.finish());
     }
 }

@@ -2,6 +2,7 @@ package io.cinnabar.engine.deduplication;
 
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.engine.image.Prefetcher;
+import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.protocol.ByteWriter;
 import java.util.function.Consumer;
@@ -14,8 +15,10 @@ import java.util.function.IntConsumer;
  *
  * <pre>
  * root   i64 log time of the next reclamation, i32 record count, i32 bytes of the chunks, i32 bytes of the long-lived
- *        records, 4 bytes of padding, then per queue: i32 first chunk, i32 last chunk
- * chunk  i32 next chunk, u16 capacity, u16 length, i64 latest retention end at insertion, {@link ResultRecords records}
+ *        records, 4 bytes of padding, i64 latest retention end that a retry has set, then per queue: i32 first chunk,
+ *        i32 last chunk
+ * chunk  i32 next chunk, u16 capacity, u16 length, i64 latest retention end at insertion, u16 record count, u16 bytes of
+ *        the long-lived records, {@link ResultRecords records}
  * </pre>
  */
 public final class ResultStore {
@@ -24,7 +27,8 @@ public final class ResultStore {
     private static final int RECORD_COUNT_OFFSET = 8;
     private static final int CHUNK_BYTES_OFFSET = 12;
     private static final int LONG_LIVED_BYTES_OFFSET = 16;
-    private static final int QUEUES_OFFSET = 24;
+    private static final int EXTENDED_END_OFFSET = 24;
+    private static final int QUEUES_OFFSET = 32;
     private static final int QUEUE_BYTES = 8;
     private static final int LAST_CHUNK_OFFSET = 4;
 
@@ -40,14 +44,18 @@ public final class ResultStore {
     private static final int CAPACITY_OFFSET = 4;
     private static final int LENGTH_OFFSET = 6;
     private static final int RETENTION_END_OFFSET = 8;
-    private static final int CHUNK_HEADER_BYTES = 16;
-    private static final int MIN_CHUNK_BYTES = 512;
+    private static final int COUNTS_OFFSET = 16;
+    private static final int CHUNK_HEADER_BYTES = 20;
+    private static final int MIN_CHUNK_BYTES = 1024;
 
     private static final int MAX_CHUNKS_PER_COMMAND = 8;
 
     private final ResultIndex index = new ResultIndex();
-    private final ByteWriter scratch = new ByteWriter();
-    private final Prefetcher chunkPrefetcher = new Prefetcher();
+
+    // For each command that is being prefetched: its partition, and its queue or that queue's last chunk.
+    private final int[] prefetchedPartitions = new int[RequestGroup.MAX_COUNT];
+    private final int[] prefetchedOffsets = new int[RequestGroup.MAX_COUNT];
+    private int prefetchedCount;
 
     /** Returns the record for a command's first key and request id, or {@link Image#NULL}. */
     int findRecord(Segment segment, long key, long idHigh, long idLow, long logTime) {
@@ -66,41 +74,41 @@ public final class ResultStore {
         Image image = segment.getImage();
         if (retentionEnd > ResultRecords.getRetentionEnd(image, record)) {
             ResultRecords.setRetentionEnd(image, record, retentionEnd);
+            int field = segment.getRoot() + EXTENDED_END_OFFSET;
+            image.putLong(field, Math.max(retentionEnd, image.getLong(field)));
             index.removeFound();
             addToIndex(segment, record);
         }
     }
 
-    /** Returns the writer for the next record, of which it has the identity. The fields and the result follow. */
-    ByteWriter beginRecord(long key, long idHigh, long idLow) {
-        scratch.truncate(0);
-        ResultRecords.writeIdentity(scratch, key, idHigh, idLow);
-        return scratch;
-    }
-
-    /** Stores the record in the writer of {@link #beginRecord}. No retained record may have its identity. */
-    void endRecord(Segment segment, long retentionEnd, long logTime) {
+    /** Stores a record that {@link ResultRecords} has written. No retained record may have its identity. */
+    void append(Segment segment, ByteWriter encoded, long logTime) {
         Image image = segment.getImage();
-        if (segment.getRoot() == Image.NULL) {
-            segment.setRoot(image.allocate(ROOT_BYTES));
-            postponeReclamation(image, segment.getRoot(), logTime);
-        }
         int root = segment.getRoot();
-        int record = reserveRecord(image, root, scratch.getLength(), retentionEnd, logTime);
-        image.putBytes(record, scratch.getArray(), 0, scratch.getLength());
-        countRecord(image, root, record, 1);
+        if (root == Image.NULL) {
+            root = image.allocate(ROOT_BYTES);
+            segment.setRoot(root);
+            postponeReclamation(image, root, logTime);
+        }
+        long fields = ResultRecords.getFields(encoded);
+        int record = reserveRecord(image, root, fields, logTime);
+        image.putBytes(record, encoded.getArray(), 0, encoded.getLength());
         if (index.wrap(segment, logTime)) {
-            addToIndex(segment, record);
+            index.add(
+                    segment,
+                    ResultRecords.computeHash(encoded),
+                    record,
+                    ResultRecords.getRetentionEnd(fields),
+                    image.getInt(root + RECORD_COUNT_OFFSET));
         }
     }
 
     /** Adds a result to a shared segment that retains none with the same key and request id at {@code logTime}. */
     public void insert(Segment segment, StoredResult stored, long logTime) {
-        ByteWriter record = beginRecord(stored.key(), stored.idHigh(), stored.idLow());
-        ResultRecords.writeFields(
-                record, stored.retentionEnd(), stored.isLongLived(), stored.result().length, stored.fingerprint());
-        record.writeBytes(stored.result());
-        endRecord(segment, stored.retentionEnd(), logTime);
+        ByteWriter record = new ByteWriter();
+        long fields = ResultRecords.packFields(stored.retentionEnd(), stored.isLongLived(), stored.result().length);
+        ResultRecords.writeHeader(record, stored.key(), stored.idHigh(), stored.idLow(), fields, stored.fingerprint());
+        append(segment, record.writeBytes(stored.result()), logTime);
     }
 
     /** Passes the results that a shared segment retains at {@code logTime}, in an order that depends on its history. */
@@ -121,9 +129,35 @@ public final class ResultStore {
         return getRootField(segment, LONG_LIVED_BYTES_OFFSET);
     }
 
-    /** Loads the index entries of a command. */
-    void prefetch(Segment segment, long key, long idHigh, long idLow, Prefetcher prefetcher) {
-        index.prefetch(segment, ResultIndex.computeHash(key, idHigh, idLow), prefetcher);
+    /** Loads what the search for a command with {@code hash} reads, and the queue that its result probably joins. */
+    void prefetchLookup(Segment segment, int hash, long lifetimeMillis, Prefetcher prefetcher) {
+        int root = segment.getRoot();
+        if (root != Image.NULL) {
+            int queue = locateQueue(root, lifetimeMillis);
+            segment.getImage().prefetchForWrite(root, prefetcher);
+            segment.getImage().prefetch(queue + LAST_CHUNK_OFFSET, prefetcher);
+            index.prefetch(segment, hash, prefetcher);
+            prefetchedPartitions[prefetchedCount] = segment.getPartitionNumber();
+            prefetchedOffsets[prefetchedCount++] = queue;
+        }
+    }
+
+    /** Loads the last chunks of the queues of {@link #prefetchLookup}, and adds their ends to the group's prefetcher. */
+    void prefetchAppends(RequestGroup group) {
+        Prefetcher prefetcher = group.getPrefetcher();
+        for (int number = 0; number < prefetchedCount; number++) {
+            Image image = group.getImage(prefetchedPartitions[number]);
+            prefetchedOffsets[number] = image.getInt(prefetchedOffsets[number] + LAST_CHUNK_OFFSET);
+            image.prefetchForWrite(prefetchedOffsets[number], prefetcher);
+        }
+        prefetcher.load();
+        for (int number = 0; number < prefetchedCount; number++) {
+            Image image = group.getImage(prefetchedPartitions[number]);
+            int end = prefetchedOffsets[number] + image.getChar(prefetchedOffsets[number] + LENGTH_OFFSET);
+            image.prefetch(end, prefetcher);
+            image.prefetch(end + Image.LINE_BYTES, prefetcher);
+        }
+        prefetchedCount = 0;
     }
 
     /** Frees a bounded number of expired chunks, if there may be any. */
@@ -177,32 +211,34 @@ public final class ResultStore {
         image.putLong(root + RECLAIM_TIME_OFFSET, getTickStart(logTime) + (1 << ResultIndex.TICK_SHIFT));
     }
 
+    /** Reads no record unless a retry may have extended one. */
     private void freeChunk(Segment segment, int chunk, long logTime, boolean hasIndex) {
         Image image = segment.getImage();
         int root = segment.getRoot();
-        for (int offset = Image.LINE_BYTES; offset < MIN_CHUNK_BYTES; offset += Image.LINE_BYTES) {
-            image.prefetch(chunk + offset, chunkPrefetcher);
+        addCounts(image, root, image.getInt(chunk + COUNTS_OFFSET), -1);
+        if (image.getLong(root + EXTENDED_END_OFFSET) >= getTickStart(logTime)) {
+            moveRetainedRecords(segment, chunk, logTime, hasIndex);
         }
-        chunkPrefetcher.load();
+        int capacity = image.getChar(chunk + CAPACITY_OFFSET);
+        image.addInt(root + CHUNK_BYTES_OFFSET, -capacity);
+        image.free(chunk, capacity);
+    }
+
+    private void moveRetainedRecords(Segment segment, int chunk, long logTime, boolean hasIndex) {
+        Image image = segment.getImage();
         int end = chunk + image.getChar(chunk + LENGTH_OFFSET);
         for (int record = chunk + CHUNK_HEADER_BYTES; record < end; ) {
-            int recordBytes = ResultRecords.getRecordBytes(image, record);
-            long retentionEnd = ResultRecords.getRetentionEnd(image, record);
-            if (retentionEnd < getTickStart(logTime)) {
-                countRecord(image, root, record, -1);
-            } else {
-                int movedRecord = reserveRecord(image, root, recordBytes, retentionEnd, logTime);
-                image.moveBytes(record, movedRecord, recordBytes);
+            long fields = ResultRecords.getFields(image, record);
+            if (ResultRecords.getRetentionEnd(fields) >= getTickStart(logTime)) {
+                int movedRecord = reserveRecord(image, segment.getRoot(), fields, logTime);
+                image.moveBytes(record, movedRecord, ResultRecords.getRecordBytes(fields));
                 if (hasIndex) {
                     index.remove(ResultRecords.computeHash(image, record), record);
                     addToIndex(segment, movedRecord);
                 }
             }
-            record += recordBytes;
+            record += ResultRecords.getRecordBytes(fields);
         }
-        int capacity = image.getChar(chunk + CAPACITY_OFFSET);
-        image.addInt(root + CHUNK_BYTES_OFFSET, -capacity);
-        image.free(chunk, capacity);
     }
 
     void buildIndex(Segment segment, long logTime) {
@@ -225,24 +261,33 @@ public final class ResultStore {
                 getRootField(segment, RECORD_COUNT_OFFSET));
     }
 
-    private static int reserveRecord(Image image, int root, int recordBytes, long retentionEnd, long logTime) {
-        int lifetimeTicks = Math.clamp((retentionEnd - logTime) >> ResultIndex.TICK_SHIFT, 0, MAX_LIFETIME_TICKS);
-        int queue = root + getQueueOffset(lifetimeTicks);
+    /** Makes room for a record with {@code fields}, and counts it. */
+    private static int reserveRecord(Image image, int root, long fields, long logTime) {
+        long retentionEnd = ResultRecords.getRetentionEnd(fields);
+        int recordBytes = ResultRecords.getRecordBytes(fields);
+        int queue = locateQueue(root, retentionEnd - logTime);
         int chunk = image.getInt(queue + LAST_CHUNK_OFFSET);
         if (chunk == Image.NULL
                 || image.getChar(chunk + LENGTH_OFFSET) + recordBytes > image.getChar(chunk + CAPACITY_OFFSET)) {
             chunk = appendChunk(image, root, queue, recordBytes);
         }
         int length = image.getChar(chunk + LENGTH_OFFSET);
+        int counts = 1 + (ResultRecords.isLongLived(fields) ? recordBytes << Character.SIZE : 0);
         image.putChar(chunk + LENGTH_OFFSET, (char) (length + recordBytes));
-        image.putLong(
-                chunk + RETENTION_END_OFFSET, Math.max(retentionEnd, image.getLong(chunk + RETENTION_END_OFFSET)));
+        image.addInt(chunk + COUNTS_OFFSET, counts);
+        if (retentionEnd > image.getLong(chunk + RETENTION_END_OFFSET)) {
+            image.putLong(chunk + RETENTION_END_OFFSET, retentionEnd);
+        }
+        addCounts(image, root, counts, 1);
         return chunk + length;
     }
 
     private static int appendChunk(Image image, int root, int queue, int recordBytes) {
         int capacity = Image.getBlockBytes(Math.max(MIN_CHUNK_BYTES, CHUNK_HEADER_BYTES + recordBytes));
-        int chunk = image.allocate(capacity);
+        int chunk = image.allocateUncleared(capacity);
+        image.putInt(chunk + NEXT_OFFSET, Image.NULL);
+        image.putLong(chunk + RETENTION_END_OFFSET, 0);
+        image.putInt(chunk + COUNTS_OFFSET, 0);
         image.putChar(chunk + CAPACITY_OFFSET, (char) capacity);
         image.putChar(chunk + LENGTH_OFFSET, (char) CHUNK_HEADER_BYTES);
         int lastChunk = image.getInt(queue + LAST_CHUNK_OFFSET);
@@ -252,10 +297,11 @@ public final class ResultStore {
         return chunk;
     }
 
-    private static void countRecord(Image image, int root, int record, int sign) {
-        image.addInt(root + RECORD_COUNT_OFFSET, sign);
-        if (ResultRecords.isLongLived(image, record)) {
-            image.addInt(root + LONG_LIVED_BYTES_OFFSET, sign * ResultRecords.getRecordBytes(image, record));
+    /** Adds or subtracts the two counts of a chunk or of one record. */
+    private static void addCounts(Image image, int root, int counts, int sign) {
+        image.addInt(root + RECORD_COUNT_OFFSET, sign * (char) counts);
+        if (counts >>> Character.SIZE != 0) {
+            image.addInt(root + LONG_LIVED_BYTES_OFFSET, sign * (counts >>> Character.SIZE));
         }
     }
 
@@ -269,7 +315,7 @@ public final class ResultStore {
             for (int chunk = image.getInt(queue); chunk != Image.NULL; chunk = image.getInt(chunk + NEXT_OFFSET)) {
                 int end = chunk + image.getChar(chunk + LENGTH_OFFSET);
                 int record = chunk + CHUNK_HEADER_BYTES;
-                for (; record < end; record += ResultRecords.getRecordBytes(image, record)) {
+                for (; record < end; record += ResultRecords.getRecordBytes(ResultRecords.getFields(image, record))) {
                     consumer.accept(record);
                 }
             }
@@ -283,6 +329,10 @@ public final class ResultStore {
 
     private static long getTickStart(long logTime) {
         return logTime >> ResultIndex.TICK_SHIFT << ResultIndex.TICK_SHIFT;
+    }
+
+    private static int locateQueue(int root, long lifetimeMillis) {
+        return root + getQueueOffset(Math.clamp(lifetimeMillis >> ResultIndex.TICK_SHIFT, 0, MAX_LIFETIME_TICKS));
     }
 
     /** Numbers the queues like floating-point values of the lifetime. */

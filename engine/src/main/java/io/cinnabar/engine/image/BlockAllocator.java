@@ -31,7 +31,7 @@ final class BlockAllocator {
         return image.getInt(FREE_BYTES_OFFSET);
     }
 
-    static int allocate(Image image, int byteCount) {
+    static int allocate(Image image, int byteCount, boolean clears) {
         image.createHeader();
         int sizeClass = getSizeClass(getLineCount(byteCount));
         int blockBytes = getClassBytes(sizeClass);
@@ -41,7 +41,9 @@ final class BlockAllocator {
                 image.putInt(getFreeListOffset(source), image.getInt(offset));
                 image.addInt(FREE_BYTES_OFFSET, -getClassBytes(source));
                 freeRange(image, offset + blockBytes, getClassBytes(source) - blockBytes);
-                image.clearBytes(offset, blockBytes);
+                if (clears) {
+                    image.clearBytes(offset, blockBytes);
+                }
                 return offset;
             }
         }

@@ -60,7 +60,14 @@ public final class Image {
 
     /** Returns the offset of a zeroed block of at least {@code byteCount} bytes, which starts a line. */
     public int allocate(int byteCount) {
-        int offset = BlockAllocator.allocate(this, byteCount);
+        int offset = BlockAllocator.allocate(this, byteCount, true);
+        updateUsedBytes();
+        return offset;
+    }
+
+    /** Is {@link #allocate} without the zeroing: the block has what was last stored there, equally on all replicas. */
+    public int allocateUncleared(int byteCount) {
+        int offset = BlockAllocator.allocate(this, byteCount, false);
         updateUsedBytes();
         return offset;
     }
@@ -125,6 +132,26 @@ public final class Image {
         UnsafeApi.putInt(target, UnsafeApi.getInt(target) + delta);
     }
 
+    /** Returns the bitwise OR of {@code count} adjacent longs. */
+    public long orLongs(int offset, int count) {
+        long first = locateRead(offset, count * Long.BYTES);
+        long union = 0;
+        for (long target = first + (long) count * Long.BYTES; target > first; ) {
+            target -= Long.BYTES;
+            union |= UnsafeApi.getLong(target);
+        }
+        return union;
+    }
+
+    /** Replaces the bits in {@code mask} of {@code count} adjacent longs by those of {@code bits}. */
+    public void putLongBits(int offset, int count, long mask, long bits) {
+        long first = locateRangeWrite(offset, count * Long.BYTES);
+        for (long target = first + (long) count * Long.BYTES; target > first; ) {
+            target -= Long.BYTES;
+            UnsafeApi.putLong(target, (UnsafeApi.getLong(target) & ~mask) | (bits & mask));
+        }
+    }
+
     public void getBytes(int offset, byte[] target, int targetOffset, int byteCount) {
         Objects.checkFromIndexSize(targetOffset, byteCount, target.length);
         UnsafeApi.copyMemory(
@@ -158,7 +185,7 @@ public final class Image {
     public void prefetchForWrite(int offset, Prefetcher prefetcher) {
         if (Integer.compareUnsigned(offset, length) < 0) {
             prefetcher.addAddress(address + offset);
-            prefetcher.addAddress(dirtyBitsAddress + (offset >>> LINE_SHIFT) / Byte.SIZE);
+            prefetcher.addAddress(locateDirtyWord(offset >>> LINE_SHIFT));
         }
     }
 
@@ -170,8 +197,15 @@ public final class Image {
 
     /** Makes every write throw, or allows writes again. */
     public void setWritable(boolean newIsWritable) {
-        isWritable = newIsWritable;
-        writableLength = newIsWritable ? length : 0;
+        if (isWritable != newIsWritable) { // The test leaves this object shared between the processors' caches.
+            isWritable = newIsWritable;
+            writableLength = newIsWritable ? length : 0;
+        }
+    }
+
+    /** Reads the objects that a write accesses, and returns a value for {@link Prefetcher#consume}. */
+    public int loadFields() {
+        return length + writableLength + (int) memory.getAddress();
     }
 
     /** Returns the present content as that of log index {@code index}. The caller must close the result. */
@@ -259,14 +293,16 @@ public final class Image {
     }
 
     private long locateRead(int offset, int byteCount) {
-        if (offset < 0 || offset > length - byteCount) {
+        if (Integer.toUnsignedLong(offset) + byteCount > length) {
             throw createAccessException(offset, byteCount);
         }
         return address + offset;
     }
 
     private long locateWrite(int offset, int byteCount) {
-        if (offset < 0 || offset > writableLength - byteCount || offset % LINE_BYTES > LINE_BYTES - byteCount) {
+        // The length is a multiple of a line, so a value within one line is in bounds if its first byte is.
+        if (Integer.compareUnsigned(offset, writableLength) >= 0
+                || (offset & (LINE_BYTES - 1)) > LINE_BYTES - byteCount) {
             throw createAccessException(offset, byteCount);
         }
         markLine(offset >>> LINE_SHIFT);
@@ -284,12 +320,19 @@ public final class Image {
     }
 
     private void markLine(int line) {
-        long wordAddress = dirtyBitsAddress + (long) (line / Long.SIZE) * Long.BYTES;
-        long word = UnsafeApi.getLong(wordAddress);
-        if ((word & 1L << line) == 0) {
-            UnsafeApi.putLong(wordAddress, word | 1L << line);
-            memory.prepareFirstWrite(line);
+        if ((UnsafeApi.getLong(locateDirtyWord(line)) & 1L << line) == 0) {
+            markFirstWrite(line);
         }
+    }
+
+    /** bin/jvm.options names this method, so that the compiler does not copy it into every write. */
+    private void markFirstWrite(int line) {
+        UnsafeApi.putLong(locateDirtyWord(line), UnsafeApi.getLong(locateDirtyWord(line)) | 1L << line);
+        memory.prepareFirstWrite(line);
+    }
+
+    private long locateDirtyWord(int line) {
+        return dirtyBitsAddress + (long) (line >>> 6) * Long.BYTES;
     }
 
     private IllegalStateException createAccessException(int offset, int byteCount) {

@@ -13,16 +13,20 @@ public final class Prefetcher {
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
     private int loadedSum;
 
+    /** Replaces an earlier address if the list is full. */
     public void addAddress(long address) {
-        if (count < addresses.length) {
-            addresses[count++] = address;
-        }
+        addresses[count++ & (addresses.length - 1)] = address;
+    }
+
+    /** Keeps the compiler from removing the loads that gave {@code value}. */
+    public void consume(int value) {
+        loadedSum += value;
     }
 
     /** Loads the lines that were added since the last call. */
     public void load() {
         int sum = 0;
-        for (int index = 0; index < count; index++) {
+        for (int index = 0, end = Math.min(count, addresses.length); index < end; index++) {
             sum += UnsafeApi.getByte(addresses[index]);
         }
         loadedSum += sum;

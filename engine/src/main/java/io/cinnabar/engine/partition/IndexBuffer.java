@@ -58,7 +58,7 @@ public final class IndexBuffer {
     }
 
     private long locate(int offset, int byteCount) {
-        if (offset < 0 || offset > length - byteCount) {
+        if (Integer.toUnsignedLong(offset) + byteCount > length) {
             throw new IndexOutOfBoundsException("offset=%d with byteCount=%d is outside an index of length=%d"
                     .formatted(offset, byteCount, length));
         }

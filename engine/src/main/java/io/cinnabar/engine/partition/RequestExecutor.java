@@ -29,7 +29,7 @@ public final class RequestExecutor {
 
     /** Loads the memory of the added requests into the processor's cache. No request may have run since the first. */
     public void prefetch() {
-        group.getPrefetcher().load();
+        group.loadSegments();
         stateMachine.prefetch(group);
         group.getPrefetcher().load();
         group.clear();

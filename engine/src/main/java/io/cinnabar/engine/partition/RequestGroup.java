@@ -21,6 +21,7 @@ public final class RequestGroup {
     private final int[] arrayIndexes = new int[MAX_COUNT];
     private final int[] offsets = new int[MAX_COUNT];
     private final long[] logTimes = new long[MAX_COUNT];
+    private final long[] keys = new long[2 * MAX_COUNT];
     private long commandMask;
     private int arrayCount;
     private int count;
@@ -84,15 +85,43 @@ public final class RequestGroup {
         logTimes[count] = logTime;
         commandMask |= isCommand ? 1L << count : 0;
         count++;
-        for (int keyIndex = 0; keyIndex < Envelope.getKeyCount(array, offset); keyIndex++) {
-            long key = Envelope.getSegmentKey(array, offset, keyIndex);
-            Partition partition = state.getPartition(Partition.getNumber(key));
-            prefetcher.addAddress(partition.getMap().getHomeEntry(key));
-            if (isCommand) {
+    }
+
+    /** Loads the requests, then the objects of their partitions, and then what finds their segments. */
+    void loadSegments() {
+        int sum = 0;
+        for (int index = 0; index < count; index++) {
+            byte[] array = getArray(index);
+            sum += array[offsets[index]] + array[Math.min(offsets[index] + Image.LINE_BYTES, array.length - 1)];
+        }
+        int keyCount = listKeys();
+        for (int index = 0; index < keyCount; index++) {
+            Partition partition = state.getPartition(Partition.getNumber(keys[index]));
+            sum += partition.getImage().loadFields() + partition.getMap().getVersion();
+        }
+        prefetcher.consume(sum);
+        for (int index = 0; index < keyCount; index++) {
+            Partition partition = state.getPartition(Partition.getNumber(keys[index]));
+            prefetcher.addAddress(partition.getMap().getHomeEntry(keys[index]));
+            if (commandMask != 0) {
                 prefetcher.addAddress(partition.getMap().getSharedEntry());
                 partition.getImage().prefetchHeader(prefetcher);
             }
         }
+        prefetcher.load();
+    }
+
+    /** Copies the requests' keys, as far as they fit, and returns their number. */
+    private int listKeys() {
+        int keyCount = 0;
+        for (int index = 0; index < count; index++) {
+            byte[] array = getArray(index);
+            int endIndex = Math.min(Envelope.getKeyCount(array, offsets[index]), keys.length - keyCount);
+            for (int keyIndex = 0; keyIndex < endIndex; keyIndex++) {
+                keys[keyCount++] = Envelope.getSegmentKey(array, offsets[index], keyIndex);
+            }
+        }
+        return keyCount;
     }
 
     void clear() {

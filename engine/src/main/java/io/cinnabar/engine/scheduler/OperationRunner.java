@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes operations for one worker, and records their results and what they do with details. */
 final class OperationRunner implements DetailsAccess {
-    static final int MAX_PREFETCH_COUNT = RequestGroup.MAX_COUNT;
+    static final int MAX_PREFETCH_COUNT = RequestGroup.MAX_COUNT / 2;
 
     /** Workers report the size of read results in such units, so each exceeds the limit by at most one. */
     private static final int RESULT_UNIT_BYTES = 4096;

@@ -194,7 +194,7 @@ public final class BookingTable {
         SlotPool.clear(departure.image, getPool());
         departure.image.clearBytes(
                 departure.root + RootLayout.DETAILS_BYTES_OFFSET, Parts.BOOKING_PART_COUNT * Integer.BYTES);
-        index.reset(departure.getSegment(), 0);
+        index.drop(departure.getSegment());
     }
 
     private void ignoreSeats(int share) {
@@ -225,9 +225,8 @@ public final class BookingTable {
     }
 
     void buildIndex() {
-        Image image = departure.image;
-        index.reset(departure.getSegment(), SlotPool.getUsedCount(image, getPool()));
-        forEachShare(share -> index.add(SlotPool.hashId(image, share), share));
+        int usedCount = SlotPool.getUsedCount(departure.image, getPool());
+        SlotPool.indexHeads(departure.image, getPool(), 0, index.rebuild(departure.getSegment(), usedCount));
     }
 
     private void countDetails(int share, int oldLength, int newLength) {

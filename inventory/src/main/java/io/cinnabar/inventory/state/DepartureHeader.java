@@ -71,14 +71,51 @@ public final class DepartureHeader {
                 + SeatMatrix.getByteCount(countSeats(definition), stopCount);
     }
 
+    /** Returns the word with the status and the counts, for the static getters. */
+    static long readCounts(Image image, int root) {
+        return image.getLong(root + COUNTS_OFFSET);
+    }
+
+    static int getLegCount(long counts) {
+        return getCount(counts, 1) - 1;
+    }
+
+    static int getColumnCount(long counts) {
+        return getCount(counts, 4);
+    }
+
+    static int getMatrixOffset(int root, long counts) {
+        return root + getMatrixStart(getCount(counts, 2), getCount(counts, 1));
+    }
+
+    /** Returns the column of a packed seat, or any other if the departure lacks the seat. */
+    static int predictColumn(Image image, int root, char seat) {
+        int coachIndex = Line.getCoachIndex(seat);
+        return coachIndex < getCount(readCounts(image, root), 2)
+                ? (image.getChar(locateCoach(root, coachIndex)) + Line.getSeatIndex(seat)) >>> 6
+                : 0;
+    }
+
+    /** Returns the first column with seats of a class, or 0 if the departure lacks the class. */
+    static int predictClassColumn(Image image, int root, int classIndex) {
+        int coachCount = getCount(readCounts(image, root), 2);
+        for (int coachIndex = 0; coachIndex < coachCount; coachIndex++) {
+            int coach = image.getInt(locateCoach(root, coachIndex));
+            if (coach >>> 24 == classIndex) {
+                return (char) coach >>> 6;
+            }
+        }
+        return 0;
+    }
+
     /** Reads the cached fields, after the root has changed. */
     void refresh() {
         if (departure.root == Image.NULL) {
             exists = false;
             return;
         }
-        counts = getLong(COUNTS_OFFSET);
-        matrixOffset = departure.root + getMatrixStart(getCoachCount(), getStopCount());
+        counts = readCounts(departure.image, departure.root);
+        matrixOffset = getMatrixOffset(departure.root, counts);
         exists = getStopCount() > 0
                 && departure.logTime
                         < (departure.hasCurrentRules
@@ -170,7 +207,7 @@ public final class DepartureHeader {
     }
 
     public Status getStatus() {
-        return STATUSES[getCount(0)];
+        return STATUSES[getCount(counts, 0)];
     }
 
     public boolean isSalesOpen() {
@@ -214,23 +251,23 @@ public final class DepartureHeader {
     }
 
     public int getStopCount() {
-        return getCount(1);
+        return getCount(counts, 1);
     }
 
     int getLegCount() {
-        return getStopCount() - 1;
+        return getLegCount(counts);
     }
 
     public int getCoachCount() {
-        return getCount(2);
+        return getCount(counts, 2);
     }
 
     public int getClassCount() {
-        return getCount(3);
+        return getCount(counts, 3);
     }
 
     public int getColumnCount() {
-        return getCount(4);
+        return getColumnCount(counts);
     }
 
     int getMatrixOffset() {
@@ -312,10 +349,14 @@ public final class DepartureHeader {
     }
 
     private int getCoach(int coachIndex) {
-        return departure.image.getInt(departure.root + COACHES_OFFSET + coachIndex * COACH_BYTES);
+        return departure.image.getInt(locateCoach(departure.root, coachIndex));
     }
 
-    private int getCount(int byteIndex) {
+    private static int locateCoach(int root, int coachIndex) {
+        return root + COACHES_OFFSET + coachIndex * COACH_BYTES;
+    }
+
+    private static int getCount(long counts, int byteIndex) {
         return (int) (counts >>> (byteIndex * Byte.SIZE)) & 0xFF;
     }
 

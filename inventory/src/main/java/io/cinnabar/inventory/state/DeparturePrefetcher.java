@@ -1,35 +1,33 @@
 package io.cinnabar.inventory.state;
 
-import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.engine.image.Prefetcher;
+import io.cinnabar.engine.partition.IndexBuffer;
 import io.cinnabar.engine.partition.KeyedHash;
 import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.Segment;
 import java.util.Arrays;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Loads the memory that a group of requests will access, one level of references at a time: roots and index groups;
- * then slots, queues and the seats that a request names; then extensions; then the seats that a booking has. It only predicts, because
- * earlier requests of the group have yet to run.
+ * then slots, queues and the seats that a request names; then extensions and the seats that a booking has. It only
+ * predicts, because earlier requests of the group have yet to run.
+ *
+ * <p>Each kind of access has its own list and loops, so no branch depends on the mix of requests.
  */
 public final class DeparturePrefetcher {
     /** In place of a class index. */
     public static final int NAMED_SEATS = -1;
 
     private static final int MAX_ACCESS_COUNT = 2 * RequestGroup.MAX_COUNT;
-    private static final int ROOT_LINE_COUNT = 3;
 
     /** A search for the best available seats mostly ends within this many columns. */
     private static final int SEARCHED_COLUMN_COUNT = 3;
 
     /** What one request does on one departure. Filling it stores no reference, which would cost a barrier. */
     private static final class Access {
-        final HashIndex bookingIndex = new HashIndex(RootLayout.BOOKING_INDEX_NUMBER);
-        final HashIndex historyIndex = new HashIndex(RootLayout.HISTORY_INDEX_NUMBER);
-        int kind;
+        final IndexBuffer bookingIndex = new IndexBuffer();
+        final IndexBuffer historyIndex = new IndexBuffer();
         int partitionNumber;
         int root;
         long logTime;
@@ -39,232 +37,263 @@ public final class DeparturePrefetcher {
         int toStop;
         int classIndex;
         char firstSeat;
-        boolean hasDueHolds;
+        boolean isExtended;
         int share;
         int expiredShare;
+        int forgottenShare;
     }
 
-    // The kinds of access.
-    private static final int SALE = 0;
-    private static final int LOOKUP = 1;
-    private static final int REMOVAL = 2;
-    private static final int COUNT = 3;
+    /** Accesses by their index. */
+    private static final class AccessList {
+        final int[] indexes = new int[MAX_ACCESS_COUNT + 1];
+        int count;
+
+        void addIf(boolean condition, int index) {
+            indexes[count] = index;
+            count += condition ? 1 : 0;
+        }
+    }
 
     private final Access[] accesses = new Access[MAX_ACCESS_COUNT];
-    private final StoredDeparture departure = new StoredDeparture();
-    private final BookingDraft booking = new BookingDraft();
-    private @Nullable RequestGroup group;
-    private Prefetcher prefetcher = new Prefetcher();
+    private final AccessList sales = new AccessList();
+    private final AccessList lookups = new AccessList();
+    private final AccessList removals = new AccessList();
+    private final AccessList counts = new AccessList();
+
+    /** The accesses of commands that will find holds to expire or to forget. */
+    private final AccessList expiries = new AccessList();
+
     private int accessCount;
 
     public DeparturePrefetcher() {
         Arrays.setAll(accesses, index -> new Access());
     }
 
-    public void begin(RequestGroup newGroup) {
-        group = newGroup;
-        prefetcher = newGroup.getPrefetcher();
-        accessCount = 0;
-    }
-
-    public void addSale(Segment segment, long logTime, long idHigh, long idLow, Line line, int classIndex) {
-        Access access = addAccess(segment, logTime, SALE);
-        if (access != null) {
-            addBookingId(access, segment, idHigh, idLow);
-            addUsedId(access, segment, idHigh, idLow);
+    public void addSale(
+            Segment segment,
+            long logTime,
+            long idHigh,
+            long idLow,
+            Line line,
+            int classIndex,
+            boolean isExtended,
+            Prefetcher prefetcher) {
+        if (canAdd(segment)) {
+            Access access = addAccess(segment, logTime, sales, prefetcher);
+            addBookingId(access, segment, idHigh, idLow, prefetcher);
+            addUsedId(access, segment, idHigh, idLow, prefetcher);
             access.fromStop = line.fromStop;
             access.toStop = line.toStop;
             access.classIndex = classIndex;
+            access.isExtended = isExtended;
             access.firstSeat = line.seats[0];
         }
     }
 
-    public void addLookup(Segment segment, long logTime, long idHigh, long idLow, boolean freesSeats) {
-        Access access = addAccess(segment, logTime, freesSeats ? REMOVAL : LOOKUP);
-        if (access != null) {
-            addBookingId(access, segment, idHigh, idLow);
+    public void addLookup(
+            Segment segment, long logTime, long idHigh, long idLow, boolean freesSeats, Prefetcher prefetcher) {
+        if (canAdd(segment)) {
+            removals.addIf(freesSeats, accessCount);
+            Access access = addAccess(segment, logTime, lookups, prefetcher);
+            addBookingId(access, segment, idHigh, idLow, prefetcher);
             if (freesSeats) {
-                addUsedId(access, segment, idHigh, idLow);
+                addUsedId(access, segment, idHigh, idLow, prefetcher);
             }
         }
     }
 
-    public void addCount(Segment segment, long logTime, int fromStop, int toStop) {
-        Access access = addAccess(segment, logTime, COUNT);
-        if (access != null) {
+    public void addCount(Segment segment, long logTime, int fromStop, int toStop, Prefetcher prefetcher) {
+        if (canAdd(segment)) {
+            Access access = addAccess(segment, logTime, counts, prefetcher);
             access.fromStop = fromStop;
             access.toStop = toStop;
         }
     }
 
-    /** Loads all levels but the last, which the caller's prefetcher then has. */
-    public void finish() {
-        prefetcher.load();
-        for (int index = 0; index < accessCount; index++) {
-            addSecondLevel(accesses[index]);
-        }
-        prefetcher.load();
-        for (int index = 0; index < accessCount; index++) {
-            addThirdLevel(accesses[index]);
-        }
-        prefetcher.load();
-        for (int index = 0; index < accessCount; index++) {
-            addFourthLevel(accesses[index]);
-        }
+    /** Loads all levels but the last, which the group's prefetcher then has, and forgets the accesses. */
+    public void finish(RequestGroup group) {
+        group.getPrefetcher().load();
+        addQueues(group, sales);
+        addQueues(group, lookups);
+        addSaleTargets(group);
+        addShares(group);
+        addUsedIds(group);
+        addCountedColumns(group);
+        group.getPrefetcher().load();
+        addSaleSuccessors(group);
+        addShareSuccessors(group);
+        addDueShares(group);
+        group.getPrefetcher().load();
+        addFreedSeats(group);
+        addExpiredSeats(group);
+        accessCount = 0;
+        sales.count = 0;
+        lookups.count = 0;
+        removals.count = 0;
+        counts.count = 0;
+        expiries.count = 0;
     }
 
-    private @Nullable Access addAccess(Segment segment, long logTime, int kind) {
-        int root = segment.getRoot();
-        if (root == Image.NULL || accessCount == MAX_ACCESS_COUNT) {
-            return null;
-        }
+    private boolean canAdd(Segment segment) {
+        return segment.getRoot() != Image.NULL && accessCount < MAX_ACCESS_COUNT;
+    }
+
+    private Access addAccess(Segment segment, long logTime, AccessList list, Prefetcher prefetcher) {
+        list.addIf(true, accessCount);
         Access access = accesses[accessCount++];
-        access.kind = kind;
         access.partitionNumber = segment.getPartitionNumber();
-        access.root = root;
+        access.root = segment.getRoot();
         access.logTime = logTime;
-        access.share = Image.NULL;
-        access.expiredShare = Image.NULL;
         Image image = segment.getImage();
-        if (kind == COUNT) {
-            image.prefetch(root, prefetcher);
-        } else {
-            image.prefetchForWrite(root, prefetcher);
-        }
-        for (int line = 1; line < (kind == LOOKUP ? ROOT_LINE_COUNT - 1 : ROOT_LINE_COUNT); line++) {
-            image.prefetch(root + line * Image.LINE_BYTES, prefetcher);
-        }
+        image.prefetchForWrite(access.root, prefetcher);
+        image.prefetch(access.root + Image.LINE_BYTES, prefetcher);
+        image.prefetch(access.root + 2 * Image.LINE_BYTES, prefetcher);
         return access;
     }
 
-    private void addBookingId(Access access, Segment segment, long idHigh, long idLow) {
+    private static void addBookingId(Access access, Segment segment, long idHigh, long idLow, Prefetcher prefetcher) {
         access.bookingHash = KeyedHash.hashId(idHigh, idLow);
-        access.bookingIndex.wrap(segment);
-        access.bookingIndex.prefetch(access.bookingHash, prefetcher);
+        segment.wrapIndex(RootLayout.BOOKING_INDEX_NUMBER, access.bookingIndex);
+        HashIndex.prefetch(access.bookingIndex, access.bookingHash, prefetcher);
     }
 
-    private void addUsedId(Access access, Segment segment, long idHigh, long idLow) {
+    private static void addUsedId(Access access, Segment segment, long idHigh, long idLow, Prefetcher prefetcher) {
         access.historyHash = UsedIds.hashEntry(UsedIds.computeFingerprint(idHigh, idLow));
-        access.historyIndex.wrap(segment);
-        access.historyIndex.prefetch(access.historyHash, prefetcher);
+        segment.wrapIndex(RootLayout.HISTORY_INDEX_NUMBER, access.historyIndex);
+        HashIndex.prefetch(access.historyIndex, access.historyHash, prefetcher);
     }
 
-    private void addSecondLevel(Access access) {
-        Image image = Objects.requireNonNull(group).getImage(access.partitionNumber);
-        int root = access.root;
-        if (access.kind != COUNT || TimeQueue.isDue(image, root + RootLayout.EXPIRY_QUEUE_OFFSET, access.logTime)) {
-            addOffset(image, TimeQueue.getBlock(image, root + RootLayout.EXPIRY_QUEUE_OFFSET));
-        }
-        access.hasDueHolds = access.kind != COUNT
-                && (TimeQueue.isDue(image, root + RootLayout.DISCARD_QUEUE_OFFSET, access.logTime)
-                        || TimeQueue.isDue(image, root + RootLayout.EXPIRY_QUEUE_OFFSET, access.logTime));
-        if (access.hasDueHolds) {
-            addOffset(image, TimeQueue.getBlock(image, root + RootLayout.DISCARD_QUEUE_OFFSET));
-        }
-        if (access.kind == COUNT) {
-            if (select(image, access)) {
-                addColumns(access, 0, departure.getHeader().getColumnCount());
-            }
-            return;
-        }
-        if (access.kind != LOOKUP) {
-            addOffset(image, image.getInt(root + RootLayout.NEXT_USED_ID_OFFSET));
-        }
-        if (access.kind == SALE) {
-            addOffset(image, SlotPool.locatePrediction(image, root + RootLayout.BOOKING_POOL_OFFSET));
-            if (select(image, access)) {
-                addSaleColumns(access);
-            }
-            return;
-        }
-        if (access.bookingIndex.exists()) {
-            access.share = access.bookingIndex.findFirst(access.bookingHash);
-            addOffset(image, access.share);
-        }
-        if (access.kind == REMOVAL && access.historyIndex.exists()) {
-            addOffset(image, access.historyIndex.findFirst(access.historyHash));
-        }
-    }
+    // An offset of NULL is that of the image's header, which is loaded already, so these methods need no test for it.
 
-    private void addThirdLevel(Access access) {
-        Image image = Objects.requireNonNull(group).getImage(access.partitionNumber);
-        access.expiredShare = addDueSlot(image, access.root + RootLayout.EXPIRY_QUEUE_OFFSET, access.logTime);
-        if (access.kind != COUNT) {
-            TimeQueue.prefetchEntries(
-                    image, access.root + RootLayout.EXPIRY_QUEUE_OFFSET, access.hasDueHolds, prefetcher);
-        }
-        if (access.hasDueHolds) {
-            addDueSlot(image, access.root + RootLayout.DISCARD_QUEUE_OFFSET, access.logTime);
-            TimeQueue.prefetchEntries(image, access.root + RootLayout.DISCARD_QUEUE_OFFSET, true, prefetcher);
-        }
-        if (access.kind == SALE) {
-            addOffset(image, SlotPool.predictSlot(image, access.root + RootLayout.BOOKING_POOL_OFFSET));
-        } else if (access.share != Image.NULL) {
-            addOffset(image, ShareCodec.getExtension(image, access.share));
-        }
-    }
-
-    private void addFourthLevel(Access access) {
-        if (access.kind == REMOVAL && access.share != Image.NULL) {
-            addShareColumn(access, access.share);
-        }
-        if (access.hasDueHolds && access.expiredShare != Image.NULL) {
-            addShareColumn(access, access.expiredShare);
-        }
-    }
-
-    private void addShareColumn(Access access, int share) {
-        Image image = Objects.requireNonNull(group).getImage(access.partitionNumber);
-        if (SlotPool.getKind(image, share) != 0 && select(image, access)) {
-            departure.getBookings().read(share, booking);
-            Line line = booking.getFirstLine(booking.getLineMask());
-            access.fromStop = line.fromStop;
-            access.toStop = line.toStop;
-            addSeatColumn(access, line.seats[0]);
-        }
-    }
-
-    private int addDueSlot(Image image, int queue, long logTime) {
-        int slot = TimeQueue.isDue(image, queue, logTime) ? TimeQueue.getFirstSlot(image, queue) : Image.NULL;
-        addOffset(image, slot);
-        return slot;
-    }
-
-    private void addSaleColumns(Access access) {
-        DepartureHeader header = departure.getHeader();
-        if (access.classIndex == NAMED_SEATS) {
-            addSeatColumn(access, access.firstSeat);
-            return;
-        }
-        for (int coachIndex = 0; coachIndex < header.getCoachCount(); coachIndex++) {
-            if (header.getClassIndex(coachIndex) == access.classIndex) {
-                int column = header.getFirstSeatNumber(coachIndex) / Long.SIZE;
-                addColumns(access, column, Math.min(column + SEARCHED_COLUMN_COUNT, header.getColumnCount()));
-                return;
+    private void addQueues(RequestGroup group, AccessList list) {
+        for (int number = 0; number < list.count; number++) {
+            Access access = accesses[list.indexes[number]];
+            Image image = group.getImage(access.partitionNumber);
+            int expiryQueue = access.root + RootLayout.EXPIRY_QUEUE_OFFSET;
+            int discardQueue = access.root + RootLayout.DISCARD_QUEUE_OFFSET;
+            image.prefetchForWrite(TimeQueue.getBlock(image, expiryQueue), group.getPrefetcher());
+            if (TimeQueue.isDue(image, expiryQueue, access.logTime)
+                    || TimeQueue.isDue(image, discardQueue, access.logTime)) {
+                expiries.addIf(true, list.indexes[number]);
+                image.prefetchForWrite(TimeQueue.getBlock(image, discardQueue), group.getPrefetcher());
             }
         }
     }
 
-    private void addSeatColumn(Access access, char seat) {
-        if (departure.getHeader().hasSeat(seat)) {
-            int column = departure.getHeader().getSeatNumber(seat) / Long.SIZE;
-            addColumns(access, column, column + 1);
+    private void addSaleTargets(RequestGroup group) {
+        Prefetcher prefetcher = group.getPrefetcher();
+        for (int number = 0; number < sales.count; number++) {
+            Access access = accesses[sales.indexes[number]];
+            Image image = group.getImage(access.partitionNumber);
+            int root = access.root;
+            image.prefetchForWrite(image.getInt(root + RootLayout.NEXT_USED_ID_OFFSET), prefetcher);
+            image.prefetchForWrite(SlotPool.locatePrediction(image, root + RootLayout.BOOKING_POOL_OFFSET), prefetcher);
+            image.prefetch(HashIndex.predictValue(access.historyIndex, access.historyHash, prefetcher), prefetcher);
+            image.prefetch(HashIndex.predictValue(access.bookingIndex, access.bookingHash, prefetcher), prefetcher);
+            boolean isNamed = access.classIndex == NAMED_SEATS;
+            int column = isNamed
+                    ? DepartureHeader.predictColumn(image, root, access.firstSeat)
+                    : DepartureHeader.predictClassColumn(image, root, access.classIndex);
+            SeatMatrix.prefetch(
+                    image,
+                    root,
+                    column,
+                    isNamed ? 1 : SEARCHED_COLUMN_COUNT,
+                    access.fromStop,
+                    access.toStop,
+                    prefetcher);
         }
     }
 
-    private void addColumns(Access access, int firstColumn, int endColumn) {
-        departure.getSeats().prefetch(firstColumn, endColumn, access.fromStop, access.toStop, prefetcher);
-    }
-
-    private void addOffset(Image image, int offset) {
-        if (offset != Image.NULL) {
-            image.prefetchForWrite(offset, prefetcher);
+    private void addShares(RequestGroup group) {
+        for (int number = 0; number < lookups.count; number++) {
+            Access access = accesses[lookups.indexes[number]];
+            access.share = HashIndex.predictValue(access.bookingIndex, access.bookingHash, group.getPrefetcher());
+            group.getImage(access.partitionNumber).prefetchForWrite(access.share, group.getPrefetcher());
         }
     }
 
-    private boolean select(Image image, Access access) {
-        return departure
-                .bindRoot(image, access.root, access.logTime, FormatVersion.CURRENT)
-                .exists();
+    private void addUsedIds(RequestGroup group) {
+        Prefetcher prefetcher = group.getPrefetcher();
+        for (int number = 0; number < removals.count; number++) {
+            Access access = accesses[removals.indexes[number]];
+            Image image = group.getImage(access.partitionNumber);
+            int usedId = HashIndex.predictValue(access.historyIndex, access.historyHash, prefetcher);
+            int nextUsedId = image.getInt(access.root + RootLayout.NEXT_USED_ID_OFFSET);
+            image.prefetchForWrite(usedId == HashIndex.END ? nextUsedId : usedId, prefetcher);
+        }
+    }
+
+    private void addCountedColumns(RequestGroup group) {
+        for (int number = 0; number < counts.count; number++) {
+            Access access = accesses[counts.indexes[number]];
+            Image image = group.getImage(access.partitionNumber);
+            int queue = access.root + RootLayout.EXPIRY_QUEUE_OFFSET;
+            if (TimeQueue.isDue(image, queue, access.logTime)) {
+                image.prefetch(TimeQueue.getBlock(image, queue), group.getPrefetcher());
+            }
+            SeatMatrix.prefetch(
+                    image, access.root, 0, Integer.MAX_VALUE, access.fromStop, access.toStop, group.getPrefetcher());
+        }
+    }
+
+    private void addSaleSuccessors(RequestGroup group) {
+        for (int number = 0; number < sales.count; number++) {
+            Access access = accesses[sales.indexes[number]];
+            Image image = group.getImage(access.partitionNumber);
+            access.share = SlotPool.predictSlot(image, access.root + RootLayout.BOOKING_POOL_OFFSET, access.isExtended);
+            image.prefetchForWrite(access.share, group.getPrefetcher());
+            TimeQueue.prefetchEnd(image, access.root + RootLayout.EXPIRY_QUEUE_OFFSET, group.getPrefetcher());
+        }
+    }
+
+    private void addShareSuccessors(RequestGroup group) {
+        for (int number = 0; number < lookups.count; number++) {
+            Access access = accesses[lookups.indexes[number]];
+            Image image = group.getImage(access.partitionNumber);
+            if (access.share != HashIndex.END) {
+                image.prefetchForWrite(ShareCodec.getExtension(image, access.share), group.getPrefetcher());
+            }
+            TimeQueue.prefetchEnd(image, access.root + RootLayout.EXPIRY_QUEUE_OFFSET, group.getPrefetcher());
+        }
+    }
+
+    private void addDueShares(RequestGroup group) {
+        for (int number = 0; number < expiries.count; number++) {
+            Access access = accesses[expiries.indexes[number]];
+            Image image = group.getImage(access.partitionNumber);
+            int discardQueue = access.root + RootLayout.DISCARD_QUEUE_OFFSET;
+            access.expiredShare = TimeQueue.prefetchFirst(
+                    image, access.root + RootLayout.EXPIRY_QUEUE_OFFSET, access.logTime, group.getPrefetcher());
+            access.forgottenShare = TimeQueue.prefetchFirst(image, discardQueue, access.logTime, group.getPrefetcher());
+            TimeQueue.prefetchEnd(image, discardQueue, group.getPrefetcher());
+        }
+    }
+
+    private void addFreedSeats(RequestGroup group) {
+        for (int number = 0; number < removals.count; number++) {
+            Access access = accesses[removals.indexes[number]];
+            addShareSeats(group, access, access.share);
+        }
+    }
+
+    private void addExpiredSeats(RequestGroup group) {
+        for (int number = 0; number < expiries.count; number++) {
+            Access access = accesses[expiries.indexes[number]];
+            addShareSeats(group, access, access.expiredShare);
+            if (access.forgottenShare != Image.NULL) {
+                Image image = group.getImage(access.partitionNumber);
+                HashIndex.prefetch(
+                        access.bookingIndex, SlotPool.hashId(image, access.forgottenShare), group.getPrefetcher());
+                image.prefetch(ShareCodec.getExtension(image, access.forgottenShare), group.getPrefetcher());
+            }
+        }
+    }
+
+    private static void addShareSeats(RequestGroup group, Access access, int share) {
+        Image image = group.getImage(access.partitionNumber);
+        if (share != Image.NULL && SlotPool.getKind(image, share) != 0) {
+            ShareCodec.prefetchSeats(image, access.root, share, group.getPrefetcher());
+        }
     }
 }

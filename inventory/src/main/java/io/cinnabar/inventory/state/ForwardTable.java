@@ -107,13 +107,9 @@ final class ForwardTable {
         }
     }
 
-    void addAllTo(HashIndex index) {
-        Image image = departure.image;
+    void addAllTo(HashIndex.Builder index) {
         if (!isEmpty()) {
-            SlotPool.forEachHead(
-                    image,
-                    getBlock(),
-                    forward -> index.add(SlotPool.hashId(image, forward), forward | HistoryIndex.FORWARD_FLAG));
+            SlotPool.indexHeads(departure.image, getBlock(), HistoryIndex.FORWARD_FLAG, index);
         }
     }
 

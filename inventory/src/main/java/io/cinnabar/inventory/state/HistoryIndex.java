@@ -41,13 +41,13 @@ final class HistoryIndex {
     }
 
     void drop() {
-        index.reset(departure.getSegment(), 0);
+        index.drop(departure.getSegment());
     }
 
     private void build() {
-        index.reset(departure.getSegment(), countEntries());
-        departure.usedIds.addAllTo(index);
-        departure.forwards.addAllTo(index);
+        HashIndex.Builder builder = index.rebuild(departure.getSegment(), countEntries());
+        departure.usedIds.addAllTo(builder);
+        departure.forwards.addAllTo(builder);
     }
 
     private int countEntries() {

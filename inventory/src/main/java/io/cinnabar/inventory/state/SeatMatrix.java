@@ -35,16 +35,13 @@ public final class SeatMatrix {
     public long getOccupiedSeats(int column, int fromStop, int toStop) {
         Image image = departure.image;
         int columnOffset = locateColumn(column);
+        if (!hasIgnoredSeats) {
+            return image.orLongs(columnOffset + fromStop * Long.BYTES, toStop - fromStop);
+        }
         long occupied = 0;
-        if (hasIgnoredSeats) {
-            for (int leg = fromStop; leg < toStop; leg++) {
-                occupied |= image.getLong(columnOffset + leg * Long.BYTES)
-                        & ~scratch.ignoredSeats[column * header.getLegCount() + leg];
-            }
-        } else {
-            for (int leg = fromStop; leg < toStop; leg++) {
-                occupied |= image.getLong(columnOffset + leg * Long.BYTES);
-            }
+        for (int leg = fromStop; leg < toStop; leg++) {
+            occupied |= image.getLong(columnOffset + leg * Long.BYTES)
+                    & ~scratch.ignoredSeats[column * header.getLegCount() + leg];
         }
         return occupied;
     }
@@ -110,14 +107,21 @@ public final class SeatMatrix {
         hasIgnoredSeats = false;
     }
 
-    void prefetch(int firstColumn, int endColumn, int fromStop, int toStop, Prefetcher prefetcher) {
-        for (int column = firstColumn; column < endColumn; column++) {
-            int end = locateColumn(column) + toStop * Long.BYTES;
-            for (int line = (locateColumn(column) + fromStop * Long.BYTES) & -Image.LINE_BYTES;
-                    line < end;
-                    line += Image.LINE_BYTES) {
-                departure.image.prefetch(line, prefetcher);
-            }
+    /** Loads a range of legs in up to {@code maxCount} columns. The arguments need not be valid for the departure. */
+    static void prefetch(
+            Image image, int root, int firstColumn, int maxCount, int fromStop, int toStop, Prefetcher prefetcher) {
+        long counts = DepartureHeader.readCounts(image, root);
+        int columnCount = DepartureHeader.getColumnCount(counts);
+        int columnBytes = DepartureHeader.getLegCount(counts) * Long.BYTES;
+        int rangeBytes = (toStop - 1 - fromStop) * Long.BYTES;
+        int offset = DepartureHeader.getMatrixOffset(root, counts)
+                + (columnCount + fromStop) * Long.BYTES
+                + firstColumn * columnBytes;
+        for (int left = Math.min(maxCount, columnCount - firstColumn); left > 0; left--, offset += columnBytes) {
+            // Without a branch, these cover up to 17 legs.
+            image.prefetch(offset, prefetcher);
+            image.prefetch(offset + (rangeBytes >> 1), prefetcher);
+            image.prefetch(offset + rangeBytes, prefetcher);
         }
     }
 
@@ -140,13 +144,11 @@ public final class SeatMatrix {
     }
 
     private void setOccupied(int column, long seats, Line line, boolean isOccupied) {
-        Image image = departure.image;
-        int columnOffset = locateColumn(column);
-        long newSeats = isOccupied ? seats : 0;
-        for (int leg = line.fromStop; leg < line.toStop; leg++) {
-            int offset = columnOffset + leg * Long.BYTES;
-            image.putLong(offset, (image.getLong(offset) & ~seats) | newSeats);
-        }
+        departure.image.putLongBits(
+                locateColumn(column) + line.fromStop * Long.BYTES,
+                line.toStop - line.fromStop,
+                seats,
+                isOccupied ? -1 : 0);
     }
 
     private int locateBlocked(int column) {

@@ -1,6 +1,7 @@
 package io.cinnabar.inventory.state;
 
 import io.cinnabar.engine.image.Image;
+import io.cinnabar.engine.image.Prefetcher;
 
 /**
  * The encoding of a share, which is what one departure stores of a booking, as a record of a {@link SlotPool}. A share is
@@ -78,6 +79,24 @@ final class ShareCodec {
         return extension == Image.NULL
                 ? (int) getBits(getState(image, share), COMPACT_ID_BITS, COMPACT_LENGTH_BITS)
                 : image.getInt(extension) >>> LENGTH_SHIFT;
+    }
+
+    /** Loads the part of the seat matrix at {@code root} that the share's first line occupies. */
+    static void prefetchSeats(Image image, int root, int share, Prefetcher prefetcher) {
+        long body = getBody(image, share);
+        int fromStop = (int) getBits(body, FROM_STOP_SHIFT, STOP_BITS);
+        int toStop = (int) getBits(body, TO_STOP_SHIFT, STOP_BITS);
+        char seat = Line.packSeat((int) body >>> COACH_SHIFT, (int) getBits(body, Integer.SIZE, Byte.SIZE));
+        if ((body & EXTENDED_FLAG) != 0) {
+            int extension = getExtension(image, share);
+            int wordIndex = 1 + 3 * (int) getBits(image.getInt(extension), 0, LINE_COUNT_SHIFT);
+            int lineWord = SlotPool.getExtensionWord(image, extension, wordIndex);
+            fromStop = lineWord >>> 8 & 0xFF;
+            toStop = lineWord >>> 16 & 0xFF;
+            seat = (char) SlotPool.getExtensionWord(image, extension, wordIndex + 1);
+        }
+        SeatMatrix.prefetch(
+                image, root, DepartureHeader.predictColumn(image, root, seat), 1, fromStop, toStop, prefetcher);
     }
 
     /** Replaces the draft by the share, whose lines get {@code keyIndex}. Its own key is first in the reference. */

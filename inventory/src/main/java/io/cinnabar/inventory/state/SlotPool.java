@@ -27,6 +27,7 @@ final class SlotPool {
     private static final int LINK_OFFSET = 28;
     private static final int WORDS_PER_EXTENSION = LINK_OFFSET / Integer.BYTES;
     private static final int SLOTS_PER_PAGE = PageList.PAGE_BYTES / SLOT_BYTES;
+    private static final int LISTED_SLOT_COUNT = 8 * SLOTS_PER_PAGE;
     private static final int COUNT_OFFSET = 4;
     private static final int PAGES_OFFSET = 8;
 
@@ -44,11 +45,11 @@ final class SlotPool {
                 : PageList.locatePage(image, pool + PAGES_OFFSET, getUsedCount(image, pool) / SLOTS_PER_PAGE);
     }
 
-    /** Returns the second free slot, or else the first that was never used, or {@link Image#NULL}. */
-    static int predictSlot(Image image, int pool) {
+    /** Returns the second free slot if that is needed, or else the first that was never used, or {@link Image#NULL}. */
+    static int predictSlot(Image image, int pool, boolean needsSecond) {
         int slot = getFirstFreeSlot(image, pool);
         if (slot != Image.NULL) {
-            return getLink(image, slot);
+            return needsSecond ? getLink(image, slot) : Image.NULL;
         }
         int usedCount = getUsedCount(image, pool);
         return usedCount % SLOTS_PER_PAGE == 0 ? Image.NULL : getSlot(image, pool, usedCount);
@@ -89,17 +90,44 @@ final class SlotPool {
         return KeyedHash.hashId(getIdHigh(image, head), getIdLow(image, head));
     }
 
-    /** Returns the first head that satisfies {@code predicate}, or {@link Image#NULL}. It may free the head. */
+    /** Returns the first head that satisfies {@code predicate}, or {@link Image#NULL}. It may free that head only. */
     static int findHead(Image image, int pool, IntPredicate predicate) {
-        for (int pageIndex = 0; pageIndex < PageList.getCount(image, pool + PAGES_OFFSET); pageIndex++) {
-            int page = PageList.getPage(image, pool + PAGES_OFFSET, pageIndex);
-            for (int slot = page; slot < page + PageList.PAGE_BYTES; slot += SLOT_BYTES) {
-                if (getKind(image, slot) != 0 && predicate.test(slot)) {
-                    return slot;
+        int[] heads = new int[LISTED_SLOT_COUNT];
+        for (int first = 0; first < getCapacity(image, pool); first += LISTED_SLOT_COUNT) {
+            for (int number = 0, count = listHeads(image, pool, first, heads); number < count; number++) {
+                if (predicate.test(heads[number])) {
+                    return heads[number];
                 }
             }
         }
         return Image.NULL;
+    }
+
+    /** Adds each head to an index of ids, with {@code flags} in its value. */
+    static void indexHeads(Image image, int pool, int flags, HashIndex.Builder index) {
+        int[] heads = new int[LISTED_SLOT_COUNT];
+        for (int first = 0; first < getCapacity(image, pool); first += LISTED_SLOT_COUNT) {
+            for (int number = 0, count = listHeads(image, pool, first, heads); number < count; number++) {
+                index.add(hashId(image, heads[number]), heads[number] | flags);
+            }
+        }
+    }
+
+    /**
+     * Lists the heads among {@link #LISTED_SLOT_COUNT} slots from index {@code first}, and returns their number. No
+     * branch depends on a slot, so their cache misses overlap.
+     */
+    private static int listHeads(Image image, int pool, int first, int[] heads) {
+        int count = 0;
+        int end = Math.min(first + LISTED_SLOT_COUNT, getCapacity(image, pool));
+        for (int slotIndex = first; slotIndex < end; slotIndex += SLOTS_PER_PAGE) {
+            int page = getSlot(image, pool, slotIndex);
+            for (int offset = 0; offset < PageList.PAGE_BYTES; offset += SLOT_BYTES) {
+                heads[count] = page + offset;
+                count += -getKind(image, page + offset) >>> (Integer.SIZE - 1);
+            }
+        }
+        return count;
     }
 
     static void forEachHead(Image image, int pool, IntConsumer consumer) {
@@ -155,6 +183,15 @@ final class SlotPool {
                 words[index++] = image.getInt(slot + offset);
             }
         }
+    }
+
+    static int getExtensionWord(Image image, int first, int wordIndex) {
+        int slot = first;
+        int index = wordIndex;
+        for (; index >= WORDS_PER_EXTENSION; index -= WORDS_PER_EXTENSION) {
+            slot = getLink(image, slot);
+        }
+        return image.getInt(slot + index * Integer.BYTES);
     }
 
     static void freeExtensions(Image image, int pool, int first) {

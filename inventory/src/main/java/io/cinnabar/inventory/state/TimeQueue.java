@@ -7,8 +7,9 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
- * A binary min-heap of slots by time. The root block has its earliest time and the offset of its block, which exists
- * only while the queue is not empty. So a quiet departure borrows a line that another has just returned.
+ * A binary min-heap of slots by time. The root block has its earliest time and a field that is NULL while it is empty.
+ * The first entry needs no block: the field is then its slot plus {@link #INLINE_FLAG}. With a second one the field
+ * becomes the offset of this block, until the queue is empty again:
  *
  * <pre>
  *  0  i32  entry count
@@ -27,6 +28,7 @@ final class TimeQueue {
     }
 
     private static final int BLOCK_FIELD_OFFSET = 8;
+    private static final int INLINE_FLAG = 1;
     private static final int STALE_COUNT_OFFSET = 4;
     private static final int BLOCK_BYTES_OFFSET = 8;
     private static final int ENTRIES_OFFSET = 16;
@@ -36,7 +38,7 @@ final class TimeQueue {
     private static final int MAX_SEARCHED_ENTRIES = 8;
 
     /** The first five levels of the heap. */
-    private static final int PREFETCHED_LINE_COUNT = 5;
+    private static final int PREFETCHED_ENTRY_COUNT = 31;
 
     private final StoredDeparture departure;
     private final int fieldsOffset;
@@ -50,29 +52,38 @@ final class TimeQueue {
 
     /** Returns whether the queue at {@code fields} has an entry up to {@code time}. */
     static boolean isDue(Image image, int fields, long time) {
-        return getBlock(image, fields) != Image.NULL && image.getLong(fields) <= time;
+        // One branch on both conditions is well predicted, unlike one on whether the queue is empty.
+        return (-image.getInt(fields + BLOCK_FIELD_OFFSET) & (image.getLong(fields) - 1 - time)) < 0;
     }
 
+    /** Returns NULL if the queue has no block. */
     static int getBlock(Image image, int fields) {
-        return image.getInt(fields + BLOCK_FIELD_OFFSET);
+        int field = image.getInt(fields + BLOCK_FIELD_OFFSET);
+        return field & ((field & INLINE_FLAG) - 1);
     }
 
-    /** Requires an entry, which may be stale. */
-    static int getFirstSlot(Image image, int fields) {
-        return getSlot(image.getLong(locateEntry(getBlock(image, fields), 0)));
-    }
-
-    /** Loads the end of a queue, and if it is due, the start. These are where entries are added and removed. */
-    static void prefetchEntries(Image image, int fields, boolean isDue, Prefetcher prefetcher) {
+    /** Loads the end of a queue whose first line is loaded, where entries are added, and mostly removed. */
+    static void prefetchEnd(Image image, int fields, Prefetcher prefetcher) {
         int block = getBlock(image, fields);
-        int count = block == Image.NULL ? 0 : image.getInt(block);
-        if (locateEntry(0, count) > Image.LINE_BYTES) {
-            image.prefetch(locateEntry(block, count - 1), prefetcher);
-            image.prefetch(locateEntry(block, (count - 1) / 2), prefetcher);
-            for (int line = 1; isDue && line < PREFETCHED_LINE_COUNT && line * Long.BYTES < count; line++) {
-                image.prefetch(block + line * Image.LINE_BYTES, prefetcher);
-            }
+        if (block != Image.NULL) {
+            image.prefetch(locateEntry(block, image.getInt(block)), prefetcher);
+            image.prefetch(locateEntry(block, image.getInt(block) >> 1), prefetcher);
         }
+    }
+
+    /** If the queue is due at {@code time}, loads its start and its first slot, and returns that, or else NULL. */
+    static int prefetchFirst(Image image, int fields, long time, Prefetcher prefetcher) {
+        if (!isDue(image, fields, time)) {
+            return Image.NULL;
+        }
+        int block = getBlock(image, fields);
+        int end = block == Image.NULL ? 0 : locateEntry(block, Math.min(image.getInt(block), PREFETCHED_ENTRY_COUNT));
+        for (int line = block + Image.LINE_BYTES; line < end; line += Image.LINE_BYTES) {
+            image.prefetch(line, prefetcher);
+        }
+        int slot = block == Image.NULL ? getInlineSlot(image, fields) : getSlot(image.getLong(locateEntry(block, 0)));
+        image.prefetchForWrite(slot, prefetcher);
+        return slot;
     }
 
     boolean isDue(long time) {
@@ -81,14 +92,25 @@ final class TimeQueue {
 
     void add(int slot, long time) {
         Image image = departure.image;
+        if (image.getInt(getFields() + BLOCK_FIELD_OFFSET) == Image.NULL) {
+            image.putInt(getFields() + BLOCK_FIELD_OFFSET, slot | INLINE_FLAG);
+            image.putLong(getFields(), time);
+            return;
+        }
         int block = getBlock();
-        int count = block == Image.NULL ? 0 : image.getInt(block);
-        if (count == 0 || locateEntry(0, count) == image.getInt(block + BLOCK_BYTES_OFFSET)) {
-            block = resize(count, count == 0 ? Image.LINE_BYTES : 2 * locateEntry(0, count));
+        if (block == Image.NULL) {
+            long firstEntry = packEntry(getInlineSlot(image, getFields()), image.getLong(getFields()));
+            block = resize(0, Image.LINE_BYTES);
+            image.putLong(block, 1); // The count, and no stale entries.
+            image.putLong(locateEntry(block, 0), firstEntry);
+        }
+        int count = image.getInt(block);
+        if (locateEntry(0, count) == image.getInt(block + BLOCK_BYTES_OFFSET)) {
+            block = resize(count, 2 * locateEntry(0, count));
         }
         image.putInt(block, count + 1);
         siftUp(block, count, packEntry(slot, time));
-        if (count == 0 || time < image.getLong(getFields())) {
+        if (time < image.getLong(getFields())) {
             image.putLong(getFields(), time);
         }
     }
@@ -97,6 +119,10 @@ final class TimeQueue {
     void remove(int slot, long time) {
         Image image = departure.image;
         int block = getBlock();
+        if (block == Image.NULL) {
+            clear();
+            return;
+        }
         int count = image.getInt(block);
         long entry = packEntry(slot, time);
         for (int index = count - 1; index >= Math.max(0, count - MAX_SEARCHED_ENTRIES); index--) {
@@ -115,6 +141,11 @@ final class TimeQueue {
     int poll(long time) {
         while (isDue(time)) {
             int block = getBlock();
+            if (block == Image.NULL) {
+                int slot = getInlineSlot(departure.image, getFields());
+                clear();
+                return slot;
+            }
             long entry = departure.image.getLong(locateEntry(block, 0));
             boolean isCurrent = isCurrent(entry);
             if (!isCurrent) {
@@ -130,7 +161,12 @@ final class TimeQueue {
 
     /** Passes the slot of each current entry up to {@code time}, possibly more than once, and changes nothing. */
     void forEachDue(long time, IntConsumer consumer) {
-        if (isDue(time)) {
+        if (!isDue(time)) {
+            return;
+        }
+        if (getBlock() == Image.NULL) {
+            consumer.accept(getInlineSlot(departure.image, getFields()));
+        } else {
             visitDue(getBlock(), 0, time, consumer);
         }
     }
@@ -139,8 +175,8 @@ final class TimeQueue {
         int block = getBlock();
         if (block != Image.NULL) {
             departure.image.free(block, departure.image.getInt(block + BLOCK_BYTES_OFFSET));
-            departure.image.putInt(getFields() + BLOCK_FIELD_OFFSET, Image.NULL);
         }
+        departure.image.putInt(getFields() + BLOCK_FIELD_OFFSET, Image.NULL);
     }
 
     private void visitDue(int block, int index, long time, IntConsumer consumer) {
@@ -218,7 +254,7 @@ final class TimeQueue {
 
     private int resize(int count, int blockBytes) {
         Image image = departure.image;
-        int block = image.allocate(blockBytes);
+        int block = image.allocateUncleared(blockBytes);
         if (count > 0) {
             image.moveBytes(getBlock(), block, locateEntry(0, count));
             clear();
@@ -243,6 +279,11 @@ final class TimeQueue {
 
     private int getFields() {
         return departure.root + fieldsOffset;
+    }
+
+    /** Requires a queue without a block. Returns NULL if it is empty. */
+    private static int getInlineSlot(Image image, int fields) {
+        return image.getInt(fields + BLOCK_FIELD_OFFSET) & ~INLINE_FLAG;
     }
 
     private static long packEntry(int slot, long time) {
