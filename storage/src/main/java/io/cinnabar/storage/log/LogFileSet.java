@@ -173,6 +173,10 @@ final class LogFileSet implements AutoCloseable {
         return Math.clamp(dataBytes, settings.minFileBytes(), settings.maxFileBytes());
     }
 
+    synchronized long getOldestFileBytes() {
+        return usedFiles.isEmpty() ? 0 : Sectors.toBytes(usedFiles.getFirst().getSectorCount());
+    }
+
     /** Removes and returns the oldest file if it is not needed, given that the log grows by {@code growthBytes}. */
     synchronized @Nullable LogFile removeExcessFile(long growthBytes) {
         if (usedFiles.isEmpty()) {

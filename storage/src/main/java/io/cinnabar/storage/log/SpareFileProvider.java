@@ -131,7 +131,8 @@ final class SpareFileProvider implements AutoCloseable {
 
     private void provideSpareFile() {
         int fileBytes = files.getNewFileBytes();
-        LogFile excessFile = files.removeExcessFile(fileBytes);
+        // Deleting an extended file would leave none to recycle, and the next file would be extended too.
+        LogFile excessFile = files.removeExcessFile(Math.max(fileBytes, files.getOldestFileBytes()));
         if (excessFile == null) {
             // This replaces the file of an interrupted fill, whose name must not be deleted while the new fill pauses.
             obsoleteNames.remove(NewLogFile.TEMPORARY_NAME);

@@ -19,7 +19,9 @@ import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.storage.file.StorageException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -211,6 +213,23 @@ class LogTests {
         assertThat(listIdentities()).isSubsetOf(identities);
         fixture.log.close();
         assertThat(fileSystem.getOpenHandleCount()).isZero();
+    }
+
+    @Test
+    void fullLogRecyclesFilesThatLargeWritesHaveExtended() {
+        LogFixture large = new LogFixture(1, new LogSettings(1 << 20, 1 << 20, 12 << 20));
+        large.openAndStart(LogPoint.ORIGIN);
+        Set<FileIdentity> identities = new HashSet<>();
+        int settledFileCount = 0;
+        for (long index = 1; index <= 2000; index++) {
+            large.appendEach(createEntries(index, index, 1, 60_000));
+            large.log.discardBefore(index, Long.MAX_VALUE);
+            large.runTasks();
+            large.fileSystem.listFiles().forEach(name -> identities.add(large.fileSystem.getIdentity(name)));
+            settledFileCount = index == 1000 ? identities.size() : settledFileCount;
+        }
+
+        assertThat(identities).hasSize(settledFileCount);
     }
 
     @Test
