@@ -21,3 +21,16 @@ each with its own AOT recording. Below eight cores, only the seeds run in parall
 
 Parallel clusters needed a block of ports for each process, since the ports of a killed replica look free. The logs
 also showed that the tests' AOT cache was empty: the recording ran out of their reduced heap, and nothing checked it.
+
+## The critical path
+
+With 32 cores the suite still approached 17 minutes, because a module waits for the tests of those that it depends on.
+
+| Change | Effect |
+|---|---|
+| The 10,000 seeds run in `stress`, on which nothing depends | Their 200 s overlap the integration tests instead of preceding them. |
+| Each module runs up to four test classes at a time | Not timed alone. The server's tests had to reserve their ports against other processes. |
+| The methods of `RecoveryScenarioTests` run concurrently | 127 s became 43 s, in single runs on a shared machine. |
+
+Compiling once and then testing all modules at once was not built. It needs several Maven processes in one tree, and would
+put the tests with real timeouts beside all the others.

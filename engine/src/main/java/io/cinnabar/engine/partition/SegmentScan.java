@@ -13,7 +13,7 @@ import org.agrona.collections.LongArrayList;
  * depends on the keys alone, so any replica continues a scan that another began.
  *
  * <pre>
- * result  u8 {@link ResultCode#EXECUTED}, bool hasNextPage, i64 first key of the next page if true,
+ * result  u8 {@link ResultCode#EXECUTED}, bool hasNextPage, i64 first key of the next page (unused if false),
  *         then per segment: i32 length, the state machine's result
  * </pre>
  */
@@ -55,14 +55,9 @@ public final class SegmentScan {
             segmentReader.accept(keys.getLong(rowCount++));
             Bytes.putInt(result.getArray(), lengthOffset, result.getLength() - lengthOffset - Integer.BYTES);
         }
-        byte[] array = result.getArray();
-        if (rowCount < keys.size() || partitionNumber < Partition.COUNT) {
-            array[flagOffset] = 1;
-            Bytes.putLong(array, flagOffset + 1, rowCount < keys.size() ? keys.getLong(rowCount) : partitionNumber);
-        } else {
-            array[flagOffset] = 0;
-            System.arraycopy(array, rowsOffset, array, flagOffset + 1, result.getLength() - rowsOffset);
-            result.truncate(result.getLength() - Long.BYTES);
-        }
+        // The header has a fixed length, because rows must not move: details are copied into them later, by offset.
+        boolean isPageFull = rowCount < keys.size();
+        result.getArray()[flagOffset] = (byte) (isPageFull || partitionNumber < Partition.COUNT ? 1 : 0);
+        Bytes.putLong(result.getArray(), flagOffset + 1, isPageFull ? keys.getLong(rowCount) : partitionNumber);
     }
 }

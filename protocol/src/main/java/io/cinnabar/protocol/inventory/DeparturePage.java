@@ -16,9 +16,10 @@ public record DeparturePage(
         List<DepartureSummary> departures, @Nullable Long nextCursor) {
     public static final long FIRST_CURSOR = 0;
 
-    /** Reads the result of a scan: the next key if there is one, then one sized result per segment. */
+    /** Reads the result of a scan: whether another page follows, its key, then one sized result per segment. */
     static DeparturePage read(ByteReader reader) {
-        Long nextCursor = reader.readBoolean() ? reader.readLong() : null;
+        boolean hasNextPage = reader.readBoolean();
+        long nextKey = reader.readLong();
         List<DepartureSummary> departures = new ArrayList<>();
         while (reader.getRemaining() > 0) {
             int length = reader.readInt();
@@ -28,6 +29,6 @@ public record DeparturePage(
                 departures.add(DepartureSummary.read(row));
             }
         }
-        return new DeparturePage(List.copyOf(departures), nextCursor);
+        return new DeparturePage(List.copyOf(departures), hasNextPage ? nextKey : null);
     }
 }
