@@ -1,5 +1,6 @@
 package io.cinnabar.recovery;
 
+import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.snapshot.Snapshot;
 
@@ -17,6 +18,8 @@ public interface RecoveryHost {
     LogView getLogView();
 
     StateView getStateView();
+
+    MemoryUsage getMemoryUsage();
 
     /** Returns the state at the last dispatched entry. */
     Snapshot openSnapshot();

@@ -16,8 +16,7 @@ public record StateView(
         long queuedBytes,
         long appliedIndex,
         boolean hasLargeBacklog,
-        int pendingPartitionCount,
-        MemoryUsage memoryUsage) {
+        int pendingPartitionCount) {
     /** What a state is built on. */
     public enum Origin {
         /** There is no state, or it was discarded. */

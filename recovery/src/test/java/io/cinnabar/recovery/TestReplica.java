@@ -232,7 +232,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     @Override
     public StateView getStateView() {
         if (engine == null) {
-            return new StateView(origin, 1, 0, 0, false, 0, new MemoryUsage(0, 0, 0, 0, 0));
+            return new StateView(origin, 1, 0, 0, false, 0);
         }
         return new StateView(
                 origin,
@@ -240,14 +240,18 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
                 queuedEntries.stream().mapToLong(LogEntry::getEncodedLength).sum(),
                 engine.getAppliedPoint().index(),
                 false,
-                engine.getPendingPartitionCount(),
-                engine.getMemoryUsage());
+                engine.getPendingPartitionCount());
     }
 
     @Override
     public Snapshot openSnapshot() {
         return engine.openSnapshot();
     }
+
+    @Override
+    public MemoryUsage getMemoryUsage() {
+ return engine.getMemoryUsage();
+}
 
     @Override
     public long countChangedBytes(long baseIndex) {

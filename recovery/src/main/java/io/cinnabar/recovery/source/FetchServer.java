@@ -94,7 +94,7 @@ public final class FetchServer {
     /** Counting the changed lines takes milliseconds, so all lines stand in for them where that changes no choice. */
     private void measureMissingState(LogPoint base, long logBytes, LongConsumer responder) {
         long detailsBytes = context.host().getDetails().getLiveBytesAfter(base.position());
-        long maxBytes = context.host().getStateView().memoryUsage().mutableBytes() + detailsBytes;
+        long maxBytes = context.host().getMemoryUsage().mutableBytes() + detailsBytes;
         if (logBytes <= context.settings().shortLogBytes() || logBytes > maxBytes) {
             responder.accept(maxBytes);
             return;

@@ -182,7 +182,7 @@ public final class SnapshotLeases {
 
         boolean isOverLimit() {
             long idleNanos = context.getNanos() - renewalNanos;
-            MemoryUsage usage = context.host().getStateView().memoryUsage();
+            MemoryUsage usage = context.host().getMemoryUsage();
             long retainedBytes = usage.undoBytes();
             // A larger state takes longer to send, and the memory limit leaves room for half of it again.
             long maxRetainedBytes = Math.max(context.settings().maxSnapshotRetainedBytes(), usage.mutableBytes() / 2);

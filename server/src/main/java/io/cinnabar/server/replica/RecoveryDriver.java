@@ -1,5 +1,6 @@
 package io.cinnabar.server.replica;
 
+import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.snapshot.Snapshot;
@@ -114,6 +115,11 @@ final class RecoveryDriver implements RecoveryHost {
     public StateView getStateView() {
         return applier.getView();
     }
+
+    @Override
+    public MemoryUsage getMemoryUsage() {
+ return applier.getEngine().getMemoryUsage();
+}
 
     @Override
     public Snapshot openSnapshot() {

@@ -116,8 +116,7 @@ final class StateApplier implements AutoCloseable {
                 isMigrating()
                         || raft.getCommitIndex() - getDispatchedIndex()
                                 > settings.recovery().maxBacklogEntries(),
-                engine.getPendingPartitionCount(),
-                engine.getMemoryUsage());
+                engine.getPendingPartitionCount());
     }
 
     void loadCheckpoint() {
