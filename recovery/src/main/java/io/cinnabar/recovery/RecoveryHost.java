@@ -1,7 +1,7 @@
 package io.cinnabar.recovery;
 
-import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.snapshot.Snapshot;
 
 /**

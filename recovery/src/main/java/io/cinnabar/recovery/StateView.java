@@ -1,7 +1,5 @@
 package io.cinnabar.recovery;
 
-import io.cinnabar.engine.partition.MemoryUsage;
-
 /**
  * What the replica's state is at one instant.
  *

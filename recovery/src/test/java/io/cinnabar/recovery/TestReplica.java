@@ -250,8 +250,8 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
 
     @Override
     public MemoryUsage getMemoryUsage() {
- return engine.getMemoryUsage();
-}
+        return engine.getMemoryUsage();
+    }
 
     @Override
     public long countChangedBytes(long baseIndex) {

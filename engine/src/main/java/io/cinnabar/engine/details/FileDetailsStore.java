@@ -11,7 +11,6 @@ import io.cinnabar.storage.checkpoint.FileAppender;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.StorageException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +22,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -270,10 +270,10 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         receiveAppender = store.createDetailsAppender(/* isUrgent= */ true, store.getPurgeEpoch());
     }
 
-    /** Returns those among the {@code ids} of the transferred state that have yet to be {@linkplain #addRecords added}. */
-    public long[] selectMissing(long[] ids) {
+    /** Returns a test for the ids of the transferred state that have not been {@linkplain #addRecords added} so far. */
+    public LongPredicate createMissingFilter() {
         RunRanges ranges = new RunRanges(listRuns());
-        return Arrays.stream(ids).filter(id -> ranges.findRunIndex(id) < 0).toArray();
+        return id -> ranges.findRunIndex(id) < 0;
     }
 
     /**

@@ -6,8 +6,12 @@ import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Varints;
 import io.cinnabar.storage.checkpoint.DetailsRecords;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.PriorityQueue;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -21,22 +25,37 @@ public final class ReferencedIds {
     private static final int SIZE_BITS = 14;
     private static final int SIZE_MASK = (1 << SIZE_BITS) - 1;
 
-    private final long skippedId;
-    private final PriorityQueue<Cursor> cursors = new PriorityQueue<>();
+    /** The ids are merged by marking those of one window at a time, which fits a processor's cache. */
+    private static final int WINDOW_LENGTH = 1 << 16;
 
-    /** Leaves out the ids up to {@code skippedId}. */
-    public ReferencedIds(long skippedId) {
-        this.skippedId = skippedId;
+    private final LongPredicate filter;
+    private final List<Cursor> cursors = new ArrayList<>();
+
+    // By offset in the window: whether the id has yet to be taken, and its size.
+    private final BitSet untakenOffsets = new BitSet(WINDOW_LENGTH);
+    private final char[] unitCounts = new char[WINDOW_LENGTH];
+
+    private long windowStart;
+    private int nextOffset;
+
+    /** Includes only the ids that pass {@code filter}, which several threads may call. */
+    public ReferencedIds(LongPredicate filter) {
+        this.filter = filter;
     }
 
     /** Adds the ids of a partition that the caller owns. It precedes the first {@link #takeIds}. */
     public void addPartition(Partition partition, StateMachine stateMachine) {
+        addIds(consumer -> partition.forEachSegment(segment -> stateMachine.listDetails(segment, consumer)));
+    }
+
+    /** Adds the references that {@code lister} passes to its argument. */
+    void addIds(Consumer<DetailsConsumer> lister) {
         LongArrayList list = new LongArrayList();
-        partition.forEachSegment(segment -> stateMachine.listDetails(segment, (id, length) -> {
-            if (id > skippedId) {
+        lister.accept((id, length) -> {
+            if (filter.test(id)) {
                 list.addLong(id << SIZE_BITS | Math.ceilDiv(DetailsRecords.HEADER_BYTES + length, UNIT_BYTES));
             }
-        }));
+        });
         long[] entries = list.toLongArray();
         Arrays.sort(entries);
         ByteWriter encoded = new ByteWriter();
@@ -46,47 +65,72 @@ public final class ReferencedIds {
             Varints.write(encoded, entry & SIZE_MASK);
             previousId = entry >>> SIZE_BITS;
         }
-        advance(new Cursor(encoded.toByteArray()));
+        Cursor cursor = new Cursor(encoded.toByteArray());
+        if (cursor.tryAdvance()) {
+            synchronized (this) {
+                cursors.add(cursor);
+            }
+        }
     }
 
     /** Returns the next distinct ids, ascending, until their records have about {@code byteCount} bytes. */
     public synchronized long[] takeIds(int byteCount) {
         LongArrayList ids = new LongArrayList();
-        long lastId = 0;
-        // Several partitions may refer to the same details, which must not start the next batch too.
-        for (long takenBytes = 0; !cursors.isEmpty() && (takenBytes < byteCount || cursors.element().id == lastId); ) {
-            Cursor cursor = cursors.remove();
-            if (cursor.id != lastId) {
-                lastId = cursor.id;
-                ids.addLong(lastId);
-                takenBytes += cursor.unitCount * UNIT_BYTES;
+        for (long takenBytes = 0; takenBytes < byteCount; ) {
+            int offset = untakenOffsets.nextSetBit(nextOffset);
+            if (offset >= 0) {
+                nextOffset = offset + 1;
+                ids.addLong(windowStart + offset);
+                takenBytes += (long) unitCounts[offset] * UNIT_BYTES;
+            } else if (cursors.isEmpty()) {
+                break;
+            } else {
+                markNextWindow();
             }
-            advance(cursor);
         }
         return ids.toLongArray();
     }
 
-    private synchronized void advance(Cursor cursor) {
-        if (cursor.encoded.getRemaining() > 0) {
-            cursor.id += Varints.read(cursor.encoded);
-            cursor.unitCount = Varints.read(cursor.encoded);
-            cursors.add(cursor);
+    private void markNextWindow() {
+        untakenOffsets.clear();
+        nextOffset = 0;
+        windowStart = Long.MAX_VALUE;
+        for (Cursor cursor : cursors) {
+            windowStart = Math.min(windowStart, cursor.id);
         }
+        cursors.removeIf(cursor -> !markIds(cursor));
+    }
+
+    /** Returns whether the cursor has ids beyond the window. */
+    private boolean markIds(Cursor cursor) {
+        while (cursor.id - windowStart < WINDOW_LENGTH) {
+            int offset = (int) (cursor.id - windowStart);
+            untakenOffsets.set(offset);
+            unitCounts[offset] = cursor.unitCount;
+            if (!cursor.tryAdvance()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Reads one partition's pairs of the difference to the previous id, and the size. */
-    private static final class Cursor implements Comparable<Cursor> {
+    private static final class Cursor {
         private final ByteReader encoded;
         private long id;
-        private long unitCount;
+        private char unitCount;
 
         Cursor(byte[] encoded) {
             this.encoded = new ByteReader(encoded);
         }
 
-        @Override
-        public int compareTo(Cursor other) {
-            return Long.compare(id, other.id);
+        boolean tryAdvance() {
+            if (encoded.getRemaining() == 0) {
+                return false;
+            }
+            id += Varints.read(encoded);
+            unitCount = (char) Varints.read(encoded);
+            return true;
         }
     }
 }

@@ -136,7 +136,7 @@ class FileDetailsStoreTests {
         appends.join();
         assertThat(read).isCompleted();
         assertThat(target).isEqualTo(createBytes(IDS[777]));
-        assertThat(details.selectMissing(IDS)).isEmpty();
+        assertThat(selectMissing(details, IDS)).isEmpty();
         details.finishReceiving();
         assertReadable(details, POSITION + 1, POSITION + 5000);
 
@@ -163,7 +163,7 @@ class FileDetailsStoreTests {
                 FileDetailsStore restarted = new FileDetailsStore(restartedStore, base, Runnable::run, damages::add)) {
             assertThat(base.getCompletePosition()).isZero();
             restarted.startReceiving(POSITION + 10, _ -> {});
-            long[] missingIds = restarted.selectMissing(IDS);
+            long[] missingIds = selectMissing(restarted, IDS);
             assertThat(missingIds).hasSize(IDS.length - 100).doesNotContain(IDS[100], IDS[199]);
             addRecords(restarted, missingIds);
             assertReadable(restarted, IDS);
@@ -178,7 +178,7 @@ class FileDetailsStoreTests {
         byte[] records = encodeRecords(3);
         details.answerReads(records, 0, records.length);
         assertThat(answered).isCompleted();
-        assertThat(details.selectMissing(new long[] {3})).containsExactly(3);
+        assertThat(selectMissing(details, new long[] {3})).containsExactly(3);
         details.close();
         assertThat(unanswered).isCancelled();
     }
@@ -231,6 +231,10 @@ class FileDetailsStoreTests {
         byte[] bytes = new byte[random.nextInt(2, 600)];
         random.nextBytes(bytes);
         return bytes;
+    }
+
+    private static long[] selectMissing(FileDetailsStore store, long[] ids) {
+        return Arrays.stream(ids).filter(store.createMissingFilter()).toArray();
     }
 
     private static byte[] encodeRecords(long... ids) {

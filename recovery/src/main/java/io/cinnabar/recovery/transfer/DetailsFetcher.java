@@ -11,7 +11,6 @@ import io.cinnabar.recovery.message.Query;
 import io.cinnabar.recovery.message.Query.DetailsQuery;
 import io.cinnabar.storage.checkpoint.DetailsRecords;
 import java.nio.LongBuffer;
-import java.util.ArrayDeque;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,16 +27,11 @@ final class DetailsFetcher implements Fetch.Supplier {
     private final SnapshotFetch.Session session;
     private final FileDetailsStore store;
     private final ReferencedIds needed;
-    private final ArrayDeque<long[]> batches = new ArrayDeque<>();
     private final TreeSet<Long> demandedIds = new TreeSet<>();
-    private Listing listing = Listing.NOT_STARTED;
-    private int unstoredBatchCount;
+    /** Null until the needed ids are known, and empty after the last. */
+    private long @Nullable [] nextBatch;
 
-    private enum Listing {
-        NOT_STARTED,
-        RUNNING,
-        DONE
-    }
+    private int unstoredBatchCount;
 
     DetailsFetcher(
             RecoveryContext context, SnapshotFetch.Session session, FileDetailsStore store, ReferencedIds needed) {
@@ -49,9 +43,8 @@ final class DetailsFetcher implements Fetch.Supplier {
 
     /** Reports that every image is installed, so that the needed ids are known. */
     void start() {
-        if (listing == Listing.NOT_STARTED) {
-            listing = Listing.RUNNING;
-            context.background().execute(this::listBatches);
+        if (nextBatch == null) {
+            nextBatch = needed.takeIds(context.settings().chunkBytes());
         }
     }
 
@@ -60,7 +53,7 @@ final class DetailsFetcher implements Fetch.Supplier {
     }
 
     boolean isComplete() {
-        return listing == Listing.DONE && unstoredBatchCount == 0;
+        return nextBatch != null && nextBatch.length == 0 && unstoredBatchCount == 0;
     }
 
     @Nullable
@@ -77,24 +70,13 @@ final class DetailsFetcher implements Fetch.Supplier {
 
     @Override
     public @Nullable Fetch pollFetch(Source source) {
-        return batches.isEmpty() || !session.isHeldBy(source)
-                ? null
-                : new RecordsFetch(batches.remove(), /* isStored= */ true);
-    }
-
-    /** Runs on a background thread. An interrupted transfer may have stored some of the details. */
-    private void listBatches() {
-        int batchBytes = context.settings().chunkBytes();
-        for (long[] ids = needed.takeIds(batchBytes); ids.length > 0; ids = needed.takeIds(batchBytes)) {
-            long[] missingIds = store.selectMissing(ids);
-            if (missingIds.length > 0) {
-                context.core().execute(() -> {
-                    unstoredBatchCount++;
-                    batches.add(missingIds);
-                });
-            }
+        long[] ids = nextBatch;
+        if (ids == null || ids.length == 0 || !session.isHeldBy(source)) {
+            return null;
         }
-        context.core().execute(() -> listing = Listing.DONE);
+        unstoredBatchCount++;
+        nextBatch = needed.takeIds(context.settings().chunkBytes());
+        return new RecordsFetch(ids, /* isStored= */ true);
     }
 
     private final class RecordsFetch extends SnapshotFetch {

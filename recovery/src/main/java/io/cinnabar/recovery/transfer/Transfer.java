@@ -23,6 +23,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -246,7 +247,10 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
             ImageList imageList, Checkpoint base, PartitionInstaller installer, FileDetailsStore store) {
         store.startReceiving(getPoint().position(), id -> context.core().execute(() -> demandDetails(id)));
         CheckpointWriter writer = context.store().createWriter(base, getPoint(), FormatVersion.CURRENT);
-        ReferencedIds needed = new ReferencedIds(base.getCompletePosition());
+        // An interrupted transfer may have stored some of the newer details.
+        long completePosition = base.getCompletePosition();
+        LongPredicate isMissing = store.createMissingFilter();
+        ReferencedIds needed = new ReferencedIds(id -> id > completePosition && isMissing.test(id));
         return new Download(
                 imageList.computeDigest(),
                 installer,

@@ -35,7 +35,7 @@ public final class BackupReader {
     private final InputStream input;
     private final long fileBytes;
     private final BackupProgress progress;
-    private final ReferencedIds ids = new ReferencedIds(0);
+    private final ReferencedIds ids = new ReferencedIds(_ -> true);
     private long offset;
     private long stateBytes;
 

@@ -35,7 +35,7 @@ final class BackupWriter {
     private final Checkpoint checkpoint;
     private final OutputStream output;
     private final BackupProgress progress;
-    private final ReferencedIds ids = new ReferencedIds(0);
+    private final ReferencedIds ids = new ReferencedIds(_ -> true);
     private final ByteWriter frame = new ByteWriter();
     private final long expectedBytes;
     private long stateBytes;

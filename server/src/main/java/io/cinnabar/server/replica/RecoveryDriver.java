@@ -1,8 +1,8 @@
 package io.cinnabar.server.replica;
 
-import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.recovery.LogView;
@@ -118,8 +118,8 @@ final class RecoveryDriver implements RecoveryHost {
 
     @Override
     public MemoryUsage getMemoryUsage() {
- return applier.getEngine().getMemoryUsage();
-}
+        return applier.getEngine().getMemoryUsage();
+    }
 
     @Override
     public Snapshot openSnapshot() {
