@@ -44,14 +44,7 @@ public final class CommandBatch {
 
     /** Checks the layout and each envelope's header, but not the bodies; throws {@link MalformedMessageException}. */
     public static void validate(byte[] payload) {
-        if (payload.length < HEADER_BYTES || payload.length > LogEntry.MAX_PAYLOAD_BYTES) {
-            throw new MalformedMessageException("payload length=%d is outside %d..%d"
-                    .formatted(payload.length, HEADER_BYTES, LogEntry.MAX_PAYLOAD_BYTES));
-        }
-        if (getFormatVersion(payload) != FormatVersion.CURRENT) {
-            throw new MalformedMessageException("a new entry has formatVersion=%d, expected %d"
-                    .formatted(getFormatVersion(payload), FormatVersion.CURRENT));
-        }
+        validateHeader(payload);
         int count = getCount(payload);
         int offset = HEADER_BYTES;
         for (int index = 0; index < count; index++) {
@@ -59,6 +52,18 @@ public final class CommandBatch {
         }
         if (offset != payload.length) {
             throw new MalformedMessageException("%d unexpected trailing bytes".formatted(payload.length - offset));
+        }
+    }
+
+    /** Checks the payload's length and its format version. */
+    public static void validateHeader(byte[] payload) {
+        if (payload.length < HEADER_BYTES || payload.length > LogEntry.MAX_PAYLOAD_BYTES) {
+            throw new MalformedMessageException("payload length=%d is outside %d..%d"
+                    .formatted(payload.length, HEADER_BYTES, LogEntry.MAX_PAYLOAD_BYTES));
+        }
+        if (getFormatVersion(payload) != FormatVersion.CURRENT) {
+            throw new MalformedMessageException("a new entry has formatVersion=%d, expected %d"
+                    .formatted(getFormatVersion(payload), FormatVersion.CURRENT));
         }
     }
 

@@ -31,6 +31,7 @@ final class CommandPipeline {
     private final ProposalRouter router;
     private final LatencyMonitor latencyMonitor;
     private final CommandBatch.Builder builder = new CommandBatch.Builder();
+    private final PayloadCodec codec = new PayloadCodec();
     private final ArrayDeque<RequestBatch> unsent = new ArrayDeque<>();
     private final SequencedMap<Long, Payload> uncommittedBySequence = new LinkedHashMap<>();
     private final ArrayDeque<RequestGroup> executing = new ArrayDeque<>();
@@ -71,7 +72,7 @@ final class CommandPipeline {
         }
         while (!unsent.isEmpty()) {
             RequestGroup group = new RequestGroup(takeBatches(), limit, nowNanos);
-            Payload payload = new Payload(builder.build(origin, ++lastSequence), group);
+            Payload payload = new Payload(codec.pack(builder.build(origin, ++lastSequence)), group);
             uncommittedBySequence.put(lastSequence, payload);
             send(payload, nowNanos);
         }

@@ -2,7 +2,6 @@ package io.cinnabar.server.replica;
 
 import io.cinnabar.consensus.RaftMessage;
 import io.cinnabar.consensus.RaftMessageCodec;
-import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.admin.StateDigest;
@@ -66,7 +65,7 @@ record PeerMessageRouter(
                 }
                 case PAYLOAD -> {
                     byte[] payload = reader.readBytes(reader.getRemaining());
-                    CommandBatch.validate(payload);
+                    PayloadCodec.validate(payload);
                     core.execute(() -> raftEffects.getPayloadResolver().addPayload(payload));
                 }
                 case MEMORY_PRESSURE -> {

@@ -1,6 +1,5 @@
 package io.cinnabar.server.replica;
 
-import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
@@ -40,7 +39,7 @@ record Proposal(int originId, long term, long incarnation, long number, EntryTyp
             throw new MalformedMessageException("payload length=%d is too large".formatted(proposal.payload.length));
         }
         switch (proposal.type) {
-            case COMMANDS -> CommandBatch.validate(proposal.payload);
+            case COMMANDS -> PayloadCodec.validate(proposal.payload);
             case CHECKPOINT, DIGEST, SNAPSHOT -> {}
             default -> throw new MalformedMessageException("a peer may not propose type=" + proposal.type);
         }

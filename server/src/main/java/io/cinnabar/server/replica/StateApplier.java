@@ -198,9 +198,10 @@ final class StateApplier implements AutoCloseable {
                 return;
             }
             feed.pollEntry();
-            listener.dispatch(engine, entry);
+            LogEntry unpacked = PayloadCodec.unpack(entry);
+            listener.dispatch(engine, unpacked);
             handleMarker(entry);
-            byteCount += entry.getEncodedLength();
+            byteCount += unpacked.getEncodedLength();
         }
         if (!isFlushScheduled) {
             // The replica flushes, and so dispatches, after each task.
