@@ -25,7 +25,7 @@ final class Endpoint {
     private static final int LATENCY_SAMPLE_COUNT = 16;
 
     /** A latency this old is measured again, so that a replica that was slow is not avoided for ever. */
-    private static final long MAX_LATENCY_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    static final long MAX_LATENCY_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** This many requests in flight double a replica's cost, which spreads a heavy load over the slower ones too. */
     private static final double SPREAD_REQUEST_COUNT = 512;
@@ -73,7 +73,7 @@ final class Endpoint {
     private int inFlightCount;
     private long inFlightBytes;
     private long latencyNanos;
-    private long latencyExpiryNanos;
+    private long sampleTimeNanos;
 
     /** The bytes in flight that the replica is expected to admit. Sending more would only be refused and sent again. */
     private long windowBytes = Frame.MAX_IN_FLIGHT_BYTES;
@@ -115,24 +115,29 @@ final class Endpoint {
         isOverloaded = false;
         long sampleNanos = nowNanos - attempt.sendNanos();
         // One sample stands for all the time in which the replica was not used.
-        latencyNanos += (sampleNanos - latencyNanos) / (nowNanos >= latencyExpiryNanos ? 1 : LATENCY_SAMPLE_COUNT);
-        latencyExpiryNanos = nowNanos + MAX_LATENCY_AGE_NANOS;
+        boolean isOutdated = latencyNanos == 0 || nowNanos - sampleTimeNanos >= MAX_LATENCY_AGE_NANOS;
+        latencyNanos += (sampleNanos - latencyNanos) / (isOutdated ? 1 : LATENCY_SAMPLE_COUNT);
+        sampleTimeNanos = nowNanos;
         int byteCount = attempt.batch().payload.length;
         windowBytes = Math.min(
                 Frame.MAX_IN_FLIGHT_BYTES, Math.max(windowBytes, byteCount) + 1 + byteCount / WINDOW_GROWTH_DIVISOR);
     }
 
-    /**
-     * Returns how unattractive this replica is for the next batch. The leader is normally the fastest, because it need
-     * not forward. An attempt that is overdue counts at once, so a stalled replica gets no more.
-     */
+    /** Returns how unattractive this replica is for the next batch of a load that is spread over several. */
     double estimateCost(long nowNanos) {
+        return estimateLatencyNanos(nowNanos, MAX_LATENCY_AGE_NANOS) * (1 + inFlightCount / SPREAD_REQUEST_COUNT);
+    }
+
+    /**
+     * An attempt that is overdue counts at once, so a stalled replica gets no more. An idle replica without a sample in
+     * {@code maxAgeNanos} gives 0, so that one batch measures it again.
+     */
+    long estimateLatencyNanos(long nowNanos, long maxAgeNanos) {
         Attempt oldest = findOldestAttempt();
         if (oldest == null) {
-            return nowNanos >= latencyExpiryNanos ? 0 : latencyNanos;
+            return nowNanos - sampleTimeNanos >= maxAgeNanos ? 0 : latencyNanos;
         }
-        long expectedNanos = Math.max(latencyNanos, (nowNanos - oldest.sendNanos()) / 2);
-        return (1 + expectedNanos) * (1 + inFlightCount / SPREAD_REQUEST_COUNT);
+        return 1 + Math.max(latencyNanos, (nowNanos - oldest.sendNanos()) / 2);
     }
 
     boolean canTake(Batch batch) {

@@ -9,9 +9,9 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Picks the replica for a batch: the fastest, which is normally the leader. With many active clients that would congest
- * the leader's network, and with it every commit and heartbeat, so each client then keeps to a follower of its own.
- * Confined to the client's I/O thread.
+ * Picks the replica for a batch: normally the leader, which saves a round trip. A high log rate or many active clients
+ * would congest its network, and with it every commit and heartbeat. The client then uses the fastest followers, or
+ * keeps to one of its own, respectively. See journal/write-path.md. Confined to the client's I/O thread.
  */
 final class ReplicaSelector {
     /** The active clients in the whole cluster from which they avoid the leader. */
@@ -21,6 +21,14 @@ final class ReplicaSelector {
 
     /** On a connection that stays in use, TCP's acknowledgements need no packets of their own, so moving must pay. */
     private static final double ALTERNATE_COST_FACTOR = 2;
+
+    /** A follower waits for the leader too, so a small advantage of one is noise. */
+    private static final double FOLLOWER_COST_FACTOR = 1.5;
+
+    private static final double AVOIDED_LEADER_COST_FACTOR = 3;
+
+    /** While the leader is preferred, measuring the followers more often would put their latency into p99. */
+    private static final long MAX_FOLLOWER_LATENCY_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final List<Endpoint> endpoints;
     private final Comparator<Endpoint> affinityOrder;
@@ -59,18 +67,33 @@ final class ReplicaSelector {
 
     /** Endpoints of equal cost take turns. */
     private @Nullable Endpoint chooseByCost(Batch batch, long nowNanos) {
+        boolean isLeaderPreferred = false;
+        for (Endpoint endpoint : endpoints) {
+            isLeaderPreferred |= endpoint.load.isLeader() && !endpoint.load.isLogRateHigh() && endpoint.canTake(batch);
+        }
         Endpoint best = null;
+        double bestCost = Double.POSITIVE_INFINITY;
         for (int step = 1; step <= endpoints.size(); step++) {
             Endpoint endpoint = endpoints.get((rotationIndex + step) % endpoints.size());
-            if (endpoint.canTake(batch)
-                    && (best == null || endpoint.estimateCost(nowNanos) < best.estimateCost(nowNanos))) {
+            double cost = estimateCost(endpoint, isLeaderPreferred, nowNanos);
+            if (cost < bestCost && endpoint.canTake(batch)) {
                 best = endpoint;
+                bestCost = cost;
             }
         }
         if (best != null) {
             rotationIndex = best.index;
         }
         return best;
+    }
+
+    private static double estimateCost(Endpoint endpoint, boolean isLeaderPreferred, long nowNanos) {
+        if (!isLeaderPreferred) {
+            return endpoint.estimateCost(nowNanos) * (endpoint.load.isLogRateHigh() ? AVOIDED_LEADER_COST_FACTOR : 1);
+        }
+        return endpoint.load.isLeader()
+                ? endpoint.estimateLatencyNanos(nowNanos, Endpoint.MAX_LATENCY_AGE_NANOS)
+                : endpoint.estimateLatencyNanos(nowNanos, MAX_FOLLOWER_LATENCY_AGE_NANOS) * FOLLOWER_COST_FACTOR;
     }
 
     /**

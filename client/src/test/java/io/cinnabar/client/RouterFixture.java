@@ -162,8 +162,13 @@ final class RouterFixture implements Network {
 
     /** Tells the router that replica 1 leads, and that each replica has {@code activeClientCount} clients. */
     void announceLoad(int activeClientCount) {
+        announceLoad(activeClientCount, false);
+    }
+
+    void announceLoad(int activeClientCount, boolean isLogRateHigh) {
         for (Endpoint endpoint : endpoints) {
-            byte[] payload = new ReplicaLoad(endpoint.replicaId == 1, activeClientCount).encode();
+            boolean isLeader = endpoint.replicaId == 1;
+            byte[] payload = new ReplicaLoad(isLeader, activeClientCount, isLeader && isLogRateHigh).encode();
             router.handleFrame(endpoint, FrameType.LOAD, 0, payload, nowNanos);
         }
     }

@@ -77,6 +77,11 @@ public final class MeteredRequestHandler implements RequestHandler {
     }
 
     @Override
+    public boolean isLogRateHigh() {
+        return delegate.isLogRateHigh();
+    }
+
+    @Override
     public boolean isLeader() {
         return delegate.isLeader();
     }

@@ -235,8 +235,10 @@ final class ClientConnection extends FramedConnection {
     }
 
     /** Precedes results, with which it shares a packet. */
-    private void announceClientCount() {
-        if (Math.abs(supervisor.getLoad().activeClientCount() - announcedLoad.activeClientCount()) >= MIN_LOAD_CHANGE) {
+    private void announceLoadChange() {
+        ReplicaLoad load = supervisor.getLoad();
+        if (Math.abs(load.activeClientCount() - announcedLoad.activeClientCount()) >= MIN_LOAD_CHANGE
+                || load.isLogRateHigh() != announcedLoad.isLogRateHigh()) {
             announceLoad();
         }
     }
@@ -338,7 +340,7 @@ final class ClientConnection extends FramedConnection {
                 onRefused(Refusal.OVERLOADED);
                 return;
             }
-            announceClientCount();
+            announceLoadChange();
             writeFrame(type, frameId, payload.getArray(), payload.getLength());
             addToInFlight(-1);
             updateReading();

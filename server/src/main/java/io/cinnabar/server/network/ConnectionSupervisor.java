@@ -128,7 +128,9 @@ final class ConnectionSupervisor {
         long nowNanos = System.nanoTime();
         activeClients.publishCount(nowNanos);
         load = new ReplicaLoad(
-                context.handler().isLeader(), context.activeClientCount().get());
+                context.handler().isLeader(),
+                context.activeClientCount().get(),
+                context.handler().isLogRateHigh());
         List<String> members = context.listMembers();
         for (ClientConnection connection : connections) {
             connection.checkHealth(nowNanos);

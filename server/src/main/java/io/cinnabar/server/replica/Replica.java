@@ -41,6 +41,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private final ProposalRouter proposals;
     private final LatencyMonitor latencyMonitor = new LatencyMonitor();
     private final LagMonitor lagMonitor = new LagMonitor();
+    private final LogRateMonitor logRate;
     private final CommandPipeline commands;
     private final ReadPipeline reads;
     private final RequestPath requests;
@@ -70,6 +71,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         this.observer = observer;
         startMillis = environment.wallClock().getAsLong() - environment.uptimeMillis();
         core = new FlushingExecutor(environment.executors().core(), this::flush);
+        logRate = new LogRateMonitor(environment.getReplicaCount());
         reads = new ReadPipeline(settings.requests(), latencyMonitor);
         raftEffects = new RaftEffects(environment, settings, storage, reads, core);
         raft = raftEffects.getRaft();
@@ -215,6 +217,11 @@ public final class Replica implements RequestHandler, AutoCloseable {
     }
 
     @Override
+    public boolean isLogRateHigh() {
+        return isLeader && logRate.isHigh();
+    }
+
+    @Override
     public boolean isLeader() {
         return isLeader;
     }
@@ -273,6 +280,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 .getPayloadResolver()
                 .getRecipients()
                 .updateRecipients(environment.getReplicaCount(), recovery::isPeerCatchingUp);
+        logRate.tick(nowNanos);
         commands.tick(nowNanos);
         reads.tick(nowNanos);
         latencyMonitor.tick(nowNanos, commands.getUncommittedNanos(nowNanos));
@@ -396,6 +404,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
             observer.onEntryDispatched(entry);
             if (entry.type() == EntryType.COMMANDS) {
                 lastCommandLogTime = entry.logTime();
+                logRate.recordEntry(entry.payload().length);
             }
             engine.dispatch(entry, commands.claimEntry(entry, environment.nanoClock()));
             raftEffects.getPayloadResolver().onDispatched(entry);

@@ -21,6 +21,9 @@ public interface RequestHandler {
 
     boolean isLeader();
 
+    /** See {@link io.cinnabar.protocol.wire.ReplicaLoad#isLogRateHigh}. */
+    boolean isLogRateHigh();
+
     /** Returns the latest log time that this replica knows. It is current only while {@link #isServing}. */
     long getLogTime();
 }

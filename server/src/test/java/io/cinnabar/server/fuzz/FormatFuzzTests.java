@@ -63,7 +63,7 @@ class FormatFuzzTests {
         LogEntry entry = new LogEntry(1, 2, 3, EntryType.COMMANDS, Samples.encodeCommandBatch());
         return List.of(
                 new Format("ClientHello", new ClientHello(CLUSTER_ID, "token").encode(), ClientHello::decode),
-                new Format("ReplicaLoad", new ReplicaLoad(true, 300).encode(), ReplicaLoad::decode),
+                new Format("ReplicaLoad", new ReplicaLoad(true, 300, true).encode(), ReplicaLoad::decode),
                 new Format(
                         "PeerHello",
                         new PeerHello(CLUSTER_ID, 1, 2, 0, 3, List.of(new Member(5, "host:1"))).encode(),

@@ -268,9 +268,31 @@ final class ClientListenerTests {
         assertThat(newer.readFrame().type()).isEqualTo(FrameType.WELCOME);
 
         handler.isLeader = true;
-        assertThat(ReplicaLoad.decode(newer.readFrame().payload())).isEqualTo(new ReplicaLoad(true, 0));
+        assertThat(ReplicaLoad.decode(newer.readFrame().payload())).isEqualTo(new ReplicaLoad(true, 0, false));
         older.sendFrame(FrameType.COMMANDS, 1, ONE_COMMAND);
         assertThat(older.readFrame().type()).isEqualTo(FrameType.RESULTS);
+    }
+
+    @Test
+    void announcesAHighLogRateBeforeResults() throws IOException {
+        FakeHandler handler = cluster.startListeners().getFirst();
+        RawConnection connection = cluster.openRawConnection();
+        connection.sendFrame(
+                FrameType.HELLO, ClientHello.ACCEPTS_LOAD, new ClientHello(ClientHello.ANY_CLUSTER, "").encode());
+        connection.readFrame();
+        handler.isLeader = true;
+        connection.readFrame();
+
+        handler.isLogRateHigh = true;
+        RawConnection.Response frame;
+        do {
+            connection.sendFrame(FrameType.COMMANDS, 1, ONE_COMMAND);
+            frame = connection.readFrame();
+        } while (frame.type() == FrameType.RESULTS);
+
+        assertThat(ReplicaLoad.decode(frame.payload()).isLogRateHigh()).isTrue();
+        assertThat(ReplicaLoad.decode(Arrays.copyOf(frame.payload(), 3)).isLogRateHigh())
+                .isFalse();
     }
 
     @Test

@@ -22,6 +22,7 @@ final class FakeHandler implements RequestHandler {
     volatile Consumer<RequestBatch> behavior = FakeHandler::answerBatch;
     volatile boolean isServing = true;
     volatile boolean isLeader;
+    volatile boolean isLogRateHigh;
     private final int replicaId;
 
     FakeHandler(int replicaId) {
@@ -84,6 +85,11 @@ final class FakeHandler implements RequestHandler {
     @Override
     public boolean isServing() {
         return isServing;
+    }
+
+    @Override
+    public boolean isLogRateHigh() {
+        return isLogRateHigh;
     }
 
     @Override

@@ -93,6 +93,11 @@ class BatchingSubmitterTests {
         }
 
         @Override
+        public boolean isLogRateHigh() {
+            return false;
+        }
+
+        @Override
         public boolean isLeader() {
             return true;
         }

@@ -96,6 +96,11 @@ class RetryTests {
         }
 
         @Override
+        public boolean isLogRateHigh() {
+            return false;
+        }
+
+        @Override
         public boolean isLeader() {
             return false;
         }

@@ -1,0 +1,70 @@
+package io.cinnabar.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.client.RouterFixture.SentFrame;
+import io.cinnabar.protocol.Refusal;
+import io.cinnabar.protocol.ResultCode;
+import org.junit.jupiter.api.Test;
+
+/** Where one of few clients sends its frames. Replica 1 leads. */
+final class ReplicaChoiceTests {
+    private static final int FRAME_COUNT = 1000;
+
+    private final RouterFixture fixture = new RouterFixture();
+
+    @Test
+    void leaderIsUsedUnlessItIsMuchSlower() {
+        fixture.announceLoad(1, false);
+
+        assertThat(countLeaderFrames(8, 7, 7)).isGreaterThan(FRAME_COUNT - 10);
+        assertThat(countLeaderFrames(16, 7, 7)).isLessThan(50);
+    }
+
+    @Test
+    void requestsInFlightDoNotDivertFromTheLeader() {
+        fixture.announceLoad(1, false);
+        countLeaderFrames(5, 7, 7);
+
+        for (int frame = 0; frame < 4; frame++) {
+            for (int request = 0; request < 500; request++) {
+                fixture.enqueue(true);
+            }
+            fixture.submit(true);
+            assertThat(fixture.takeRequest().endpoint().replicaId).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void leaderIsAvoidedWhileTheLogRateIsHigh() {
+        fixture.announceLoad(1, true);
+        assertThat(countLeaderFrames(5, 7, 7)).isLessThan(20);
+
+        fixture.announceLoad(1, false);
+        assertThat(countLeaderFrames(5, 7, 7)).isGreaterThan(FRAME_COUNT - 10);
+    }
+
+    @Test
+    void avoidedLeaderIsUsedIfTheFollowersRefuse() {
+        fixture.announceLoad(1, true);
+        countLeaderFrames(5, 7, 7);
+
+        fixture.submit(true);
+        fixture.refuse(fixture.takeRequest(), Refusal.RECOVERING);
+        fixture.refuse(fixture.takeRequest(), Refusal.RECOVERING);
+
+        assertThat(fixture.takeRequest().endpoint().replicaId).isEqualTo(1);
+    }
+
+    private int countLeaderFrames(int... millisByReplicaIndex) {
+        int leaderCount = 0;
+        for (int index = 0; index < FRAME_COUNT; index++) {
+            fixture.submit(true);
+            SentFrame frame = fixture.takeRequest();
+            fixture.passMillis(millisByReplicaIndex[frame.endpoint().replicaId - 1]);
+            fixture.answer(frame, ResultCode.EXECUTED);
+            leaderCount += frame.endpoint().replicaId == 1 ? 1 : 0;
+        }
+        return leaderCount;
+    }
+}
