@@ -7,6 +7,7 @@ package io.cinnabar.engine;
  * @param quantum the operations after which a worker task resubmits itself, at the end of a group
  * @param spinCount how often a worker that expects work from another one polls before its task ends; 0 in simulations
  * @param requestsPerWorker one more worker is used for each this many requests in flight
+ * @param steadyWorkerCount more workers than this are used only for a backlog, since they would delay the other threads
  * @param windowBytes bounds the entries in flight, and separately the reads, with their scheduling records
  * @param loadingWindowBytes replaces {@code windowBytes} while partitions are pending, so that requests overtake.
  *     It also bounds the entries in flight together with those whose details are not yet in their store
@@ -20,11 +21,17 @@ public record EngineSettings(
         int quantum,
         int spinCount,
         int requestsPerWorker,
+        int steadyWorkerCount,
         long windowBytes,
         long loadingWindowBytes,
         int maxBatchCount,
         int maxReadResultBytes) {
     public static final int MAX_WORKER_COUNT = 127;
+
+    /** What consensus, the log, the network and checkpoints need near saturation. See journal/write-path.md. */
+    private static final int OTHER_CORE_COUNT = 4;
+
+    private static final int BACKLOG_FACTOR = 8;
 
     public static final EngineSettings DEFAULT = new EngineSettings(
             /* scheduler= */ SchedulerKind.CHAIN,
@@ -32,6 +39,8 @@ public record EngineSettings(
             /* quantum= */ 4096,
             /* spinCount= */ 4000,
             /* requestsPerWorker= */ 256,
+            /* steadyWorkerCount= */ computeSteadyWorkerCount(
+                    Runtime.getRuntime().availableProcessors()),
             /* windowBytes= */ 4L << 20,
             /* loadingWindowBytes= */ 128L << 20,
             /* maxBatchCount= */ 1 << 16,
@@ -44,6 +53,7 @@ public record EngineSettings(
             /* quantum= */ 1,
             /* spinCount= */ 0,
             /* requestsPerWorker= */ 1,
+            /* steadyWorkerCount= */ MAX_WORKER_COUNT,
             /* windowBytes= */ 16L << 10,
             /* loadingWindowBytes= */ 256L << 10,
             /* maxBatchCount= */ 256,
@@ -54,6 +64,7 @@ public record EngineSettings(
         requireRange("quantum", quantum, 1, Integer.MAX_VALUE);
         requireRange("spinCount", spinCount, 0, Integer.MAX_VALUE);
         requireRange("requestsPerWorker", requestsPerWorker, 1, Integer.MAX_VALUE);
+        requireRange("steadyWorkerCount", steadyWorkerCount, 1, Integer.MAX_VALUE);
         requireRange("windowBytes", windowBytes, 1, loadingWindowBytes);
         requireRange("maxBatchCount", maxBatchCount, 8, Integer.MAX_VALUE);
         requireRange("maxReadResultBytes", maxReadResultBytes, 1, 1 << 30);
@@ -66,6 +77,7 @@ public record EngineSettings(
                 quantum,
                 spinCount,
                 requestsPerWorker,
+                steadyWorkerCount,
                 windowBytes,
                 loadingWindowBytes,
                 maxBatchCount,
@@ -79,6 +91,7 @@ public record EngineSettings(
                 newQuantum,
                 newSpinCount,
                 newRequestsPerWorker,
+                steadyWorkerCount,
                 windowBytes,
                 loadingWindowBytes,
                 maxBatchCount,
@@ -92,10 +105,22 @@ public record EngineSettings(
                 quantum,
                 spinCount,
                 requestsPerWorker,
+                steadyWorkerCount,
                 newWindowBytes,
                 newLoadingWindowBytes,
                 newMaxBatchCount,
                 maxReadResultBytes);
+    }
+
+    /** Returns how many workers should execute {@code inFlightCount} incomplete requests. */
+    public int computeActiveWorkerCount(long inFlightCount) {
+        long neededCount = Math.ceilDiv(inFlightCount, requestsPerWorker);
+        long allowedCount = Math.max(steadyWorkerCount, neededCount / BACKLOG_FACTOR);
+        return Math.clamp(Math.min(neededCount, allowedCount), 1, workerCount);
+    }
+
+    static int computeSteadyWorkerCount(int coreCount) {
+        return Math.max(Math.ceilDiv(coreCount, 2), coreCount - OTHER_CORE_COUNT);
     }
 
     private static void requireRange(String name, long value, long min, long max) {

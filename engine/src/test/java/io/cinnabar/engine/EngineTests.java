@@ -71,7 +71,7 @@ final class EngineTests {
 
     @Test
     void undeliveredBatchesOfReadsShareOneLimit() {
-        startEmpty(new EngineSettings(SchedulerKind.SEQUENTIAL, 1, 1, 0, 1, 1 << 20, 1 << 20, 64, 8192));
+        startEmpty(new EngineSettings(SchedulerKind.SEQUENTIAL, 1, 1, 0, 1, 1, 1 << 20, 1 << 20, 64, 8192));
         byte[] reads = Bytes.concatenate(Collections.nCopies(512, encodeRead(1)).toArray(byte[][]::new));
         List<Integer> encodedLengths = new ArrayList<>();
         // Nothing is delivered while only the workers run.
@@ -167,7 +167,7 @@ final class EngineTests {
 
     @Test
     void readsBeyondTheResultLimitAreSkipped() {
-        startEmpty(new EngineSettings(SchedulerKind.SEQUENTIAL, 1, 1, 0, 1, 1000, 1000, 8, 8192));
+        startEmpty(new EngineSettings(SchedulerKind.SEQUENTIAL, 1, 1, 0, 1, 1, 1000, 1000, 8, 8192));
         ByteWriter reads = new ByteWriter();
         for (int count = 0; count < 2000; count++) {
             reads.writeBytes(encodeRead(1));

@@ -1,5 +1,6 @@
 package io.cinnabar.engine.scheduler;
 
+import io.cinnabar.engine.EngineSettings;
 import java.util.Arrays;
 import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongArrayQueue;
@@ -7,7 +8,7 @@ import org.agrona.collections.LongArrayQueue;
 /** The workers of a {@link ChainScheduler}, and the ready operations that none of them has taken. Thread-safe. */
 final class ChainPool {
     private final ChainWorker[] workers;
-    private final int requestsPerWorker;
+    private final EngineSettings settings;
 
     /** Fewer operations are not worth waking another worker, nor dividing. */
     private final int minShare;
@@ -22,9 +23,9 @@ final class ChainPool {
     private volatile int activeCount = 1;
 
     ChainPool(WorkerEnvironment environment, BatchTable batches) {
-        requestsPerWorker = environment.settings().requestsPerWorker();
-        minShare = Math.clamp(requestsPerWorker / 16, 1, ChainWorker.MAX_GROUP_LENGTH);
-        workers = new ChainWorker[environment.settings().workerCount()];
+        settings = environment.settings();
+        minShare = Math.clamp(settings.requestsPerWorker() / 16, 1, ChainWorker.MAX_GROUP_LENGTH);
+        workers = new ChainWorker[settings.workerCount()];
         Arrays.setAll(workers, index -> new ChainWorker(environment, index, batches, this));
     }
 
@@ -43,7 +44,7 @@ final class ChainPool {
     /** Queues the ready operations of a new batch, with which {@code inFlightCount} operations are incomplete. */
     void submitNew(LongArrayList operations, long inFlightCount) {
         synchronized (this) {
-            activeCount = Math.clamp(Math.ceilDiv(inFlightCount, requestsPerWorker), 1, workers.length);
+            activeCount = settings.computeActiveWorkerCount(inFlightCount);
             add(operations, 0, newOperations);
         }
         wakeWorkers(queuedCount / minShare);
