@@ -175,6 +175,12 @@ final class Batch implements Comparable<Batch> {
         return remainder;
     }
 
+    Batch selectRange(int fromIndex, int toIndex) {
+        BitSet indexes = new BitSet();
+        indexes.set(fromIndex, toIndex);
+        return selectRequests(indexes);
+    }
+
     void failRequest(InvalidRequest request) {
         lastRefusal = request.refusal();
         Reason reason = switch (request.refusal()) {

@@ -115,12 +115,19 @@ final class Endpoint {
         isOverloaded = false;
         long sampleNanos = nowNanos - attempt.sendNanos();
         // One sample stands for all the time in which the replica was not used.
-        boolean isOutdated = latencyNanos == 0 || nowNanos - sampleTimeNanos >= MAX_LATENCY_AGE_NANOS;
-        latencyNanos += (sampleNanos - latencyNanos) / (isOutdated ? 1 : LATENCY_SAMPLE_COUNT);
+        latencyNanos += (sampleNanos - latencyNanos) / (hasRecentSample(nowNanos) ? LATENCY_SAMPLE_COUNT : 1);
         sampleTimeNanos = nowNanos;
         int byteCount = attempt.batch().payload.length;
         windowBytes = Math.min(
                 Frame.MAX_IN_FLIGHT_BYTES, Math.max(windowBytes, byteCount) + 1 + byteCount / WINDOW_GROWTH_DIVISOR);
+    }
+
+    boolean hasSample() {
+        return latencyNanos > 0;
+    }
+
+    boolean hasRecentSample(long nowNanos) {
+        return hasSample() && nowNanos - sampleTimeNanos < MAX_LATENCY_AGE_NANOS;
     }
 
     /** Returns how unattractive this replica is for the next batch of a load that is spread over several. */

@@ -65,12 +65,29 @@ final class ReplicaSelector {
         return isSpreading(nowNanos) ? chooseByAffinity(batch, nowNanos) : chooseByCost(batch, nowNanos);
     }
 
+    /**
+     * Returns how many of the next batches would go to a replica only to measure it again, although another is known to
+     * be faster. Such a batch should be small, since it may take long.
+     */
+    int countDueProbes(Batch batch, long nowNanos) {
+        if (isSpreading(nowNanos)) {
+            return 0;
+        }
+        boolean isLeaderPreferred = isLeaderPreferred(batch);
+        int dueCount = 0;
+        boolean hasRecentSample = false;
+        for (Endpoint endpoint : endpoints) {
+            if (endpoint.hasSample() && endpoint.canTake(batch)) {
+                hasRecentSample |= endpoint.hasRecentSample(nowNanos);
+                dueCount += estimateCost(endpoint, isLeaderPreferred, nowNanos) <= 0 ? 1 : 0;
+            }
+        }
+        return hasRecentSample ? dueCount : 0;
+    }
+
     /** Endpoints of equal cost take turns. */
     private @Nullable Endpoint chooseByCost(Batch batch, long nowNanos) {
-        boolean isLeaderPreferred = false;
-        for (Endpoint endpoint : endpoints) {
-            isLeaderPreferred |= endpoint.load.isLeader() && !endpoint.load.isLogRateHigh() && endpoint.canTake(batch);
-        }
+        boolean isLeaderPreferred = isLeaderPreferred(batch);
         Endpoint best = null;
         double bestCost = Double.POSITIVE_INFINITY;
         for (int step = 1; step <= endpoints.size(); step++) {
@@ -87,12 +104,22 @@ final class ReplicaSelector {
         return best;
     }
 
+    private boolean isLeaderPreferred(Batch batch) {
+        for (Endpoint endpoint : endpoints) {
+            if (endpoint.load.isLeader() && !endpoint.load.isLogRateHigh() && endpoint.canTake(batch)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns 0 for an endpoint that is due to be measured. If the preferred leader is too, that goes first. */
     private static double estimateCost(Endpoint endpoint, boolean isLeaderPreferred, long nowNanos) {
         if (!isLeaderPreferred) {
             return endpoint.estimateCost(nowNanos) * (endpoint.load.isLogRateHigh() ? AVOIDED_LEADER_COST_FACTOR : 1);
         }
         return endpoint.load.isLeader()
-                ? endpoint.estimateLatencyNanos(nowNanos, Endpoint.MAX_LATENCY_AGE_NANOS)
+                ? endpoint.estimateLatencyNanos(nowNanos, Endpoint.MAX_LATENCY_AGE_NANOS) - 1
                 : endpoint.estimateLatencyNanos(nowNanos, MAX_FOLLOWER_LATENCY_AGE_NANOS) * FOLLOWER_COST_FACTOR;
     }
 

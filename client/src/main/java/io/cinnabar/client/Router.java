@@ -63,16 +63,13 @@ final class Router {
     }
 
     void submit(Batch batch, long nowNanos) {
-        batch.sequence = nextSequence++;
-        batch.expiryNanos = nowNanos + settings.requestTimeout().toNanos();
-        if (batch.isPinned() && membership.findConnected(batch.pinnedReplicaId) == null) {
-            for (Endpoint candidate : membership.listCandidates(batch.pinnedReplicaId)) {
-                if (candidate.state == State.DISCONNECTED) {
-                    connect(candidate, nowNanos);
-                }
-            }
+        int probeCount = batch.isPinned() || !awaitingReplica.isEmpty()
+                ? 0
+                : Math.min(batch.getCount() - 1, selector.countDueProbes(batch, nowNanos));
+        for (int index = 0; index < probeCount; index++) {
+            submitWhole(batch.selectRange(index, index + 1), nowNanos);
         }
-        start(batch, nowNanos);
+        submitWhole(probeCount == 0 ? batch : batch.selectRange(probeCount, batch.getCount()), nowNanos);
     }
 
     /** Returns how long later requests should accumulate. {@code clockNanos} is common to the machine's clients. */
@@ -160,6 +157,19 @@ final class Router {
                 && awaitingReplica.first().expiryNanos - nowNanos < attemptTimeout.getNanos()) {
             awaitingReplica.pollFirst();
         }
+    }
+
+    private void submitWhole(Batch batch, long nowNanos) {
+        batch.sequence = nextSequence++;
+        batch.expiryNanos = nowNanos + settings.requestTimeout().toNanos();
+        if (batch.isPinned() && membership.findConnected(batch.pinnedReplicaId) == null) {
+            for (Endpoint candidate : membership.listCandidates(batch.pinnedReplicaId)) {
+                if (candidate.state == State.DISCONNECTED) {
+                    connect(candidate, nowNanos);
+                }
+            }
+        }
+        start(batch, nowNanos);
     }
 
     private void start(Batch batch, long nowNanos) {

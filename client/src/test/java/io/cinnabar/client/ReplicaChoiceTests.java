@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinnabar.client.RouterFixture.SentFrame;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.ResultCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Where one of few clients sends its frames. Replica 1 leads. */
@@ -54,6 +57,49 @@ final class ReplicaChoiceTests {
         fixture.refuse(fixture.takeRequest(), Refusal.RECOVERING);
 
         assertThat(fixture.takeRequest().endpoint().replicaId).isEqualTo(1);
+    }
+
+    @Test
+    void unusedReplicaIsMeasuredWithOneRequest() {
+        fixture.announceLoad(1, true);
+        List<CompletableFuture<String>> futures = new ArrayList<>();
+        int[] requestCounts = new int[3];
+        for (int round = 0; round < FRAME_COUNT; round++) {
+            for (int request = 0; request < 49; request++) {
+                futures.add(fixture.enqueue(true));
+            }
+            futures.add(fixture.submit(true));
+            for (int replicaId : new int[] {2, 1, 3}) {
+                for (SentFrame frame : fixture.requests) {
+                    if (frame.endpoint().replicaId == replicaId) {
+                        fixture.passMillis(replicaId == 3 ? 100 : 7);
+                        fixture.answer(frame, ResultCode.EXECUTED);
+                        // The first measurement of each replica takes a whole frame.
+                        requestCounts[replicaId - 1] += round < 3 ? 0 : frame.countRequests();
+                    }
+                }
+            }
+            fixture.requests.clear();
+        }
+
+        assertThat(requestCounts[0]).isBetween(5, 10);
+        assertThat(requestCounts[2]).isBetween(5, 10);
+        assertThat(futures).allMatch(future -> RouterFixture.RESULT.equals(future.getNow(null)));
+    }
+
+    @Test
+    void occasionalRequestsGoToTheLeaderInOneFrame() {
+        fixture.announceLoad(0, false);
+        for (int round = 0; round < 5; round++) {
+            fixture.enqueue(true);
+            fixture.submit(true);
+            SentFrame frame = fixture.takeRequest();
+            assertThat(frame.endpoint().replicaId).isEqualTo(1);
+            assertThat(frame.countRequests()).isEqualTo(2);
+            fixture.passMillis(5);
+            fixture.answer(frame, ResultCode.EXECUTED);
+            fixture.passMillis(6000);
+        }
     }
 
     private int countLeaderFrames(int... millisByReplicaIndex) {
