@@ -25,6 +25,7 @@ public enum ProblemType {
     DISK_FULL(503, "the replica's disk is almost full"),
     MEMORY_FULL(503, "the state is at its memory limit"),
     DISK_STALLED(503, "a sync hangs on the replica's disk"),
+    CERTIFICATE_EXPIRED(503, "a certificate of the replica has expired"),
     STALLED(503, "no log entry is being committed and applied"),
     UNRESPONSIVE(503, "the replica's core thread does not respond"),
     DEADLINE_EXCEEDED(503, "the command reached the log outside its deadline"),
@@ -60,6 +61,7 @@ public enum ProblemType {
             case MEMORY_FULL -> MEMORY_FULL;
             case DISK_FULL -> DISK_FULL;
             case OVERLOADED -> OVERLOADED;
+            case CERTIFICATE_EXPIRED -> CERTIFICATE_EXPIRED;
             case STALLED -> STALLED;
             case NO_LEADER, UNREACHABLE -> NO_LEADER;
             case RECOVERING -> RECOVERING;

@@ -25,6 +25,7 @@ final class HealthMonitor {
     private final RaftEffects raftEffects;
     private final RequestPath requests;
     private final MemoryMonitor memory;
+    private final LongSupplier wallClock;
     private final StallDetector logSyncs;
     private final StallDetector metadataSyncs;
     private final StallDetector execution;
@@ -34,7 +35,13 @@ final class HealthMonitor {
     private boolean isExecutionStalled;
     private SalesState loggedSales = SalesState.RECOVERING;
 
-    HealthMonitor(RaftSettings settings, RaftEffects raftEffects, RequestPath requests, MemoryMonitor memory) {
+    HealthMonitor(
+            RaftSettings settings,
+            RaftEffects raftEffects,
+            RequestPath requests,
+            MemoryMonitor memory,
+            LongSupplier wallClock) {
+        this.wallClock = wallClock;
         this.raftEffects = raftEffects;
         this.requests = requests;
         this.memory = memory;
@@ -93,7 +100,10 @@ final class HealthMonitor {
 
     private SalesState computeSalesState() {
         Refusal refusal = requests.getRefusal();
-        if (refusal == Refusal.NO_LEADER) {
+        if (wallClock.getAsLong() > certificateExpiryMillis.getAsLong()) {
+            // It precedes the other states, which it causes as soon as a connection to a peer is lost.
+            return SalesState.CERTIFICATE_EXPIRED;
+        } else if (refusal == Refusal.NO_LEADER) {
             return SalesState.NO_LEADER;
         } else if (refusal == Refusal.DRAINING) {
             return SalesState.DRAINING;

@@ -83,7 +83,8 @@ public final class Replica implements RequestHandler, AutoCloseable {
         state = new StateHolder(environment, settings, storage.checkpoints(), core, observer, this::repairState);
         maintenance =
                 new Maintenance(environment, settings, storage, state, proposals, core, observer, this::repairState);
-        health = new HealthMonitor(settings.raft(), raftEffects, requests, maintenance.getMemoryMonitor());
+        health = new HealthMonitor(
+                settings.raft(), raftEffects, requests, maintenance.getMemoryMonitor(), environment.wallClock());
         applier = new StateApplier(environment, settings, storage, raft, state, core, new ApplierListener());
         recoveryDriver = new RecoveryDriver(environment, settings.recovery(), storage, raft, applier, proposals, core);
         recovery = recoveryDriver.getRecovery();

@@ -878,7 +878,7 @@ components:
     SalesState:
       description: Whether sales are running, and if not, why. Only a cluster can be `UNREACHABLE`.
       type: string
-      enum: [RUNNING, MEMORY_FULL, DISK_FULL, OVERLOADED, STALLED, NO_LEADER, RECOVERING, DRAINING, UNREACHABLE]
+      enum: [RUNNING, MEMORY_FULL, DISK_FULL, CERTIFICATE_EXPIRED, OVERLOADED, STALLED, NO_LEADER, RECOVERING, DRAINING, UNREACHABLE]
     Status:
       type: object
       additionalProperties: false
@@ -1117,6 +1117,8 @@ components:
           description: "503: the state is at its memory limit"
         - const: urn:cinnabar:problem:disk-stalled
           description: "503: a sync hangs on the replica's disk"
+        - const: urn:cinnabar:problem:certificate-expired
+          description: "503: a certificate of the replica has expired"
         - const: urn:cinnabar:problem:stalled
           description: "503: no log entry is being committed and applied"
         - const: urn:cinnabar:problem:unresponsive

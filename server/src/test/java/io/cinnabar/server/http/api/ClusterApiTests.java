@@ -142,6 +142,24 @@ class ClusterApiTests {
         }
     }
 
+    @Test
+    void salesAreNotRunningWhileACertificateIsExpired() throws Exception {
+        try (ApiCluster cluster = new ApiCluster(directory, 1, false)) {
+            ApiClient client = cluster.connect(1, null);
+            cluster.getServer(1).getReplica().setCertificateExpiry(() -> System.currentTimeMillis() - 1000);
+            client.get("/readyz/sales").expectProblem(503, "certificate-expired");
+            client.get("/readyz").expectProblem(503, "certificate-expired");
+            assertThat(client.get("/metrics").response().body())
+                    .contains(
+                            "cinnabar_sales_state{state=\"running\"} 0.0",
+                            "cinnabar_sales_state{state=\"certificate_expired\"} 1.0");
+
+            cluster.getServer(1).getReplica().setCertificateExpiry(() -> System.currentTimeMillis() + 60_000);
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> client.get("/readyz/sales").expectStatus(200));
+        }
+    }
+
     private static void awaitTolerance(ApiClient client, int expected) {
         await().atMost(TIMEOUT)
                 .until(() -> client.get("/v1/cluster")
