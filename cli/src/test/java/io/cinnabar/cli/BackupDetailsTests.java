@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -84,6 +85,52 @@ class BackupDetailsTests {
     }
 
     @Test
+    void storedBackupIncludesTheLogAfterTheCheckpoint(@TempDir Path root) throws IOException, InterruptedException {
+        Path directory = root.resolve("source");
+        Path file = root.resolve("stored.backup");
+        UUID clusterId = ClusterFormatter.format(directory, EmbeddedCluster.findFreeAddresses(1), false)
+                .clusterId();
+        BookingReference later;
+        try (EmbeddedCluster cluster = new EmbeddedCluster(directory, InventoryStateMachine::create).startAll();
+                CinnabarClient client = cluster.connect()) {
+            SoldSeats.sell(client, 0, BOOKING_COUNT);
+            BookingReference cancelled = execute(client, createBuy(1, "cancelled name"));
+            BookingReference erased = execute(client, createBuy(2, "erased name"));
+            execute(client, createBuy(3, "earlier name"));
+            new ClusterAdministrator(client, Duration.ofMinutes(1)).storeCheckpoint();
+            later = execute(client, createBuy(4, "later name"));
+            execute(client, new Command.Cancel(cancelled));
+            assertThat(client.submit(new Command.EraseDetails(erased, Command.ANY_VERSION))
+                            .join()
+                            .isAccepted())
+                    .isTrue();
+
+            new OnlineBackup(clusterId, true, 1, directory.resolve("replica-1/data"))
+                    .copyStoredCheckpoint(file, NO_PROGRESS);
+        }
+
+        String content = Files.readString(file, ISO_8859_1);
+        assertThat(Stream.of("cancelled name", "erased name", "earlier name", "later name")
+                        .filter(content::contains))
+                .containsExactly("earlier name", "later name");
+        Path restored = root.resolve("restored");
+        ClusterFormatter.format(
+                restored,
+                EmbeddedCluster.findFreeAddresses(1),
+                false,
+                (replicaId, dataDirectory) -> BackupReader.restore(file, dataDirectory, NO_PROGRESS));
+        try (EmbeddedCluster cluster = new EmbeddedCluster(restored, InventoryStateMachine::create).startAll();
+                CinnabarClient client = cluster.connect()) {
+            assertThat(client.submit(new Query.GetBooking(later))
+                            .join()
+                            .getValue()
+                            .details())
+                    .asString(ISO_8859_1)
+                    .isEqualTo("later name");
+        }
+    }
+
+    @Test
     void backupDeletesTheFileOfAKilledBackupButNotOfARunningOne(@TempDir Path root)
             throws IOException, InterruptedException {
         Path directory = root.resolve("source");
@@ -113,6 +160,10 @@ class BackupDetailsTests {
         backup.copyStoredCheckpoint(backups.resolve("tuesday"), NO_PROGRESS);
 
         assertThat(backups.toFile().list()).containsExactlyInAnyOrder("concurrent", "download.1.partial", "tuesday");
+    }
+
+    private static Command.Buy createBuy(int id, String details) {
+        return new Command.Buy(new BookingId(1, id), LINES, details.getBytes(ISO_8859_1));
     }
 
     private static BookingReference execute(CinnabarClient client, Command.BookingCommand command) {

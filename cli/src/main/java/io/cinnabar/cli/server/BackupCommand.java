@@ -34,7 +34,7 @@ public final class BackupCommand extends ClientCommand {
     @Option(
             names = "--stored",
             description =
-                    "Copy the last checkpoint without a running cluster. It lacks the sales since that checkpoint.")
+                    "Back up this replica's checkpoint and log, without a running cluster. It lacks the sales that the replica has not received.")
     boolean usesStoredCheckpoint;
 
     @Override
@@ -57,8 +57,8 @@ public final class BackupCommand extends ClientCommand {
         printValue(summary, BackupSummary::print);
         if (usesStoredCheckpoint) {
             getErr().printf(
-                            "warning: --stored omits the log of replica %d, so the backup lacks every sale acknowledged"
-                                    + " after %s, and a cluster restored from it would sell those seats again. For a"
+                            "warning: --stored reads only the files of replica %d, so the backup lacks every sale acknowledged"
+                                    + " after %s, if any, and a cluster restored from it would sell those seats again. For a"
                                     + " complete backup, start the cluster and omit --stored.%n",
                             replica.replicaId, summary.logTime());
         }

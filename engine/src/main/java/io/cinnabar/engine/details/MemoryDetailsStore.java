@@ -1,5 +1,8 @@
 package io.cinnabar.engine.details;
 
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.storage.checkpoint.DetailsRecords;
+import io.cinnabar.storage.checkpoint.Extent;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +40,16 @@ public final class MemoryDetailsStore implements DetailsStore {
         }
         System.arraycopy(details, 0, target, targetOffset, length);
         return DONE;
+    }
+
+    /** Appends the {@link DetailsRecords record} of {@code id}, and returns whether it has one. */
+    public synchronized boolean readRecord(long id, ByteWriter target) {
+        byte[] details = detailsById.get(id);
+        if (details != null) {
+            DetailsRecords.writeHeader(target, id, details.length, Extent.computeChecksum(details, 0, details.length));
+            target.writeBytes(details);
+        }
+        return details != null;
     }
 
     @Override

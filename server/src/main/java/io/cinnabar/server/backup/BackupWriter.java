@@ -1,19 +1,14 @@
 package io.cinnabar.server.backup;
 
 import io.cinnabar.engine.StateMachine;
-import io.cinnabar.engine.checkpoint.CheckpointLoader;
-import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.details.ReferencedIds;
 import io.cinnabar.engine.image.ImageVersion;
 import io.cinnabar.engine.partition.Partition;
+import io.cinnabar.engine.snapshot.Digests;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.ByteWriter;
-import io.cinnabar.storage.checkpoint.Checkpoint;
-import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.DetailsRecords;
-import io.cinnabar.storage.checkpoint.DetailsRun;
 import io.cinnabar.storage.checkpoint.Extent;
-import io.cinnabar.storage.checkpoint.StoredImage;
 import io.cinnabar.storage.file.DiskFileSystem;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -26,34 +21,32 @@ import java.util.Objects;
 import java.util.UUID;
 
 /**
- * Writes a stored checkpoint as one backup file. It omits the details that no image refers to, such as those of
+ * Writes a state as one backup file. It omits the details that no image refers to, such as those of
  * cancelled bookings: a replica reclaims them only later, and a backup outlives any later erasure.
  */
 final class BackupWriter {
     private static final int FRAME_BYTES = 4 << 20;
 
-    private final Checkpoint checkpoint;
+    private final BackupSource source;
     private final OutputStream output;
     private final BackupProgress progress;
     private final ReferencedIds ids = new ReferencedIds(_ -> true);
     private final ByteWriter frame = new ByteWriter();
     private final long expectedBytes;
     private long stateBytes;
+    private long digest;
     private int segmentCount;
 
-    private BackupWriter(Checkpoint checkpoint, OutputStream output, BackupProgress progress) {
-        this.checkpoint = checkpoint;
+    private BackupWriter(BackupSource source, OutputStream output, BackupProgress progress) {
+        this.source = source;
         this.output = output;
         this.progress = progress;
-        expectedBytes = checkpoint.getImageBytes()
-                + checkpoint.getDetailsRuns().stream()
-                        .mapToLong(DetailsRun::getDetailsBytes)
-                        .sum();
+        expectedBytes = source.estimateBytes();
     }
 
     /** Creates {@code file}, readable only by its owner. It appears only when it is complete, verified and durable. */
     static BackupHeader write(
-            CheckpointStore store, UUID clusterId, boolean isUnauthenticated, Path file, BackupProgress progress)
+            BackupSource source, UUID clusterId, boolean isUnauthenticated, Path file, BackupProgress progress)
             throws IOException {
         Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
         PartialFile.deleteAbandonedFiles(directory);
@@ -63,25 +56,21 @@ final class BackupWriter {
         try (PartialFile partialFile = PartialFile.create(directory, String.valueOf(file.getFileName()))) {
             FileChannel channel = partialFile.channel();
             OutputStream output = Channels.newOutputStream(channel);
-            BackupHeader header;
-            try (Checkpoint checkpoint = store.acquire();
-                    FileDetailsStore details = new FileDetailsStore(store, checkpoint, Runnable::run, _ -> {})) {
-                channel.position(BackupHeader.LENGTH);
-                BackupWriter writer = new BackupWriter(checkpoint, output, progress);
-                writer.writeImages();
-                writer.writeDetails(details);
-                progress.onProgress(writer.expectedBytes, writer.expectedBytes);
-                header = new BackupHeader(
-                        clusterId,
-                        isUnauthenticated,
-                        checkpoint.getPoint(),
-                        checkpoint.getDigest(),
-                        writer.segmentCount,
-                        writer.stateBytes);
-                channel.position(0);
-                output.write(header.encode());
-                channel.force(true);
-            }
+            channel.position(BackupHeader.LENGTH);
+            BackupWriter writer = new BackupWriter(source, output, progress);
+            writer.writeImages();
+            writer.writeDetails();
+            progress.onProgress(writer.expectedBytes, writer.expectedBytes);
+            BackupHeader header = new BackupHeader(
+                    clusterId,
+                    isUnauthenticated,
+                    source.getPoint(),
+                    writer.digest,
+                    writer.segmentCount,
+                    writer.stateBytes);
+            channel.position(0);
+            output.write(header.encode());
+            channel.force(true);
             BackupReader.verify(partialFile.path(), (doneBytes, totalBytes) -> {});
             Files.move(partialFile.path(), file);
             new DiskFileSystem(directory).syncDirectory();
@@ -93,30 +82,29 @@ final class BackupWriter {
         StateMachine stateMachine = InventoryStateMachine.create();
         try (Partition partition = new Partition(0)) {
             for (int partitionNumber = 0; partitionNumber < Partition.COUNT; partitionNumber++) {
-                StoredImage image = checkpoint.getImage(partitionNumber);
-                CheckpointLoader.loadPartition(image, partition, frame);
+                source.loadPartition(partitionNumber, partition);
                 ids.addPartition(partition, stateMachine);
                 segmentCount += partition.getSegmentCount();
-                frame.truncate(0);
-                frame.writeInt(image.length()).writeLong(image.hash());
-                writeFrame();
                 try (ImageVersion version =
-                        partition.getImage().capture(checkpoint.getPoint().index())) {
-                    for (int line = 0; line != ImageVersion.END && image.length() > 0; ) {
+                        partition.getImage().capture(source.getPoint().index())) {
+                    digest = Digests.addImage(digest, partitionNumber, version.getLength(), version.getHash());
+                    frame.writeInt(version.getLength()).writeLong(version.getHash());
+                    writeFrame();
+                    for (int line = 0; line != ImageVersion.END && version.getLength() > 0; ) {
                         line = version.copyLines(ImageVersion.NO_BASE, line, FRAME_BYTES, frame);
                         writeFrame();
                     }
+                    writeFrame();
+                    addStateBytes(version.getLength());
                 }
-                writeFrame();
-                addStateBytes(image.length());
             }
         }
     }
 
-    private void writeDetails(FileDetailsStore details) throws IOException {
+    private void writeDetails() throws IOException {
         for (long[] batch = ids.takeIds(FRAME_BYTES); batch.length > 0; batch = ids.takeIds(FRAME_BYTES)) {
             for (int start = 0, end; start < batch.length; start = end) {
-                end = details.readRecords(batch, start, batch.length, FRAME_BYTES, frame);
+                end = source.readRecords(batch, start, FRAME_BYTES, frame);
                 if (end == start) {
                     throw new IOException("the checkpoint lacks the details with id=%d".formatted(batch[start]));
                 }
@@ -138,6 +126,6 @@ final class BackupWriter {
 
     private void addStateBytes(long byteCount) {
         stateBytes += byteCount;
-        progress.onProgress(stateBytes, expectedBytes);
+        progress.onProgress(Math.min(stateBytes, expectedBytes), expectedBytes);
     }
 }

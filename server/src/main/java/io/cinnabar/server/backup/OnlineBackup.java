@@ -4,6 +4,8 @@ import io.cinnabar.client.admin.ClusterAdministrator;
 import io.cinnabar.client.admin.MemberStatus;
 import io.cinnabar.protocol.admin.StateDigest;
 import io.cinnabar.storage.checkpoint.Checkpoint;
+import io.cinnabar.storage.log.Log;
+import io.cinnabar.storage.log.OpenedLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,16 +20,22 @@ public record OnlineBackup(UUID clusterId, boolean isUnauthenticated, int replic
         if (administrator.storeCheckpoint().contains(replicaId)) {
             throw new IOException("replicaId=%d did not store a new checkpoint".formatted(replicaId));
         }
-        try (PinnedCheckpoint pinned = new PinnedCheckpoint(dataDirectory)) {
+        try (PinnedCheckpoint pinned = new PinnedCheckpoint(dataDirectory);
+                BackupSource source = pinned.createSource()) {
             requireAgreement(pinned.getCheckpoint(), administrator.getStatuses());
-            return BackupWriter.write(pinned.getStore(), clusterId, isUnauthenticated, file, progress);
+            return BackupWriter.write(source, clusterId, isUnauthenticated, file, progress);
         }
     }
 
-    /** Backs up the last checkpoint, without the commands in the log after it. */
+    /** Backs up what this replica has stored, without a cluster: its last checkpoint and the log after it. */
     public BackupHeader copyStoredCheckpoint(Path file, BackupProgress progress) throws IOException {
-        try (PinnedCheckpoint pinned = new PinnedCheckpoint(dataDirectory)) {
-            return BackupWriter.write(pinned.getStore(), clusterId, isUnauthenticated, file, progress);
+        try (PinnedCheckpoint pinned = new PinnedCheckpoint(dataDirectory);
+                BackupSource source = pinned.createSource()) {
+            OpenedLog opened = pinned.openLog(dataDirectory);
+            try (Log _ = opened.log()) {
+                source.replayLog(opened);
+            }
+            return BackupWriter.write(source, clusterId, isUnauthenticated, file, progress);
         }
     }
 

@@ -7,6 +7,9 @@ import io.cinnabar.storage.checkpoint.StoreSettings;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.PinnedFileSystem;
+import io.cinnabar.storage.log.Log;
+import io.cinnabar.storage.log.LogSettings;
+import io.cinnabar.storage.log.OpenedLog;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -33,8 +36,15 @@ final class PinnedCheckpoint implements AutoCloseable {
         checkpoint = store.acquire();
     }
 
-    CheckpointStore getStore() {
-        return store;
+    /** The caller closes it before this. */
+    BackupSource createSource() {
+        return new BackupSource(store, checkpoint);
+    }
+
+    /** Opens the log of {@code dataDirectory} for reading. The caller closes it before this. */
+    OpenedLog openLog(Path dataDirectory) {
+        Log.listFileNames(new DiskFileSystem(dataDirectory)).forEach(files::tryPinFile);
+        return Log.open(files, LogSettings.DEFAULT, checkpoint.getPoint());
     }
 
     Checkpoint getCheckpoint() {

@@ -60,7 +60,10 @@ class BackupFuzzTests {
                 details.append(id, bytes, 0, length, Extent.computeChecksum(bytes, 0, length));
             });
             ImageWriter.writeCheckpoint(store, snapshot.getPoint(), snapshot, details);
-            BackupWriter.write(store, new UUID(1, 2), false, file, NO_PROGRESS);
+            try (Checkpoint checkpoint = store.acquire();
+                    BackupSource source = new BackupSource(store, checkpoint)) {
+                BackupWriter.write(source, new UUID(1, 2), false, file, NO_PROGRESS);
+            }
             return Files.readAllBytes(file);
         }
     }

@@ -39,6 +39,10 @@ public final class Log implements AutoCloseable {
         NewLogFile.createSmallest(fileSystem, 2).close();
     }
 
+    public static List<String> listFileNames(FileSystem fileSystem) {
+        return LogFile.listNumbers(fileSystem).stream().map(LogFile::getName).toList();
+    }
+
     /**
      * Finds the end of the log without modifying any file. A log that does not contain the checkpoint's index and term
      * is reset to the checkpoint, unless it has a gap that ends above the checkpoint.
