@@ -128,6 +128,34 @@ numbered one. Removing the category from the number's key would merge the lines 
 reported, not merged. The check runs after the merge, so that a trip that is merged already is not reported again.
 The limits of three and ten minutes are estimates, not measurements. The manual lists what remains undecidable.
 
+## One check of the final state
+
+A third check found five more double sales. Their causes were assumptions that all earlier guards shared, and not
+missing rules:
+
+| Assumption | Counterexample | Now |
+|---|---|---|
+| One date of margin holds every train that runs at the imported times. | A train of three days, and its last section | The margin follows the feed's longest trip, and a row of the list has its arrival time. |
+| Only bookings are at stake. | An unbooked departure that stays on sale; a blocked seat | One predicate, `isProtected`. A row says whether a seat is blocked. |
+| Fewer than two common timed calls mean unrelated trains. | Untimed stops | Such a call lies between its timed neighbors. |
+| A category precedes the number. | `412 (IC)` | Numbers differ only if their digits do. |
+
+`FinalStateCheck` reverses the burden of proof: a loaded train and a remaining departure with a common section are one
+train unless listed evidence says otherwise. It replaced the guard's rule for midnight. Pairs within the feed stay in
+`PossibleDuplicates`, because `--dry-run` has no cluster; both use the same comparison of times and numbers.
+
+| Option | Result |
+|---|---|
+| Keep the feed's margin, and only report the long train | Not built: a daily train of three days would stop every rolling import, with no answer that helps. |
+| Interpolate missing times | Not built: an estimate can be hours off, and could make the matcher merge two trains. Bounds only raise questions. |
+| Two trains if the cluster has both on one date | Failed in the property test: the cluster mixes editions, so the "other train" was the same one a day earlier. Only the feed is evidence. |
+| Check only departures that keep their stops | Failed: a number matched a booked departure with the next day's untimed run. Former times count too. |
+| Let a blocked departure lose its ends | Failed in 2 of 500 seeds: a later edition listed the section as a new trip. It is a conflict. |
+
+`RandomListingTests` generates these listings in rolling windows. All of its first 40 seeds failed before the change. Six
+further inputs written afterwards also loaded, such as one number on two routes between the same stations, and are tests now.
+The price is questions: a line that moves by an hour across midnight between two editions used to load, and now asks.
+
 ## Real feed
 
 VIA Rail Canada, 2026-02-09 to 2026-03-08, matched independently computed values: 1,609 departures of 80 trips, 20,999

@@ -126,7 +126,9 @@ final class Queries {
         if (header.exists()) {
             header.writeId(result);
             result.writeBoolean(header.isSalesOpen())
-                    .writeBoolean(departures.get(0).getBookings().hasLiveShare());
+                    .writeBoolean(departures.get(0).getBookings().hasLiveShare())
+                    .writeBoolean(header.hasBlockedSeats())
+                    .writeLong(header.getArrivalTime());
         } else {
             header.writeDefinition(result);
         }

@@ -101,6 +101,8 @@ class DepartureStateTests extends InventoryTestBase {
                         imported.withStatus(Status.RETIRED),
                         false,
                         false,
+                        false,
+                        null,
                         ByteBuffer.wrap(DefinitionCodec.encode(IMPORTED))));
         assertRejected(new Command.ImportDeparture(IMPORTED, "feed", null), Cause.DEPARTURE_CHANGED);
         assertRejected(new Query.GetDeparture(TRAIN), Cause.DEPARTURE_NOT_FOUND);
@@ -129,7 +131,13 @@ class DepartureStateTests extends InventoryTestBase {
         accept(new Command.SetSalesOpen(TRAIN, false));
         inventory.engine.setFormatVersion(FormatVersion.CURRENT);
         DepartureSummary expected = new DepartureSummary(
-                TRAIN, new DepartureState(Status.CLOSED, IMPORTED.computeHash()), false, true, null);
+                TRAIN,
+                new DepartureState(Status.CLOSED, IMPORTED.computeHash()),
+                false,
+                true,
+                false,
+                Instant.parse("2027-01-16T12:00:00Z"),
+                null);
 
         assertThat(readRow()).isEqualTo(expected);
         inventory.engine.sweepAll(inventory.now);

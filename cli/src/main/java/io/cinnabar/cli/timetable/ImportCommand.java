@@ -156,7 +156,8 @@ public final class ImportCommand extends ClientCommand {
     private void printAdvice(TimetableLoader.Report report, long undecidedCount) {
         PrintWriter err = getErr();
         if (report.conflictCount() > 0) {
-            err.println("A departure in conflict is left as it was. Exchange or cancel the listed bookings.");
+            err.println(
+                    "A departure in conflict is left as it was. Exchange or cancel the listed bookings, and unblock the listed seats.");
         }
         if (report.ambiguousCount() > 0) {
             err.println(

@@ -238,7 +238,7 @@ public final class DepartureHeader {
         return departure.hasCurrentRules && departure.logTime < getArrivalTime();
     }
 
-    long getArrivalTime() {
+    public long getArrivalTime() {
         return DefinitionBlock.getArrivalTime(departure.image, getDefinitionBlock());
     }
 
@@ -274,7 +274,7 @@ public final class DepartureHeader {
         return matrixOffset;
     }
 
-    boolean hasBlockedSeats() {
+    public boolean hasBlockedSeats() {
         return counts >>> ((BLOCKED_COUNT_OFFSET - COUNTS_OFFSET) * Byte.SIZE) != 0;
     }
 

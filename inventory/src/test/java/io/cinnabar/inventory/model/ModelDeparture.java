@@ -91,6 +91,15 @@ final class ModelDeparture {
                         && listStopTimes().allMatch(time -> hasPassed(time, scheduledNow)));
     }
 
+    Instant getArrivalTime() {
+        Stop lastStop = definition.stops().getLast();
+        boolean hasTimedEnd = lastStop.arrivalTime() != null || lastStop.departureTime() != null;
+        return Stream.concat(listStopTimes(), hasTimedEnd ? Stream.empty() : Stream.of(getServiceDateEnd()))
+                .max(Instant::compareTo)
+                .orElseThrow()
+                .plusSeconds(60L * delayMinutes);
+    }
+
     Instant getServiceDateEnd() {
         return definition.id().getServiceDate().plusDays(1).atStartOfDay().toInstant(ZoneOffset.ofHours(-12));
     }

@@ -474,6 +474,8 @@ final class ModelInventory {
                 getListedState(departure),
                 departure.isSalesOpen(now),
                 !isRetired && !departure.listLiveBookings(now).isEmpty(),
+                !isRetired && !departure.blockedSeats.isEmpty(),
+                isRetired ? null : departure.getArrivalTime(),
                 isRetired ? ByteBuffer.wrap(DefinitionCodec.encode(departure.definition)) : null);
     }
 

@@ -2,6 +2,7 @@ package io.cinnabar.protocol.inventory;
 
 import io.cinnabar.protocol.ByteReader;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param salesOpen as in {@link Departure}
  * @param hasBookings whether it has a purchased booking or an unexpired hold
+ * @param arrivalTime when the train has passed all its stops, including its delay; null for a retired departure
  * @param encodedDefinition for a retired departure, its last definition; otherwise null. A page of decoded definitions
  *     could take hundreds of megabytes.
  */
@@ -17,6 +19,8 @@ public record DepartureSummary(
         DepartureState state,
         boolean salesOpen,
         boolean hasBookings,
+        boolean hasBlockedSeats,
+        @Nullable Instant arrivalTime,
         @Nullable ByteBuffer encodedDefinition) {
     /** Returns the last definition of a retired departure, which no other read returns; otherwise null. */
     public @Nullable DepartureDefinition decodeRetiredDefinition() {
@@ -32,8 +36,21 @@ public record DepartureSummary(
         if (state.status() == DepartureState.Status.RETIRED) {
             byte[] encoded = reader.readBytes(reader.getRemaining());
             return new DepartureSummary(
-                    DepartureId.read(new ByteReader(encoded)), state, false, false, ByteBuffer.wrap(encoded));
+                    DepartureId.read(new ByteReader(encoded)),
+                    state,
+                    false,
+                    false,
+                    false,
+                    null,
+                    ByteBuffer.wrap(encoded));
         }
-        return new DepartureSummary(DepartureId.read(reader), state, reader.readBoolean(), reader.readBoolean(), null);
+        return new DepartureSummary(
+                DepartureId.read(reader),
+                state,
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                Instant.ofEpochMilli(reader.readLong()),
+                null);
     }
 }

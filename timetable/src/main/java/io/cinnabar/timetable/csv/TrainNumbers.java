@@ -2,7 +2,9 @@ package io.cinnabar.timetable.csv;
 
 import java.math.BigDecimal;
 import java.text.Normalizer;
+import java.util.List;
 import java.util.Locale;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /** Undoes what spreadsheets and input methods do to the number of a train or coach, so that every file agrees on it. */
@@ -17,7 +19,8 @@ public final class TrainNumbers {
     private static final Pattern NON_ASCII_DIGIT = Pattern.compile("[\\p{Nd}&&[^0-9]]");
     private static final Pattern IGNORED_IN_KEY = Pattern.compile("^0+(?=.)|\\h");
 
-    private static final Pattern CATEGORY_PREFIX = Pattern.compile("^\\p{L}+[-._]?0*(?=[0-9]+$)");
+    private static final Pattern NON_LETTER = Pattern.compile("\\P{L}");
+    private static final Pattern NON_DIGIT = Pattern.compile("[^0-9]");
 
     private TrainNumbers() {}
 
@@ -41,15 +44,52 @@ public final class TrainNumbers {
 
     /** Returns a key that is equal for all spellings of a number: it also ignores case, spaces and leading zeros. */
     public static String toKey(String number) {
-        if (PLAIN_NUMBER.matcher(number).matches()) {
+        if (isPlain(number)) {
             return number;
         }
         return IGNORED_IN_KEY.matcher(normalize(number)).replaceAll("").toLowerCase(Locale.ROOT);
     }
 
-    /** Returns {@code key} without the letters before its digits: {@code 412} for the key of {@code IC 412}. */
-    public static String removeCategory(String key) {
-        return CATEGORY_PREFIX.matcher(key).replaceFirst("");
+    /** Returns whether {@code key} has only digits. Two plain keys are either equal or {@linkplain #areDifferent different}. */
+    public static boolean isPlain(String key) {
+        return PLAIN_NUMBER.matcher(key).matches();
+    }
+
+    /**
+     * Returns whether two keys cannot be spellings of one number, whatever surrounds or separates its digits. So {@code
+     * 412} differs from {@code 1412}, but not from {@code 412 (IC)}, {@code 412/413}, a name or the empty key.
+     */
+    public static boolean areDifferent(String firstKey, String secondKey) {
+        if (firstKey.equals(secondKey) || firstKey.isEmpty() || secondKey.isEmpty()) {
+            return false;
+        }
+        if (isPlain(firstKey) && isPlain(secondKey)) {
+            return true;
+        }
+        List<String> firstGroups = listDigitGroups(firstKey);
+        List<String> secondGroups = listDigitGroups(secondKey);
+        if (firstGroups.isEmpty() && secondGroups.isEmpty()) {
+            return !firstKey.contains(secondKey) && !secondKey.contains(firstKey);
+        }
+        return !firstGroups.containsAll(secondGroups)
+                && !secondGroups.containsAll(firstGroups)
+                && !NON_DIGIT
+                        .matcher(firstKey)
+                        .replaceAll("")
+                        .equals(NON_DIGIT.matcher(secondKey).replaceAll(""));
+    }
+
+    /** Returns whether the letters of one key contain the other's, and both have digits or neither has. */
+    public static boolean mayHaveOneCategory(String firstKey, String secondKey) {
+        String firstLetters = NON_LETTER.matcher(firstKey).replaceAll("");
+        String secondLetters = NON_LETTER.matcher(secondKey).replaceAll("");
+        return (firstLetters.contains(secondLetters) || secondLetters.contains(firstLetters))
+                && listDigitGroups(firstKey).isEmpty()
+                        == listDigitGroups(secondKey).isEmpty();
+    }
+
+    private static List<String> listDigitGroups(String key) {
+        return PLAIN_NUMBER.matcher(key).results().map(MatchResult::group).toList();
     }
 
     private static String normalize(String text) {

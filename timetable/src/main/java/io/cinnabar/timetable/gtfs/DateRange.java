@@ -14,9 +14,8 @@ public record DateRange(LocalDate first, LocalDate last) {
         return !date.isBefore(first) && !date.isAfter(last);
     }
 
-    /** Adds the adjacent dates, to which an edition may move a train that runs near midnight. */
-    public DateRange addMargin() {
-        return new DateRange(first.minusDays(1), last.plusDays(1));
+    DateRange addMargin(int dayCount) {
+        return new DateRange(first.minusDays(dayCount), last.plusDays(dayCount));
     }
 
     int indexOf(LocalDate date) {

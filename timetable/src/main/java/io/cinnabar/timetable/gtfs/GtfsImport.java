@@ -22,14 +22,18 @@ import java.util.stream.Collectors;
 /** Reads and validates a whole feed. It needs no cluster, and throws {@link InputException} for an unusable feed. */
 public final class GtfsImport {
     private final ImportSettings settings;
+    private final int marginDayCount;
+    private final DateRange comparedDates;
     private final Warnings warnings = new Warnings();
 
-    private GtfsImport(ImportSettings settings) {
+    private GtfsImport(ImportSettings settings, int marginDayCount) {
         this.settings = settings;
+        this.marginDayCount = marginDayCount;
+        comparedDates = settings.dates().addMargin(marginDayCount);
     }
 
     public static Timetable readTimetable(Feed feed, ImportSettings settings) {
-        return new GtfsImport(settings).read(feed);
+        return new GtfsImport(settings, 1).read(feed);
     }
 
     /** Returns up to {@code dayCount} dates from {@code today} if the feed is valid then, otherwise from its start. */
@@ -49,7 +53,12 @@ public final class GtfsImport {
         }
         ServiceCalendar.checkValidity(feed, settings.dates(), warnings);
         TripReader tripReader = new TripReader(feed, warnings);
-        List<Train> trains = listTrains(tripReader.readRuns(settings), zone);
+        List<Run> runs = tripReader.readRuns(settings, comparedDates);
+        if (tripReader.getMarginDayCount() > marginDayCount) {
+            // Only the stop times show that a train of an earlier date is still running on the imported ones.
+            return new GtfsImport(settings, tripReader.getMarginDayCount()).read(feed);
+        }
+        List<Train> trains = listTrains(runs, zone);
         List<Train> importedTrains = trains.stream()
                 .filter(train -> settings.dates().contains(train.getDate()))
                 .toList();
@@ -69,10 +78,10 @@ public final class GtfsImport {
         }
         Set<String> names = new HashSet<>(tripReader.getTrainNumbers());
         trains.forEach(train -> names.add(train.getName()));
-        Set<LocalDate> coveredDates = new HashSet<>(settings.dates().addMargin().listDates());
+        Set<LocalDate> coveredDates = new HashSet<>(comparedDates.listDates());
         coveredDates.removeIf(date -> !validity.contains(date));
         trains.forEach(train -> coveredDates.add(train.getDate()));
-        return new Timetable(settings, trains, names, coveredDates, summarize(importedTrains, zone));
+        return new Timetable(settings, comparedDates, trains, names, coveredDates, summarize(importedTrains, zone));
     }
 
     private static ZoneId readTimeZone(Feed feed) {
@@ -97,9 +106,12 @@ public final class GtfsImport {
     }
 
     private List<Train> listTrains(List<Run> runs, ZoneId zone) {
-        DateRange dates = settings.dates().addMargin();
         long departureCount = runs.stream()
-                .mapToLong(run -> run.days().get(1, dates.indexOf(dates.last())).cardinality())
+                .mapToLong(run -> run.days()
+                        .get(
+                                marginDayCount,
+                                comparedDates.indexOf(settings.dates().last()) + 1)
+                        .cardinality())
                 .sum();
         if (departureCount > Timetable.MAX_DEPARTURE_COUNT) {
             throw new InputException("the feed has %d departures from=%s to=%s; the limit of one import is %d"
@@ -110,8 +122,8 @@ public final class GtfsImport {
                             Timetable.MAX_DEPARTURE_COUNT));
         }
         List<Train> trips = new ArrayList<>();
-        for (LocalDate date : dates.listDates()) {
-            int dayIndex = dates.indexOf(date);
+        for (LocalDate date : comparedDates.listDates()) {
+            int dayIndex = comparedDates.indexOf(date);
             // This is not midnight on the days on which daylight saving time starts or ends.
             long origin =
                     date.atTime(LocalTime.NOON).atZone(zone).minusHours(12).toEpochSecond();
@@ -125,7 +137,7 @@ public final class GtfsImport {
                 }
             }
         }
-        List<Train> trains = OverlappingTrips.merge(trips, settings.dates(), warnings);
+        List<Train> trains = OverlappingTrips.merge(trips, settings.dates(), marginDayCount, warnings);
         trains.sort(Comparator.comparing(Train::getDate));
         trains.stream()
                 .collect(Collectors.groupingBy(Train::getDate, TreeMap::new, Collectors.toList()))

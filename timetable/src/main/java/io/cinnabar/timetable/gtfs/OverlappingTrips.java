@@ -1,8 +1,10 @@
 package io.cinnabar.timetable.gtfs;
 
+import static io.cinnabar.timetable.gtfs.PossibleDuplicates.MIN_HEADWAY_SECONDS;
+import static io.cinnabar.timetable.gtfs.PossibleDuplicates.MIN_NUMBER_REUSE_SECONDS;
+
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.timetable.csv.InputException;
-import io.cinnabar.timetable.csv.TrainNumbers;
 import io.cinnabar.timetable.itinerary.Alignment;
 import io.cinnabar.timetable.itinerary.Itinerary;
 import io.cinnabar.timetable.itinerary.ItineraryIndex;
@@ -22,16 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges the trips that describe one physical train, whose seats would otherwise be sold once for each trip. */
 final class OverlappingTrips {
-    /** Two trains of one number or route that are closer than this are more likely one train, rounded differently. */
-    private static final int MIN_HEADWAY_SECONDS = 90;
-
-    /** The same for a number that names one train, and not a line. */
-    private static final int MIN_NUMBER_REUSE_SECONDS = 30 * 60;
-
-    /** The same for a numbered train and an unnumbered trip of another route that has only stops of that train. */
-    private static final int MIN_MAIN_LINE_HEADWAY_SECONDS = 3 * 60;
-
-    /** A number names a line if this many of its trips leave one station on one date, over a longer time than that. */
+    /** A number names a line if this many of its trips leave one station on one date, over at least the time of a number's reuse. */
     private static final int MIN_LINE_TRIP_COUNT = 3;
 
     private static final int MAX_REPORTED_PAIRS = 20;
@@ -51,7 +44,7 @@ final class OverlappingTrips {
     }
 
     /** Throws if it is undecidable whether two trips, one of them in {@code dates}, are one train. */
-    static List<Train> merge(List<Train> trips, DateRange dates, Warnings warnings) {
+    static List<Train> merge(List<Train> trips, DateRange dates, int marginDayCount, Warnings warnings) {
         OverlappingTrips merger = new OverlappingTrips(dates, warnings);
         ItineraryIndex<Train> index = new ItineraryIndex<>(trips, Train::getItinerary);
         Map<Assignment, List<Train>> tripsByAssignedName = trips.stream()
@@ -72,18 +65,18 @@ final class OverlappingTrips {
                         group.add(other);
                     }
                 }
-                for (int dayCount = -1; dayCount <= 1; dayCount++) {
+                for (int dayCount = -marginDayCount; dayCount <= marginDayCount; dayCount++) {
                     NumberOnDate key = new NumberOnDate(
                             member.getNumberKey(), member.getDate().plusDays(dayCount));
                     for (Train other : tripsByTrainNumber.getOrDefault(key, List.of())) {
-                        if (!visited.contains(other) && mayBeOneTrain(member, other, MIN_NUMBER_REUSE_SECONDS)) {
+                        if (!visited.contains(other) && mayBeOneTrain(member, other, true)) {
                             visited.add(other);
                             group.add(other);
                         }
                     }
                 }
                 for (Train other : index.findNear(member.getItinerary(), MIN_HEADWAY_SECONDS)) {
-                    if (!visited.contains(other) && mayBeOneTrain(member, other, MIN_HEADWAY_SECONDS)) {
+                    if (!visited.contains(other) && mayBeOneTrain(member, other, false)) {
                         visited.add(other);
                         group.add(other);
                     }
@@ -91,65 +84,12 @@ final class OverlappingTrips {
             }
             trains.addAll(group.size() == 1 ? group : merger.mergeGroup(group));
         }
-        merger.findPossibleDuplicates(trains, tripsByTrainNumber.keySet());
+        PossibleDuplicates.findPairs(
+                trains,
+                train -> tripsByTrainNumber.containsKey(new NumberOnDate(train.getNumberKey(), train.getDate())),
+                merger::reportAmbiguity);
         merger.requireNoAmbiguity();
         return trains;
-    }
-
-    /**
-     * Reports the trains that may repeat a numbered train without its number, or with another category before it.
-     *
-     * @param trainNumbers the numbers that name a train, and not a line
-     */
-    private void findPossibleDuplicates(List<Train> trains, Set<NumberOnDate> trainNumbers) {
-        List<Train> numbered =
-                trains.stream().filter(train -> !train.getNumberKey().isEmpty()).toList();
-        Map<String, Set<String>> keysByDigits = numbered.stream()
-                .map(Train::getNumberKey)
-                .distinct()
-                .collect(Collectors.groupingBy(TrainNumbers::removeCategory, Collectors.toSet()));
-        Set<String> variantKeys = keysByDigits.values().stream()
-                .filter(keys -> keys.size() > 1)
-                .flatMap(Set::stream)
-                .collect(Collectors.toSet());
-        List<Train> suspects = trains.stream()
-                .filter(train -> train.getNumberKey().isEmpty() || variantKeys.contains(train.getNumberKey()))
-                .toList();
-        if (suspects.isEmpty()) {
-            return;
-        }
-        ItineraryIndex<Train> index = new ItineraryIndex<>(numbered, Train::getItinerary);
-        for (Train suspect : suspects) {
-            for (Train train : index.findAlong(suspect.getItinerary(), MIN_NUMBER_REUSE_SECONDS)) {
-                boolean isLine = !trainNumbers.contains(new NumberOnDate(train.getNumberKey(), train.getDate()));
-                if (mayBeDuplicate(suspect, train, isLine)) {
-                    reportAmbiguity(train, suspect);
-                }
-            }
-        }
-    }
-
-    private static boolean mayBeDuplicate(Train suspect, Train numbered, boolean isLine) {
-        String key = suspect.getNumberKey();
-        String digits = TrainNumbers.removeCategory(numbered.getNumberKey());
-        if ((suspect.getAssignedName() != null && numbered.getAssignedName() != null)
-                || key.equals(numbered.getNumberKey())
-                || !(key.isEmpty() || TrainNumbers.removeCategory(key).equals(digits))) {
-            return false;
-        }
-        Alignment alignment = new Alignment(suspect.getItinerary(), numbered.getItinerary());
-        // Two categories, as in S1 and RE1, and an unnumbered trip of another route usually are other trains.
-        boolean hasSameLine = key.isEmpty()
-                ? suspect.getRun().routeId().equals(numbered.getRun().routeId())
-                : key.equals(digits);
-        boolean isContained = key.isEmpty()
-                && alignment.countCommonCalls()
-                        == suspect.getItinerary().calls().size();
-        return alignment.isSimultaneous()
-                || (isContained && !isLine && alignment.isCloserThan(MIN_MAIN_LINE_HEADWAY_SECONDS))
-                || (hasSameLine
-                        && alignment.hasCommonLeg()
-                        && alignment.isCloserThan(isLine ? MIN_HEADWAY_SECONDS : MIN_NUMBER_REUSE_SECONDS));
     }
 
     private void reportAmbiguity(Train first, Train second) {
@@ -192,7 +132,7 @@ final class OverlappingTrips {
                         && starts.getMax() - starts.getMin() >= MIN_NUMBER_REUSE_SECONDS);
     }
 
-    private static boolean mayBeOneTrain(Train first, Train second, int minHeadwaySeconds) {
+    private static boolean mayBeOneTrain(Train first, Train second, boolean hasOneTrainNumber) {
         if (first.getTripId().equals(second.getTripId()) || areDistinguished(first, second)) {
             return false;
         }
@@ -202,7 +142,7 @@ final class OverlappingTrips {
                         ? first.getRun().routeId().equals(second.getRun().routeId())
                         : first.getNumberKey().equals(second.getNumberKey());
         return alignment.isSimultaneous()
-                || (hasSameLine && alignment.hasCommonLeg() && alignment.isCloserThan(minHeadwaySeconds));
+                || (hasSameLine && PossibleDuplicates.areTooClose(alignment, hasOneTrainNumber));
     }
 
     /** Trains of different numbers that run coupled have coaches of their own. */

@@ -1,8 +1,10 @@
 package io.cinnabar.timetable.gtfs;
 
 import io.cinnabar.timetable.csv.CsvRow;
+import io.cinnabar.timetable.csv.Location;
 import io.cinnabar.timetable.itinerary.Station;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -18,6 +20,7 @@ final class Stations {
     private final Map<String, Station> stationsByStopId = new HashMap<>();
 
     Stations(Feed feed) {
+        Map<String, Location> firstLocationsByParentId = new LinkedHashMap<>();
         feed.readFile("stops.txt", List.of("stop_id"), csvRow -> {
             Row row = new Row(
                     csvRow.requireText("stop_id"),
@@ -27,6 +30,12 @@ final class Stations {
             Row earlier = rows.put(row.id(), row);
             if (earlier != null && !earlier.equals(row)) {
                 throw csvRow.createError("stop_id", "has an earlier row with other values");
+            }
+            firstLocationsByParentId.putIfAbsent(row.parentId(), csvRow.getLocation());
+        });
+        firstLocationsByParentId.forEach((parentId, location) -> {
+            if (!parentId.isEmpty() && !rows.containsKey(parentId)) {
+                throw location.createError("parent_station", parentId, "is no stop_id in stops.txt");
             }
         });
         for (Row row : rows.values()) {

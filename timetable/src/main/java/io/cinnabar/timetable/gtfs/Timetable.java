@@ -10,17 +10,22 @@ import java.util.Set;
 /**
  * The validated trains of a feed.
  *
- * @param trains in order of date, on the imported dates {@linkplain DateRange#addMargin and their margin}
+ * @param comparedDates the imported dates and their margin: the dates whose trains may run at the same time as theirs
+ * @param trains in order of date, on {@code comparedDates}
  * @param trainNames the names of {@code trains}, and the numbers or trip ids of the feed's trains on any date
  * @param coveredDates those of these dates on which the feed is valid or has a train
  */
 public record Timetable(
         ImportSettings settings,
+        DateRange comparedDates,
         List<Train> trains,
         Set<String> trainNames,
         Set<LocalDate> coveredDates,
         Summary summary) {
     public static final int MAX_DEPARTURE_COUNT = 1_000_000;
+
+    /** The hours of a stop time have at most three digits. */
+    public static final int MAX_RUN_DAY_COUNT = 42;
 
     /** {@code stopCount} and {@code seatCount} are summed over departures; {@code tripCount} counts distinct trips. */
     public record Summary(

@@ -22,7 +22,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the trips that have an imported route type and run on an imported or adjacent date, with their calls and repetitions. */
+/** Reads the trips that have an imported route type and run on the given dates, with their calls and repetitions. */
 final class TripReader {
     static final String STOP_TIMES_FILE = "stop_times.txt";
 
@@ -34,7 +34,8 @@ final class TripReader {
     private record StopTime(int sequence, long lineNumber, Call call) {}
 
     /** {@code days} is empty for a trip that is not imported. */
-    private record Trip(Location location, String routeId, String serviceId, String number, BitSet days) {}
+    private record Trip(
+            Location location, String routeId, String serviceId, String number, BitSet days, boolean hasImportedType) {}
 
     private record Route(int type, String number) {}
 
@@ -51,16 +52,16 @@ final class TripReader {
     private int stopTimeCount;
     private int repetitionCount;
 
+    /** The latest time of any trip of an imported route type, whatever its dates. */
+    private int latestSeconds;
+
     TripReader(Feed feed, Warnings warnings) {
         this.feed = feed;
         this.warnings = warnings;
     }
 
-    List<Run> readRuns(ImportSettings settings) {
-        readTrips(
-                readRoutes(settings.trainColumn()),
-                ServiceCalendar.readServices(feed, settings.dates().addMargin(), warnings),
-                settings);
+    List<Run> readRuns(ImportSettings settings, DateRange dates) {
+        readTrips(readRoutes(settings.trainColumn()), ServiceCalendar.readServices(feed, dates, warnings), settings);
         settings.assignedNames().requireKnownTrips(trips.keySet());
         Stations stations = new Stations(feed);
         feed.readFile(
@@ -74,6 +75,11 @@ final class TripReader {
             }
         });
         return runs;
+    }
+
+    /** Returns by how many dates two trips that run at one time may differ, and at least 1 for moves across midnight. */
+    int getMarginDayCount() {
+        return Math.clamp(latestSeconds / SECONDS_PER_DAY, 1, Timetable.MAX_RUN_DAY_COUNT);
     }
 
     /** Returns the numbers of the trips of the imported route types, whatever their dates. */
@@ -118,7 +124,8 @@ final class TripReader {
             }
             String number = "";
             BitSet days = noDays;
-            if (settings.routeTypes().contains(route.type())) {
+            boolean hasImportedType = settings.routeTypes().contains(route.type());
+            if (hasImportedType) {
                 number = Labels.toLabel(readNumber(row, route, settings.trainColumn()));
                 trainNumbers.add(number.isEmpty() ? Labels.toLabel(tripId) : number);
                 days = services.getOrDefault(serviceId, noDays);
@@ -127,8 +134,11 @@ final class TripReader {
                             row.getLocation(), "service_id", serviceId, "is in no calendar, so the trip never runs");
                 }
             }
-            Trip earlier = trips.putIfAbsent(tripId, new Trip(row.getLocation(), routeId, serviceId, number, days));
-            if (earlier != null && !earlier.equals(new Trip(earlier.location(), routeId, serviceId, number, days))) {
+            Trip earlier = trips.putIfAbsent(
+                    tripId, new Trip(row.getLocation(), routeId, serviceId, number, days, hasImportedType));
+            if (earlier != null
+                    && !earlier.equals(
+                            new Trip(earlier.location(), routeId, serviceId, number, days, hasImportedType))) {
                 throw row.createError(
                         "trip_id",
                         "has other values in line " + earlier.location().lineNumber());
@@ -148,6 +158,12 @@ final class TripReader {
     private void readStopTime(CsvRow row, Stations stations) {
         String tripId = row.requireText("trip_id");
         if (!isImported(row, tripId)) {
+            Trip trip = trips.get(tripId);
+            if (trip != null && trip.hasImportedType()) {
+                // The trip does not run on the dates that are read, so a malformed time is no error.
+                Matcher time = TIME.matcher(row.getText("arrival_time"));
+                latestSeconds = Math.max(latestSeconds, time.matches() ? toSeconds(time) : 0);
+            }
             return;
         }
         if (++stopTimeCount > MAX_STOP_TIME_COUNT) {
@@ -224,6 +240,8 @@ final class TripReader {
         Set<Integer> startTimes = startTimesByTrip.get(tripId);
         int firstDeparture = calls.getFirst().departureSeconds();
         for (int startTime : startTimes == null ? Set.of(firstDeparture) : startTimes) {
+            latestSeconds = Math.max(
+                    latestSeconds, startTime - firstDeparture + calls.getLast().arrivalSeconds());
             runs.add(new Run(
                     trip.location(),
                     tripId,
@@ -314,6 +332,10 @@ final class TripReader {
         if (!time.matches()) {
             throw row.createError(column, "is not a time of the form HH:MM:SS");
         }
+        return toSeconds(time);
+    }
+
+    private static int toSeconds(Matcher time) {
         return 3600 * Integer.parseInt(time.group(1))
                 + 60 * Integer.parseInt(time.group(2))
                 + (time.group(3) == null ? 0 : Integer.parseInt(time.group(3)));

@@ -9,6 +9,9 @@ public final class Alignment {
     /** The shift of itineraries that have no two timed calls in common. */
     public static final long UNRELATED = Long.MAX_VALUE / 4;
 
+    /** Two main-line trains do not follow each other more closely. */
+    public static final int MIN_MAIN_LINE_HEADWAY_SECONDS = 3 * 60;
+
     private record Pair(int firstIndex, int secondIndex) {}
 
     private final Itinerary first;
@@ -18,6 +21,7 @@ public final class Alignment {
     private boolean hasCommonLeg;
     private boolean isSimultaneous;
     private long totalShiftSeconds;
+    private long minSectionShiftSeconds = UNRELATED;
 
     public Alignment(Itinerary first, Itinerary second) {
         this.first = first;
@@ -25,6 +29,7 @@ public final class Alignment {
         findPairs();
         Pair previous = new Pair(-1, -1);
         boolean hasLeftTogether = false;
+        long previousShift = UNRELATED;
         for (Pair pair : pairs) {
             boolean hasOwnRoutes =
                     pair.firstIndex() > previous.firstIndex() + 1 && pair.secondIndex() > previous.secondIndex() + 1;
@@ -36,6 +41,8 @@ public final class Alignment {
                 totalShiftSeconds += shift;
                 isSimultaneous |= hasLeftTogether && shift == 0;
                 hasLeftTogether = shift == 0;
+                minSectionShiftSeconds = Math.min(minSectionShiftSeconds, Math.max(previousShift, shift));
+                previousShift = shift;
             }
             previous = pair;
         }
@@ -73,6 +80,32 @@ public final class Alignment {
     /** Returns whether any common call has times in both, and these differ by less than {@code seconds} on average. */
     public boolean isCloserThan(long seconds) {
         return timedPairCount > 0 && Math.ceilDiv(totalShiftSeconds, timedPairCount) < seconds;
+    }
+
+    /**
+     * Returns the smallest difference in time that they may have on a common section, or {@link #UNRELATED}. With fewer
+     * than two timed calls in common, an untimed call may be at any time between its timed neighbors.
+     */
+    public long getMinShiftSeconds() {
+        if (timedPairCount >= 2 || !hasCommonSection()) {
+            return minSectionShiftSeconds;
+        }
+        Itinerary firstBounded = first.withTimeBounds();
+        Itinerary secondBounded = second.withTimeBounds();
+        return pairs.stream()
+                .mapToLong(pair -> computeShift(firstBounded, pair.firstIndex(), secondBounded, pair.secondIndex()))
+                .max()
+                .orElseThrow();
+    }
+
+    /** Returns whether they are simultaneous, or missing times allow that. */
+    public boolean mayBeSimultaneous() {
+        return isSimultaneous || (timedPairCount < 2 && hasCommonLeg && getMinShiftSeconds() == 0);
+    }
+
+    /** As {@link #isCloserThan}, but also true if missing times allow it. */
+    public boolean mayBeCloserThan(long seconds) {
+        return isCloserThan(seconds) || getMinShiftSeconds() < seconds;
     }
 
     /** Returns the index in the first itinerary of the second's call {@code secondIndex}, or -1. */
@@ -154,8 +187,12 @@ public final class Alignment {
         }
     }
 
-    /** Returns the time between the two stays at the station, which is 0 if they intersect. */
     private long computeShift(int firstIndex, int secondIndex) {
+        return computeShift(first, firstIndex, second, secondIndex);
+    }
+
+    /** Returns the time between the two stays at the station, which is 0 if they intersect. */
+    private static long computeShift(Itinerary first, int firstIndex, Itinerary second, int secondIndex) {
         Call firstCall = first.calls().get(firstIndex);
         Call secondCall = second.calls().get(secondIndex);
         if (!firstCall.hasTime() || !secondCall.hasTime()) {

@@ -102,6 +102,47 @@ public record Itinerary(long originSeconds, List<Call> calls) {
         return new Itinerary(originSeconds, calls.subList(firstIndex, lastIndex + 1));
     }
 
+    public Itinerary shiftTimes(long seconds) {
+        return new Itinerary(originSeconds + seconds, calls);
+    }
+
+    public boolean hasAllTimes() {
+        return calls.stream().allMatch(Call::hasTime);
+    }
+
+    /** Returns whether both have equal calls at equal absolute times. */
+    public boolean hasCallsOf(Itinerary other) {
+        return Math.abs(originSeconds - other.originSeconds) < 1 << 30
+                && calls.equals(other.rebaseCalls(originSeconds));
+    }
+
+    /** Gives each untimed call between timed ones a stay from the previous departure to the next arrival. */
+    public Itinerary withTimeBounds() {
+        if (hasAllTimes()) {
+            return this;
+        }
+        List<Call> bounded = new ArrayList<>(calls);
+        int previousIndex = -1;
+        for (int nextIndex = 0; nextIndex < calls.size(); nextIndex++) {
+            if (calls.get(nextIndex).hasTime()) {
+                for (int index = previousIndex + 1; previousIndex >= 0 && index < nextIndex; index++) {
+                    Call call = calls.get(index);
+                    bounded.set(
+                            index,
+                            new Call(
+                                    call.station(),
+                                    /* arrivalSeconds= */ calls.get(previousIndex)
+                                            .departureSeconds(),
+                                    /* departureSeconds= */ calls.get(nextIndex).arrivalSeconds(),
+                                    call.pickupAllowed(),
+                                    call.dropOffAllowed()));
+                }
+                previousIndex = nextIndex;
+            }
+        }
+        return new Itinerary(originSeconds, bounded);
+    }
+
     List<Call> rebaseCalls(long newOriginSeconds) {
         int shiftSeconds = Math.toIntExact(originSeconds - newOriginSeconds);
         return calls.stream().map(call -> call.shiftTimes(shiftSeconds)).toList();

@@ -15,8 +15,11 @@ import java.util.stream.LongStream;
 public final class ItineraryIndex<T> {
     private static final int INDEX_BITS = 24;
 
-    /** A longer stay is also found by its arrival. */
+    /** A longer stay is also found by its arrival, and by each {@link #DWELL_STEP_SECONDS} after that. */
     private static final int LONG_DWELL_SECONDS = 60;
+
+    private static final int DWELL_STEP_SECONDS = 3600;
+    private static final int MAX_DWELL_STEP_COUNT = 1000;
 
     private final List<T> items;
     private final Function<T, Itinerary> getItinerary;
@@ -40,8 +43,10 @@ public final class ItineraryIndex<T> {
                 if (call.hasTime()) {
                     LongStream.Builder entries = builders.computeIfAbsent(call.station(), _ -> LongStream.builder());
                     entries.add((itinerary.originSeconds() + call.departureSeconds()) << INDEX_BITS | index);
-                    if (call.arrivalSeconds() + LONG_DWELL_SECONDS < call.departureSeconds()) {
-                        entries.add((itinerary.originSeconds() + call.arrivalSeconds()) << INDEX_BITS | index);
+                    long dwellSeconds = (long) call.departureSeconds() - call.arrivalSeconds();
+                    long stepSeconds = Math.max(DWELL_STEP_SECONDS, dwellSeconds / MAX_DWELL_STEP_COUNT);
+                    for (long offset = 0; offset + LONG_DWELL_SECONDS < dwellSeconds; offset += stepSeconds) {
+                        entries.add((itinerary.originSeconds() + call.arrivalSeconds() + offset) << INDEX_BITS | index);
                     }
                 }
             }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,7 @@ final class DefinitionComparison {
         }
     }
 
-    Difference describe(List<Booking> bookings) {
+    Difference describe(List<Booking> bookings, List<Seat> blockedSeats) {
         BitSet usedStops = new BitSet();
         bookings.stream().flatMap(booking -> booking.lines().stream()).forEach(line -> {
             usedStops.set(line.fromStop());
@@ -58,11 +59,14 @@ final class DefinitionComparison {
                 retimedBookings.add(booking.reference().toString());
             }
         }
+        List<String> lostBlocks = blockedSeats.stream()
+                .flatMap(seat -> findLostBlock(seat).stream())
+                .toList();
         return new Difference(
                 after.id().getTrain(),
                 after.id().getServiceDate(),
-                conflicts.isEmpty() ? Difference.Kind.CHANGED : Difference.Kind.CONFLICT,
-                listChanges(),
+                conflicts.isEmpty() && lostBlocks.isEmpty() ? Difference.Kind.CHANGED : Difference.Kind.CONFLICT,
+                Stream.concat(lostBlocks.stream(), listChanges().stream()).toList(),
                 bookings.size(),
                 retimedBookings,
                 conflicts);
@@ -174,6 +178,19 @@ final class DefinitionComparison {
             }
         }
         return Optional.empty();
+    }
+
+    /** A block counts as a booking from the first stop to the last. */
+    private Optional<String> findLostBlock(Seat seat) {
+        Coach coach = before.coaches().get(seat.coachIndex());
+        String seatLabel = coach.seatLabels().get(seat.seatIndex());
+        String subject = "blocked seat %s/%s ".formatted(coach.label(), seatLabel);
+        if (after.findSeat(coach.label(), seatLabel) == null) {
+            return Optional.of(subject + "is removed");
+        }
+        return newStopIndexes[0] < 0 || newStopIndexes[newStopIndexes.length - 1] < 0
+                ? Optional.of(subject + "loses its first or last stop")
+                : Optional.empty();
     }
 
     private boolean isRetimed(BookedLine line) {

@@ -1,5 +1,6 @@
 package io.cinnabar.timetable.load;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cinnabar.client.named.DepartureLister;
@@ -11,28 +12,36 @@ import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureFilter;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DepartureSummary;
+import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Result;
+import io.cinnabar.protocol.inventory.Seat;
+import io.cinnabar.protocol.inventory.SeatMap;
 import io.cinnabar.timetable.gtfs.DateRange;
+import io.cinnabar.timetable.gtfs.Timetable;
 import io.cinnabar.timetable.itinerary.Call;
 import io.cinnabar.timetable.itinerary.Itinerary;
 import io.cinnabar.timetable.match.DefinitionPart;
 import io.cinnabar.timetable.match.LoadedDeparture;
+import io.cinnabar.timetable.match.Matching;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the cluster's side of an import. */
 final class DepartureReader {
     private final OperationSubmitter submitter;
 
-    /** A definition, and the live bookings that refer to its indexes. */
-    record Contents(DepartureDefinition definition, List<Booking> bookings) {}
+    /** A definition, and the live bookings and blocked seats that refer to its indexes. */
+    record Contents(DepartureDefinition definition, List<Booking> bookings, List<Seat> blockedSeats) {}
 
     DepartureReader(OperationSubmitter submitter) {
         this.submitter = submitter;
@@ -44,12 +53,22 @@ final class DepartureReader {
                 .join();
     }
 
-    List<LoadedDeparture> readDepartures(DateRange dates) {
+    /** Reads the departures of the compared dates, and those of earlier dates that run at the imported times. */
+    List<LoadedDeparture> readDepartures(Timetable timetable) {
+        DateRange dates = timetable.comparedDates();
+        long startSeconds = timetable.trains().stream()
+                .filter(train -> timetable.settings().dates().contains(train.getDate()))
+                .mapToLong(train -> train.getItinerary().getStartSeconds() - Matching.MAX_SHIFT_SECONDS)
+                .min()
+                .orElseThrow();
         List<LoadedDeparture> departures = new ArrayList<>();
         Map<List<Call>, List<Call>> sharedCalls = new HashMap<>();
         DefinitionPart.Hasher hasher = new DefinitionPart.Hasher();
         Pipeline.run(
-                listDepartures(dates).stream(),
+                listDepartures(new DateRange(dates.first().minusDays(Timetable.MAX_RUN_DAY_COUNT), dates.last()))
+                        .stream()
+                        .filter(summary -> dates.contains(summary.id().getServiceDate())
+                                || getEndSeconds(summary) >= startSeconds),
                 Pipeline.WINDOW,
                 this::readDefinition,
                 (summary, result) -> result.ifPresent(definition -> {
@@ -61,17 +80,62 @@ final class DepartureReader {
         return departures;
     }
 
+    private static long getEndSeconds(DepartureSummary summary) {
+        Instant arrivalTime = summary.arrivalTime();
+        return arrivalTime != null
+                ? arrivalTime.getEpochSecond()
+                : Itinerary.fromStops(requireNonNull(summary.decodeRetiredDefinition())
+                                .stops())
+                        .getEndSeconds();
+    }
+
     CompletableFuture<Contents> readContents(LoadedDeparture loaded) {
         DepartureId id = loaded.getId();
         int expectedHash = loaded.getState().definitionHash();
-        return readDeparture(id).thenCombine(readBookings(loaded), (result, bookings) -> {
+        return readDeparture(id)
+                .thenCombine(readBookings(loaded), (result, bookings) -> {
+                    if (!result.isAccepted()) {
+                        throw createConcurrentChangeError(id);
+                    }
+                    requireHash(id, expectedHash, result.getValue().definitionHash());
+                    bookings.forEach(booking ->
+                            booking.lines().forEach(line -> requireHash(id, expectedHash, line.definitionHash())));
+                    return new Contents(result.getValue().definition(), bookings, List.of());
+                })
+                .thenCompose(contents ->
+                        loaded.hasBlockedSeats() ? addBlockedSeats(contents, expectedHash) : completedFuture(contents));
+    }
+
+    /** A seat map shows a blocked seat as booked if it is that too, so this reads the first and the last leg. */
+    private CompletableFuture<Contents> addBlockedSeats(Contents contents, int expectedHash) {
+        int lastStop = contents.definition().stops().size() - 1;
+        DepartureId id = contents.definition().id();
+        return readBlockedSeats(new LegRange(id, 0, 1), expectedHash)
+                .thenCombine(
+                        readBlockedSeats(new LegRange(id, lastStop - 1, lastStop), expectedHash),
+                        (first, last) -> new Contents(
+                                contents.definition(),
+                                contents.bookings(),
+                                Stream.concat(first.stream(), last.stream())
+                                        .distinct()
+                                        .toList()));
+    }
+
+    private CompletableFuture<List<Seat>> readBlockedSeats(LegRange range, int expectedHash) {
+        DepartureId id = range.departure();
+        return submitter.submit(new Query.GetSeatMap(range), null).thenApply(result -> {
             if (!result.isAccepted()) {
                 throw createConcurrentChangeError(id);
             }
             requireHash(id, expectedHash, result.getValue().definitionHash());
-            bookings.forEach(
-                    booking -> booking.lines().forEach(line -> requireHash(id, expectedHash, line.definitionHash())));
-            return new Contents(result.getValue().definition(), bookings);
+            List<List<SeatMap.State>> coaches = result.getValue().coaches();
+            return IntStream.range(0, coaches.size())
+                    .boxed()
+                    .flatMap(coachIndex -> IntStream.range(
+                                    0, coaches.get(coachIndex).size())
+                            .mapToObj(seatIndex -> new Seat(coachIndex, seatIndex)))
+                    .filter(seat -> result.getValue().getState(seat) == SeatMap.State.BLOCKED)
+                    .toList();
         });
     }
 

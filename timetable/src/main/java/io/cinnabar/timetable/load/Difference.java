@@ -23,7 +23,7 @@ public record Difference(
     public enum Kind {
         /** Replaces its definition. */
         CHANGED,
-        /** Leaves it as it is, because of its {@code conflicts}. */
+        /** Leaves it as it is, because of its {@code conflicts} or a blocked seat in its {@code changes}. */
         CONFLICT,
         /** Leaves it and its bookings in place, although the timetable no longer has it. */
         WITHDRAWN,

@@ -21,8 +21,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What an import has to send and to report, given a {@link Matching}. Creating it only reads from the cluster. */
@@ -78,8 +80,7 @@ final class ImportPlan {
     }
 
     boolean isImported(Match match) {
-        return dates.contains(match.train().getDate())
-                || dates.contains(match.id().getServiceDate());
+        return match.isIn(dates);
     }
 
     Command.ImportDeparture createCommand(Load load) {
@@ -112,11 +113,17 @@ final class ImportPlan {
                 : "%s may duplicate %s, which is %s"
                         .formatted(departure.getItinerary(), ambiguity.duplicateOf(), candidates);
         unresolved.add(departure);
-        report(
-                departure.getId(),
-                Kind.AMBIGUOUS,
-                ambiguity.reason() == null ? List.of(message) : List.of(message, ambiguity.reason()),
-                bookingCount);
+        List<String> messages =
+                Stream.of(message, ambiguity.reason()).filter(Objects::nonNull).toList();
+        report(departure.getId(), Kind.AMBIGUOUS, addManualChanges(messages, departure), bookingCount);
+    }
+
+    private static List<String> addManualChanges(List<String> messages, LoadedDeparture departure) {
+        List<String> changes = departure.listManualChanges();
+        return changes.isEmpty()
+                ? messages
+                : Stream.concat(messages.stream(), Stream.of("changed manually: " + String.join(", ", changes)))
+                        .toList();
     }
 
     private void planMatch(Match match, List<Replacement> replacements) {
@@ -151,7 +158,8 @@ final class ImportPlan {
         ThreeWayMerge merge = replacement.merge();
         DepartureDefinition before = contents.definition();
         DepartureDefinition after = DefinitionPart.replaceParts(createDefinition(match), merge.keptParts(), before);
-        Difference difference = new DefinitionComparison(before, after).describe(contents.bookings());
+        Difference difference =
+                new DefinitionComparison(before, after).describe(contents.bookings(), contents.blockedSeats());
         List<String> changes = new ArrayList<>(listNotes(replacement));
         changes.addAll(difference.changes());
         if (!merge.disputedParts().isEmpty()) {
@@ -207,7 +215,11 @@ final class ImportPlan {
         }
         if (reasonToKeep == null) {
             withdrawals.add(departure);
-            report(departure.getId(), Kind.WITHDRAWN, List.of("not in the feed"), bookingCount);
+            report(
+                    departure.getId(),
+                    Kind.WITHDRAWN,
+                    addManualChanges(List.of("not in the feed"), departure),
+                    bookingCount);
         } else {
             report(departure.getId(), Kind.KEPT, List.of("not in the feed, but " + reasonToKeep), bookingCount);
         }

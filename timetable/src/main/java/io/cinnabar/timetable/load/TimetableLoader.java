@@ -9,7 +9,6 @@ import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Result;
-import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.gtfs.Timetable;
 import io.cinnabar.timetable.itinerary.ItineraryIndex;
 import io.cinnabar.timetable.load.Difference.Kind;
@@ -41,7 +40,6 @@ public final class TimetableLoader {
     private final DepartureReader reader;
     private final Timetable timetable;
     private final LoadOptions options;
-    private final DateRange comparedDates;
     private final List<LoadedDeparture> departures;
     private final Matching matching;
     private final ImportPlan plan;
@@ -77,8 +75,7 @@ public final class TimetableLoader {
         this.timetable = timetable;
         this.options = options;
         reader = new DepartureReader(submitter);
-        comparedDates = timetable.settings().dates().addMargin();
-        departures = reader.readDepartures(comparedDates);
+        departures = reader.readDepartures(timetable);
         timetable.requireKnownCompositions(departures.stream()
                 .map(departure -> departure.getId().getTrain())
                 .collect(Collectors.toSet()));
@@ -176,17 +173,20 @@ public final class TimetableLoader {
                 });
     }
 
-    /** The matching knows only the listed departures, and relies on a withdrawn one having no first booking since. */
+    /** The matching knows only the listed departures, and relies on a withdrawn one having no first booking or block since. */
     private void requireUnchangedDepartures() {
         Set<DepartureId> knownIds =
                 departures.stream().map(LoadedDeparture::getId).collect(Collectors.toSet());
         Set<DepartureId> emptyIds = plan.withdrawals.stream()
-                .filter(departure -> options.withdrawals() == Policy.APPLY_FEED && !departure.hasBookings())
+                .filter(departure -> options.withdrawals() == Policy.APPLY_FEED
+                        && !departure.hasBookings()
+                        && !departure.hasBlockedSeats())
                 .map(LoadedDeparture::getId)
                 .collect(Collectors.toSet());
         for (DepartureSummary summary :
                 reader.listDepartures(timetable.settings().dates())) {
-            if (!knownIds.contains(summary.id()) || (summary.hasBookings() && emptyIds.contains(summary.id()))) {
+            if (!knownIds.contains(summary.id())
+                    || ((summary.hasBookings() || summary.hasBlockedSeats()) && emptyIds.contains(summary.id()))) {
                 throw DepartureReader.createConcurrentChangeError(summary.id());
             }
         }
@@ -211,13 +211,15 @@ public final class TimetableLoader {
         for (int checkedCount = 0; checkedCount < plan.unresolved.size(); ) {
             ItineraryIndex<LoadedDeparture> index = new ItineraryIndex<>(
                     List.copyOf(plan.unresolved.subList(checkedCount, plan.unresolved.size())),
-                    LoadedDeparture::getItinerary);
+                    departure -> departure.getItinerary().withTimeBounds());
             checkedCount = plan.unresolved.size();
             Set<Load> dependentLoads = new HashSet<>();
             for (Load load : safeLoads) {
                 Match match = load.match();
                 Optional<LoadedDeparture> blocker =
-                        index.findAlong(match.train().getItinerary(), Matching.MAX_SHIFT_SECONDS).stream()
+                        index
+                                .findAlong(match.train().getItinerary().withTimeBounds(), Matching.MAX_SHIFT_SECONDS)
+                                .stream()
                                 .filter(match::takesOverSection)
                                 .findFirst();
                 if (blocker.isPresent()) {

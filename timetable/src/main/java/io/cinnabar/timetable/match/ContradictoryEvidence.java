@@ -6,6 +6,7 @@ import io.cinnabar.timetable.gtfs.Timetable;
 import io.cinnabar.timetable.gtfs.Train;
 import io.cinnabar.timetable.itinerary.Alignment;
 import io.cinnabar.timetable.itinerary.ItineraryIndex;
+import io.cinnabar.timetable.match.Matching.Contradiction;
 import io.cinnabar.timetable.match.Matching.Match;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -23,11 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ContradictoryEvidence {
     /** Up to this shift, a train with its former number and trip id is retimed, whichever train is closer. */
-    private static final long MAX_MINOR_SHIFT_SECONDS = 10 * 60;
-
-    /** {@code rival} may be {@code departure}, which the matching gives to {@code matchedTrain} or to no train. */
-    record Contradiction(
-            LoadedDeparture departure, @Nullable Train matchedTrain, Train rival, String reason) {}
+    static final long MAX_MINOR_SHIFT_SECONDS = 10 * 60;
 
     private record TripOnDate(long tripHash, LocalDate date) {}
 
@@ -43,12 +40,14 @@ final class ContradictoryEvidence {
         this.timetable = timetable;
         this.feedName = feedName;
         matching.unmatched().stream()
-                .filter(departure ->
-                        departure.hasBookings() || (departure.belongsToOtherFeed(feedName) && departure.isOnSale()))
+                .filter(departure -> departure.hasRevocableProtection()
+                        || (departure.belongsToOtherFeed(feedName) && departure.isOnSale()))
                 .forEach(departuresAtRisk::add);
         for (Match match : matching.matches()) {
             LoadedDeparture loaded = match.loaded();
-            if (loaded != null && loaded.hasBookings() && match.train().getAssignedName() == null) {
+            if (loaded != null
+                    && loaded.hasRevocableProtection()
+                    && match.train().getAssignedName() == null) {
                 Candidate candidate = Candidate.compare(match.train(), loaded);
                 if (candidate.shiftSeconds() > 0) {
                     departuresAtRisk.add(loaded);
@@ -164,7 +163,7 @@ final class ContradictoryEvidence {
             return true;
         }
         long maxShiftSeconds;
-        if (rival.departure().hasBookings()) {
+        if (rival.departure().hasRevocableProtection()) {
             maxShiftSeconds = rival.hasSameStations() ? Matching.MAX_SHIFT_SECONDS : Candidate.NEAR_SECONDS;
         } else {
             maxShiftSeconds = rival.hasSameStations() ? Candidate.NEAR_SECONDS : 0;

@@ -8,71 +8,51 @@ import io.cinnabar.timetable.itinerary.Call;
 import io.cinnabar.timetable.itinerary.Itinerary;
 import io.cinnabar.timetable.itinerary.ItineraryIndex;
 import io.cinnabar.timetable.itinerary.Station;
-import io.cinnabar.timetable.match.ContradictoryEvidence.Contradiction;
-import io.cinnabar.timetable.match.Matching.Ambiguity;
+import io.cinnabar.timetable.match.Matching.Contradiction;
 import io.cinnabar.timetable.match.Matching.Match;
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks a finished matching for one invariant: no train gets a departure while another departure with bookings, which
- * the import withdraws, keeps or moves, may be that train. The matcher trusts assigned names, station ids and the
- * feed's dates; this class does not.
+ * Finds the protected departures that the matching loses because it trusts an assigned name or the ids and names of
+ * stations. {@link FinalStateCheck} trusts those too.
  */
 final class DoubleSaleGuard {
-    private static final long DAY_SECONDS = 24 * 3600;
-
     private final Timetable timetable;
     private final String feedName;
     private final boolean isPartialFeed;
 
-    /** The trains that the departures with bookings are matched with. */
+    /** The trains that the protected departures are matched with. */
     private final Map<LoadedDeparture, Train> trainsByDeparture = new HashMap<>();
 
-    /** The departures with bookings that have no train, or only one that an assigned name gives them. */
+    /** The protected departures that have no train, or only one that an assigned name gives them. */
     private final ItineraryIndex<LoadedDeparture> unconfirmedIndex;
 
-    /** By start time: the unmatched departures with bookings that have no section between stations of the feed. */
+    /** By start time: the unmatched protected departures that have no section between stations of the feed. */
     private final NavigableMap<Long, List<LoadedDeparture>> departuresOfUnknownStations = new TreeMap<>();
-
-    private final ItineraryIndex<Train> boundaryTrainIndex;
-    private final ItineraryIndex<LoadedDeparture> uncoveredDepartureIndex;
 
     private DoubleSaleGuard(Timetable timetable, Matching matching, String feedName, boolean isPartialFeed) {
         this.timetable = timetable;
         this.feedName = feedName;
         this.isPartialFeed = isPartialFeed;
         List<LoadedDeparture> unconfirmed = new ArrayList<>(matching.unmatched().stream()
-                .filter(LoadedDeparture::hasBookings)
+                .filter(LoadedDeparture::hasRevocableProtection)
                 .toList());
         if (!unconfirmed.isEmpty()) {
             indexDeparturesOfUnknownStations(unconfirmed);
         }
-        boolean hasUncoveredBookings = unconfirmed.stream().anyMatch(departure -> !isCovered(departure));
-        boundaryTrainIndex = new ItineraryIndex<>(
-                timetable.trains().stream()
-                        .filter(train -> hasUncoveredBookings && isAtBoundary(train.getDate()))
-                        .toList(),
-                Train::getItinerary);
-        uncoveredDepartureIndex = new ItineraryIndex<>(
-                matching.unmatched().stream()
-                        .filter(departure -> hasUncoveredBookings && !isCovered(departure))
-                        .toList(),
-                LoadedDeparture::getItinerary);
         for (Match match : matching.matches()) {
             LoadedDeparture loaded = match.loaded();
-            if (loaded != null && loaded.hasBookings() && match.train().getAssignedName() != null) {
+            if (loaded != null
+                    && loaded.hasRevocableProtection()
+                    && match.train().getAssignedName() != null) {
                 trainsByDeparture.put(loaded, match.train());
                 unconfirmed.add(loaded);
             }
@@ -80,7 +60,7 @@ final class DoubleSaleGuard {
         unconfirmedIndex = new ItineraryIndex<>(unconfirmed, LoadedDeparture::getItinerary);
     }
 
-    /** Returns {@code matching} with an ambiguity in place of the matches that violate the invariant. */
+    /** Returns {@code matching} with an ambiguity in place of the contradicted matches. */
     static Matching checkMatching(
             Timetable timetable,
             List<LoadedDeparture> departures,
@@ -88,7 +68,6 @@ final class DoubleSaleGuard {
             String feedName,
             boolean isPartialFeed) {
         DoubleSaleGuard guard = new DoubleSaleGuard(timetable, matching, feedName, isPartialFeed);
-        Map<LoadedDeparture, Ambiguity> ambiguities = new LinkedHashMap<>();
         List<Contradiction> contradictions = new ArrayList<>();
         for (Match match : matching.matches()) {
             for (Candidate candidate : guard.findCloserDepartures(match)) {
@@ -99,27 +78,7 @@ final class DoubleSaleGuard {
             }
         }
         contradictions.addAll(ContradictoryEvidence.findContradictions(timetable, departures, matching, feedName));
-        Set<Train> suspects = new HashSet<>();
-        for (Contradiction contradiction : contradictions) {
-            List<Train> trains = ambiguities
-                    .computeIfAbsent(
-                            contradiction.departure(),
-                            departure -> new Ambiguity(departure, new ArrayList<>(), null, contradiction.reason()))
-                    .trains();
-            Stream.concat(Stream.ofNullable(contradiction.matchedTrain()), Stream.of(contradiction.rival()))
-                    .filter(train -> !trains.contains(train))
-                    .forEach(trains::add);
-            suspects.add(contradiction.rival());
-        }
-        return new Matching(
-                matching.matches().stream()
-                        .filter(match -> !suspects.contains(match.train()) && !ambiguities.containsKey(match.loaded()))
-                        .toList(),
-                matching.unmatched().stream()
-                        .filter(departure -> !ambiguities.containsKey(departure))
-                        .toList(),
-                Stream.concat(matching.ambiguities().stream(), ambiguities.values().stream())
-                        .toList());
+        return matching.withContradictions(contradictions);
     }
 
     private void indexDeparturesOfUnknownStations(List<LoadedDeparture> departures) {
@@ -204,16 +163,13 @@ final class DoubleSaleGuard {
                     ? describeWrongName(assignedName)
                     : null;
         }
-        if (hasTimesOfUnknownStations(candidate)) {
-            return "the feed lacks its stations, which may have other ids and names now";
-        }
-        return !isCovered(departure) && hasCompatibleIdentity && mayHaveCrossedMidnight(candidate)
-                ? "it may have moved across midnight, from a date that the feed does not cover"
+        return hasTimesOfUnknownStations(candidate)
+                ? "the feed lacks its stations, which may have other ids and names now"
                 : null;
     }
 
     static String describeWrongName(String assignedName) {
-        return "--train-names gives that trip train=%s; correct the row, or first cancel or exchange the bookings"
+        return "--train-names gives that trip train=%s; correct the row, or first cancel or exchange the bookings and undo the manual changes"
                 .formatted(assignedName);
     }
 
@@ -242,47 +198,10 @@ final class DoubleSaleGuard {
         return shiftSeconds == 0 && candidate.hasCompatibleNumber() && loaded.getEndSeconds() == listed.getEndSeconds();
     }
 
-    /** They are two trains if either has a closer counterpart, a day apart, in the edition of the other. */
-    private boolean mayHaveCrossedMidnight(Candidate candidate) {
-        Train train = candidate.train();
-        LoadedDeparture departure = candidate.departure();
-        long offsetSeconds = DAY_SECONDS
-                * (train.getDate().toEpochDay()
-                        - departure.getId().getServiceDate().toEpochDay());
-        long shiftSeconds = candidate.shiftSeconds();
-        return shiftSeconds <= Matching.MAX_SHIFT_SECONDS
-                && !hasCounterpart(
-                        boundaryTrainIndex, Train::getItinerary, departure.getItinerary(), offsetSeconds, shiftSeconds)
-                && !hasCounterpart(
-                        uncoveredDepartureIndex,
-                        LoadedDeparture::getItinerary,
-                        train.getItinerary(),
-                        -offsetSeconds,
-                        shiftSeconds);
-    }
-
-    private static <T> boolean hasCounterpart(
-            ItineraryIndex<T> index,
-            Function<T, Itinerary> getItinerary,
-            Itinerary itinerary,
-            long offsetSeconds,
-            long maxShiftSeconds) {
-        Itinerary shifted = new Itinerary(itinerary.originSeconds() + offsetSeconds, itinerary.calls());
-        return index.findAlong(shifted, maxShiftSeconds).stream()
-                .map(item -> new Alignment(shifted, getItinerary.apply(item)))
-                .anyMatch(alignment -> alignment.hasSameStations() && alignment.getShiftSeconds() < maxShiftSeconds);
-    }
-
     /** Returns whether the feed would list the unmatched {@code departure} if its train still ran. */
     private boolean isAbsent(LoadedDeparture departure) {
-        return !isPartialFeed && !departure.isCreatedByOperator() && isCovered(departure);
-    }
-
-    private boolean isCovered(LoadedDeparture departure) {
-        return timetable.coveredDates().contains(departure.getId().getServiceDate());
-    }
-
-    private boolean isAtBoundary(LocalDate date) {
-        return !timetable.coveredDates().containsAll(List.of(date.minusDays(1), date.plusDays(1)));
+        return !isPartialFeed
+                && !departure.isCreatedByOperator()
+                && timetable.coveredDates().contains(departure.getId().getServiceDate());
     }
 }

@@ -96,17 +96,62 @@ public final class LoadedDeparture {
                 && !record.feedName().equals(feedName);
     }
 
-    boolean hasOperatorChanges() {
+    public boolean hasBlockedSeats() {
+        return summary.hasBlockedSeats();
+    }
+
+    /** Returns whether it has bookings or manual changes, which a second departure of its train would lack. */
+    public boolean isProtected() {
+        return hasBookings() || !listManualChanges().isEmpty();
+    }
+
+    /**
+     * Returns whether it is protected by something that an operator can undo. Only then may it contradict an assigned
+     * name, because otherwise nothing could resolve the contradiction.
+     */
+    boolean hasRevocableProtection() {
+        return hasBookings() || (isProtected() && !isRetired());
+    }
+
+    /** Returns what an operator has done to it, in words for a message. */
+    public List<String> listManualChanges() {
+        List<String> changes = new ArrayList<>(0);
+        if (hasBlockedSeats()) {
+            changes.add("blocked seats");
+        }
+        if (getState().status() == DepartureState.Status.CLOSED) {
+            changes.add("closed sales");
+        }
+        if (getState().delayMinutes() > 0) {
+            changes.add("a delay");
+        }
+        if (isCreatedByOperator() || (record != null && !record.partHashes().equals(partHashes))) {
+            changes.add("its own definition");
+        }
+        if (isReopened()) {
+            changes.add("reopened sales");
+        }
+        if (isRetired()) {
+            changes.add("retirement");
+        }
+        return changes;
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The hashes are listed by ordinal.
+    boolean hasManualStops() {
+        int index = DefinitionPart.STOPS.ordinal();
         return isCreatedByOperator()
-                || isReopened()
-                || isRetired()
-                || getState().status() == DepartureState.Status.CLOSED
-                || (record != null && !record.partHashes().equals(partHashes));
+                || (record != null && !record.partHashes().get(index).equals(partHashes.get(index)));
     }
 
     /** Returns the keys of the numbers that it may have had in the feed; none if it had no number. */
     List<String> getNumberKeys() {
         return numberKeys;
+    }
+
+    /** Returns whether it has a number of which {@code numberKey} cannot be a spelling. */
+    boolean hasOtherNumber(String numberKey) {
+        return !numberKeys.isEmpty() && numberKeys.stream().allMatch(key -> TrainNumbers.areDifferent(key, numberKey));
     }
 
     long getTripHash() {

@@ -1,9 +1,16 @@
 package io.cinnabar.timetable.match;
 
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.gtfs.Train;
 import io.cinnabar.timetable.itinerary.Alignment;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,16 +22,26 @@ public record Matching(List<Match> matches, List<LoadedDeparture> unmatched, Lis
     /** The largest shift of a train that has changed its number or its service date, or is known by its trip id. */
     public static final long MAX_SHIFT_SECONDS = 3 * 3600;
 
+    /** Above this shift, equal stops belong to the run of another day. */
+    private static final long OTHER_DAY_SHIFT_SECONDS = 12 * 3600;
+
     /** A train and its departure, which is new if {@code loaded} is null. */
     public record Match(
             Train train, DepartureId id, @Nullable LoadedDeparture loaded) {
+        /** Returns whether an import of {@code dates} loads it. */
+        public boolean isIn(DateRange dates) {
+            return dates.contains(train.getDate()) || dates.contains(id.getServiceDate());
+        }
+
         /** Returns whether loading the train would start to sell a section of {@code other} at about its times. */
         public boolean takesOverSection(LoadedDeparture other) {
             Alignment alignment = new Alignment(train.getItinerary(), other.getItinerary());
-            return alignment.getShiftSeconds() <= MAX_SHIFT_SECONDS
-                    && (loaded == null
-                            || alignment.countCommonCalls()
-                                    > new Alignment(loaded.getItinerary(), other.getItinerary()).countCommonCalls());
+            if (alignment.getMinShiftSeconds() > MAX_SHIFT_SECONDS || loaded == null) {
+                return alignment.getMinShiftSeconds() <= MAX_SHIFT_SECONDS;
+            }
+            Alignment before = new Alignment(loaded.getItinerary(), other.getItinerary());
+            return alignment.countCommonCalls() > before.countCommonCalls()
+                    || before.getMinShiftSeconds() > OTHER_DAY_SHIFT_SECONDS;
         }
     }
 
@@ -39,4 +56,32 @@ public record Matching(List<Match> matches, List<LoadedDeparture> unmatched, Lis
             List<Train> trains,
             @Nullable DepartureId duplicateOf,
             @Nullable String reason) {}
+
+    /** {@code rival} may be {@code departure}, which the matching gives to {@code matchedTrain} or to no train. */
+    record Contradiction(
+            LoadedDeparture departure, @Nullable Train matchedTrain, Train rival, String reason) {}
+
+    /** Returns this with an ambiguity for each contradicted departure, and without the matches of it and its rivals. */
+    Matching withContradictions(List<Contradiction> contradictions) {
+        Map<LoadedDeparture, Ambiguity> added = new LinkedHashMap<>();
+        Set<Train> rivals = new HashSet<>();
+        for (Contradiction contradiction : contradictions) {
+            List<Train> trains = added.computeIfAbsent(
+                            contradiction.departure(),
+                            departure -> new Ambiguity(departure, new ArrayList<>(), null, contradiction.reason()))
+                    .trains();
+            Stream.concat(Stream.ofNullable(contradiction.matchedTrain()), Stream.of(contradiction.rival()))
+                    .filter(train -> !trains.contains(train))
+                    .forEach(trains::add);
+            rivals.add(contradiction.rival());
+        }
+        return new Matching(
+                matches.stream()
+                        .filter(match -> !rivals.contains(match.train()) && !added.containsKey(match.loaded()))
+                        .toList(),
+                unmatched.stream()
+                        .filter(departure -> !added.containsKey(departure))
+                        .toList(),
+                Stream.concat(ambiguities.stream(), added.values().stream()).toList());
+    }
 }

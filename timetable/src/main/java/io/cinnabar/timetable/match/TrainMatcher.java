@@ -36,6 +36,7 @@ public final class TrainMatcher {
     /** Among departures that duplicate one train, the greatest remains. */
     private static final Comparator<Candidate> PRIORITY = Comparator.comparing(
                     (Candidate candidate) -> candidate.departure().hasBookings())
+            .thenComparing(candidate -> candidate.departure().hasRevocableProtection())
             .thenComparing(candidate -> candidate.departure().isOnSale())
             .thenComparing(Candidate::isIdentical)
             .thenComparing(Candidate::hasSameName);
@@ -62,15 +63,25 @@ public final class TrainMatcher {
         remainingDepartures = new LinkedHashSet<>(departures);
     }
 
-    /** If {@code isPartialFeed}, a departure that the feed lacks still runs, and stays on sale. */
+    /**
+     * If {@code isPartialFeed}, a departure that the feed lacks still runs, and stays on sale.
+     *
+     * @param departures those of the compared dates, and those of earlier dates that are still running
+     */
     public static Matching match(
             Timetable timetable, List<LoadedDeparture> departures, String feedName, boolean isPartialFeed) {
-        return new TrainMatcher(timetable, departures, feedName, isPartialFeed).match();
+        List<LoadedDeparture> compared = departures.stream()
+                .filter(departure ->
+                        timetable.comparedDates().contains(departure.getId().getServiceDate()))
+                .toList();
+        Matching matching = new TrainMatcher(timetable, compared, feedName, isPartialFeed).match();
+        return new FinalStateCheck(timetable, departures, feedName, isPartialFeed).enforceInvariant(matching);
     }
 
     private Matching match() {
         matchAssignedNames();
-        // A withdrawn departure without bookings must not take the train of a departure that is in use.
+        // A withdrawn departure without bookings or manual changes must not take the train of a departure that is in
+        // use.
         Map<Boolean, List<LoadedDeparture>> byObsolescence =
                 departures.stream().collect(Collectors.partitioningBy(TrainMatcher::isObsolete));
         matchByEvidence(byObsolescence.getOrDefault(false, List.of()));
@@ -309,7 +320,12 @@ public final class TrainMatcher {
                 || (candidate.hasSameDate()
                         && (candidate.hasSameName()
                                 || (candidate.hasCommonSection()
-                                        && (candidate.hasCompatibleNumber() || candidate.hasSameTripId()))));
+                                        && (!candidate
+                                                        .departure()
+                                                        .hasOtherNumber(candidate
+                                                                .train()
+                                                                .getNumberKey())
+                                                || candidate.hasSameTripId()))));
     }
 
     private void nameNewTrains() {
@@ -335,7 +351,9 @@ public final class TrainMatcher {
     /** Finds departures that the feed lacks, but whose seats another departure would sell again. */
     private void findDuplicateDepartures() {
         List<LoadedDeparture> occupied = remainingDepartures.stream()
-                .filter(departure -> departure.hasBookings() || (isPartialFeed && departure.isOnSale()))
+                .filter(departure -> departure.hasBookings()
+                        || departure.hasBlockedSeats()
+                        || (isPartialFeed && departure.isOnSale()))
                 .filter(departure -> !departure.getInputs().contains(ImportRecord.Input.ASSIGNED_NAME))
                 .toList();
         ItineraryIndex<LoadedDeparture> index = new ItineraryIndex<>(occupied, LoadedDeparture::getItinerary);
@@ -376,14 +394,13 @@ public final class TrainMatcher {
     }
 
     private boolean isReplaceable(LoadedDeparture departure) {
-        return !departure.hasBookings()
-                && !departure.hasOperatorChanges()
+        return !departure.isProtected()
                 && !departure.belongsToOtherFeed(feedName)
                 && !(isPartialFeed && departure.isOnSale());
     }
 
     private static boolean isObsolete(LoadedDeparture departure) {
-        return departure.getState().removedFromTimetable() && !departure.isReopened() && !departure.hasBookings();
+        return departure.getState().removedFromTimetable() && !departure.hasRevocableProtection();
     }
 
     /** Returns whether this import would load the train or withdraw the departure. If not, a later import asks. */

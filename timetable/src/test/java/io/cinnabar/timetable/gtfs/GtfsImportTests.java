@@ -128,6 +128,13 @@ class GtfsImportTests {
     }
 
     @Test
+    void rejectsAnUnknownParentStation() {
+        feed.put("stops.txt", "stop_id,parent_station\n8501008,\na,\"8,501,008\"\nb,\nc,");
+        assertThatThrownBy(() -> read(MONDAY, MONDAY))
+                .hasMessageContainingAll("stops.txt line 3", "parent_station='8,501,008'");
+    }
+
+    @Test
     void keepsOverlongNumbersDistinct() throws IOException {
         putTwoStopTrips(
                 "rail,daily,t1," + "é".repeat(40) + 1, "a", "08", "rail,daily,t2," + "é".repeat(40) + 2, "a", "09");

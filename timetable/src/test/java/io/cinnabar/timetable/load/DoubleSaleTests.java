@@ -5,7 +5,6 @@ import static io.cinnabar.timetable.load.ImportHarness.DATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.load.Difference.Kind;
 import io.cinnabar.timetable.load.LoadOptions.Policy;
 import org.junit.jupiter.api.Test;
@@ -143,11 +142,5 @@ class DoubleSaleTests extends ImportTestBase {
         assertOnSale();
         harness.compositions = "train,coach,layout,end_date\n*,1,open,\n421,NIGHT,open," + DATE.minusDays(1);
         load("a 412 A=8:00 B=9:00");
-    }
-
-    /** Imports a feed that is valid only {@code dayCount} days after {@code DATE}. */
-    private void selectEdition(int dayCount) {
-        harness.dates = new DateRange(DATE.plusDays(dayCount), DATE.plusDays(dayCount));
-        harness.serviceDates = harness.dates;
     }
 }

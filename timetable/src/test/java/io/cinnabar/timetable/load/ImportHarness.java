@@ -112,6 +112,13 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
                 .isAccepted();
     }
 
+    void blockSeat(DepartureId id, int seatIndex) {
+        assertThat(execute(new Command.SetSeatsBlocked(
+                                id, List.of(new Seat(0, seatIndex)), true, DepartureDefinition.ANY_HASH))
+                        .isAccepted())
+                .isTrue();
+    }
+
     DepartureDefinition getDefinition(DepartureId id) {
         return execute(new Query.GetDeparture(id)).getValue().definition();
     }

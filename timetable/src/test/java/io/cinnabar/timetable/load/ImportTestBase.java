@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.protocol.inventory.Stop;
+import io.cinnabar.timetable.gtfs.DateRange;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -53,6 +54,12 @@ abstract class ImportTestBase {
                 .filter(difference -> difference.kind() == kind)
                 .map(difference -> difference.train() + ": " + String.join("; ", difference.changes()))
                 .collect(Collectors.joining("\n"));
+    }
+
+    /** Imports a feed that is valid only {@code dayCount} days after {@code DATE}. */
+    void selectEdition(int dayCount) {
+        harness.dates = new DateRange(DATE.plusDays(dayCount), DATE.plusDays(dayCount));
+        harness.serviceDates = harness.dates;
     }
 
     static DepartureId createId(String train) {

@@ -106,7 +106,12 @@ class TrainIdentityTests extends ImportTestBase {
         harness.dates = new DateRange(DATE.plusDays(1), DATE.plusDays(1));
         harness.serviceDates = harness.dates;
         // Number 7 names a line and identifies no train, even if the edition reuses a trip id.
-        load("u1 412 A=0:05 B=1:05", "t3 7 C=0:10 D=0:50", "u3 7 C=0:40 D=1:20");
+        String[] trips = {"u1 412 A=0:05 B=1:05", "t3 7 C=0:10 D=0:50", "u3 7 C=0:40 D=1:20"};
+        assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips))
+                .contains("7-2310: ", "7-2340: ")
+                .doesNotContain("412");
+        harness.trainNames = "trip_id,train\nt3,7-0010\nu3,7-0040";
+        load(trips);
         assertOnSale("412 AB 00:05", "7-2310 CD 23:10", "7-2340 CD 23:40", "7-0010 CD 00:10", "7-0040 CD 00:40");
         assertSold("412", "A", "B");
     }

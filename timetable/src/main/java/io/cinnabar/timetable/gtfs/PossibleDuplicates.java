@@ -1,0 +1,77 @@
+package io.cinnabar.timetable.gtfs;
+
+import io.cinnabar.timetable.csv.TrainNumbers;
+import io.cinnabar.timetable.itinerary.Alignment;
+import io.cinnabar.timetable.itinerary.Itinerary;
+import io.cinnabar.timetable.itinerary.ItineraryIndex;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+
+/** Finds the pairs among the merged trains of a feed that are not evidently two trains. */
+final class PossibleDuplicates {
+    /** Two trains of one number or route that are closer than this are more likely one train, rounded differently. */
+    static final int MIN_HEADWAY_SECONDS = 90;
+
+    /** The same for a number that names one train, and not a line. */
+    static final int MIN_NUMBER_REUSE_SECONDS = 30 * 60;
+
+    private PossibleDuplicates() {}
+
+    /** {@code hasTrainNumber} accepts a train whose number names one train, and not a line. */
+    static void findPairs(List<Train> trains, Predicate<Train> hasTrainNumber, BiConsumer<Train, Train> consumer) {
+        // The merge has compared the others, which have all times and all plain numbers or none.
+        boolean hasNumbers =
+                trains.stream().anyMatch(train -> !train.getNumberKey().isEmpty());
+        List<Train> suspects = trains.stream()
+                .filter(train -> !train.getItinerary().hasAllTimes()
+                        || (hasNumbers && !TrainNumbers.isPlain(train.getNumberKey())))
+                .toList();
+        if (suspects.isEmpty()) {
+            return;
+        }
+        ItineraryIndex<Train> index =
+                new ItineraryIndex<>(trains, train -> train.getItinerary().withTimeBounds());
+        for (Train suspect : suspects) {
+            Itinerary itinerary = suspect.getItinerary().withTimeBounds();
+            for (Train train : index.findAlong(itinerary, MIN_NUMBER_REUSE_SECONDS)) {
+                if (mayBeOneTrain(suspect, train, hasTrainNumber)) {
+                    consumer.accept(train, suspect);
+                }
+            }
+        }
+    }
+
+    private static boolean mayBeOneTrain(Train first, Train second, Predicate<Train> hasTrainNumber) {
+        if (first.getTripId().equals(second.getTripId())
+                || (first.getAssignedName() != null && second.getAssignedName() != null)
+                || TrainNumbers.areDifferent(first.getNumberKey(), second.getNumberKey())) {
+            return false;
+        }
+        // The shorter number is the one without a category, or none.
+        boolean isFirstShorter =
+                first.getNumberKey().length() <= second.getNumberKey().length();
+        Train shorter = isFirstShorter ? first : second;
+        Train longer = isFirstShorter ? second : first;
+        String key = shorter.getNumberKey();
+        Alignment alignment = new Alignment(shorter.getItinerary(), longer.getItinerary());
+        // Two categories, as in S1 and RE1, and an unnumbered trip of another route usually are other trains.
+        boolean hasSameLine = key.isEmpty()
+                ? shorter.getRun().routeId().equals(longer.getRun().routeId())
+                : TrainNumbers.mayHaveOneCategory(key, longer.getNumberKey());
+        boolean isLine = !hasTrainNumber.test(longer);
+        boolean isContained = key.isEmpty()
+                && alignment.countCommonCalls()
+                        == shorter.getItinerary().calls().size();
+        return alignment.mayBeSimultaneous()
+                || (isContained && !isLine && alignment.isCloserThan(Alignment.MIN_MAIN_LINE_HEADWAY_SECONDS))
+                || (hasSameLine && areTooClose(alignment, !isLine));
+    }
+
+    /** Compares two trips of one number or route. A line may have branches, but a train has only one route. */
+    static boolean areTooClose(Alignment alignment, boolean hasOneTrainNumber) {
+        return hasOneTrainNumber
+                ? alignment.hasCommonSection() && alignment.mayBeCloserThan(MIN_NUMBER_REUSE_SECONDS)
+                : alignment.hasCommonLeg() && alignment.isCloserThan(MIN_HEADWAY_SECONDS);
+    }
+}
