@@ -32,8 +32,9 @@ At 50 ms the gap is the disconnect's half round trip plus pre-vote, vote and com
 
 ### Toward 50 ms after a kill
 
-Not reached, and not yet measured on an idle machine. One run with 290 MB of state at 50,000 commands/s, on 32 cores at a
-load average of 58, gave 125, 131 and 171 ms.
+One run with 290 MB of state at 50,000 commands/s, on 32 cores at a
+load average of 58, gave 125, 131 and 171 ms. After the changes below, 100,000 commands/s at a load average of 55 to 100 gave
+42, 37, 23 and 44 ms.
 
 A part of that passes before Raft hears anything: Linux frees a killed process's memory before it closes its sockets. From
 `SIGKILL` to the end of the stream on a local socket, for a process that only holds memory (three runs each, at a load
@@ -45,9 +46,33 @@ average above 100, so only the proportions mean much):
 | 1.7 GB | 439-881 ms | 12-19 ms |
 | 4 GB | 1,080-1,336 ms | 28-49 ms |
 
-So the next step is to count a replica's 4 KiB pages. Within Raft, three delays remain, none measured: a campaign starts at
-the next tick (4 ms) and not at the disconnect; a voter that sees the disconnect later refuses the first pre-vote (10 ms);
-and the candidate's and the voters' metadata syncs run one after the other.
+On separate machines that was most of the gap: a replica with 1.9 GB resident, 250 MB of it in small pages, was missed 53 to 82 ms after
+`SIGKILL`, and the election took 15 to 30 ms more. A C program with 60 threads, at a load average of 20, four runs each:
+
+| Resident | From `SIGKILL` to the end of the stream |
+|---|---|
+| Nothing | 2 to 5 ms |
+| 1.6 GB of huge pages | 20 to 21 ms |
+| 250 MB of small pages | 48 to 73 ms |
+| Both, with the socket only in one thread's private descriptor table | **1 to 4 ms** |
+
+Every thread drops its reference to the memory and then to its descriptor table, so the last one frees the memory while it still holds the
+shared table. A private table closes when its own thread ends.
+
+| Option | Verdict |
+|---|---|
+| Fewer small pages | Leaves 13 ms for each GB of state. Not built. |
+| A timeout of 20 ms under load | A collection or a host's pause lasts as long, so it would cause needless elections. Not built. |
+| A second process that shares the memory and outlives the replica | Needs machine code to close its descriptors and to notice the death. Not built. |
+| **One idle connection to each peer, held in a private table** (`ExitNotifier`) | Chosen. It does not depend on the state's size, and where it is unavailable the lanes still close later. |
+
+**The first version crashed the JVM.** Its thread closed every other descriptor, and then needed a class of the JDK. The JVM reads those
+with `pread` from the module image, and the failure recursed until the stack overflowed. The thread now keeps that descriptor. POSIX locks belong to
+a table, so closing the copy of the data directory's lock file releases nothing; a test checks that.
+
+Two delays in Raft went too, neither measured by itself. A campaign starts with the disconnect instead of at the next tick (up to 4 ms). A voter
+that loses the leader just after refusing a pre-vote answers it again, instead of waiting for the next campaign (10 ms) or the retry (25 ms).
+The candidate's and the voters' metadata syncs still run one after the other: overlapping them changes a rule, for about 3 ms.
 
 ## Log time
 

@@ -62,6 +62,7 @@ final class Follower implements RoleState {
         if (peerId == getLeaderId()) {
             isLeaderLive = false;
             campaignDeadlineMillis = context.getNowMillis() + getStaggerMillis();
+            context.voter.reconsiderPreVote();
         }
     }
 
@@ -80,12 +81,9 @@ final class Follower implements RoleState {
 
     @Override
     public void tick() {
-        long nowMillis = context.getNowMillis();
-        if (nowMillis - leaderContactMillis >= context.settings.electionTimeoutMillis()) {
+        if (isLeaderLive && context.getNowMillis() - leaderContactMillis >= context.settings.electionTimeoutMillis()) {
             isLeaderLive = false;
-        }
-        if (nowMillis >= campaignDeadlineMillis && context.metadata.isDurable()) {
-            context.startPreVote(false);
+            context.voter.reconsiderPreVote();
         }
     }
 
@@ -185,6 +183,13 @@ final class Follower implements RoleState {
 
     @Override
     public void flush() {
+        respondToLeader();
+        if (context.getNowMillis() >= campaignDeadlineMillis && context.metadata.isDurable()) {
+            context.startPreVote(false);
+        }
+    }
+
+    private void respondToLeader() {
         RestartGuard guard = context.guard;
         if (joinIndex != 0 && joinIncarnation == guard.getIncarnation() && log.getDurableCommitIndex() >= joinIndex) {
             guard.onCaughtUp();

@@ -3,6 +3,7 @@ package io.cinnabar.consensus;
 import io.cinnabar.consensus.RaftMessage.VotePhase;
 import io.cinnabar.consensus.RaftMessage.VoteRequest;
 import io.cinnabar.consensus.RaftMessage.VoteResponse;
+import org.jspecify.annotations.Nullable;
 
 /** Answers vote and pre-vote requests in every role, and keeps campaigns from colliding. */
 final class Voter {
@@ -12,6 +13,10 @@ final class Voter {
     private long voteProtectedUntilMillis;
 
     private long nextYieldMillis;
+
+    private @Nullable RefusedPreVote refusedPreVote;
+
+    private record RefusedPreVote(int from, VoteRequest request, long millis) {}
 
     Voter(RaftContext context) {
         this.context = context;
@@ -32,6 +37,15 @@ final class Voter {
                         context.getWallMillis()));
     }
 
+    /** Answers a pre-vote again that came just before this replica lost the leader too, instead of at its next retry. */
+    void reconsiderPreVote() {
+        RefusedPreVote refused = refusedPreVote;
+        refusedPreVote = null;
+        if (refused != null && context.getNowMillis() - refused.millis() < context.settings.getRetryMillis()) {
+            handleVoteRequest(refused.from(), refused.request());
+        }
+    }
+
     private boolean decideVote(int from, VoteRequest request) {
         boolean hasLeader =
                 context.getRole().getLeaderId() != Raft.NO_REPLICA || context.getNowMillis() < voteProtectedUntilMillis;
@@ -46,6 +60,7 @@ final class Voter {
             return castVote(from);
         }
         if (hasLeader && request.phase() == VotePhase.PRE_VOTE) {
+            refusedPreVote = new RefusedPreVote(from, request, context.getNowMillis());
             return false;
         }
         yieldCampaign(recency < 0 || from < context.replicaId);

@@ -60,6 +60,24 @@ class ElectionTests {
     }
 
     @Test
+    void votersThatSeeTheDisconnectLaterDoNotDelayTheElection() {
+        TestCluster cluster = new TestCluster(5);
+        TestReplica leader = cluster.waitUntilStable();
+        cluster.run(1_000);
+        List<TestReplica> followers = cluster.getOthers(List.of(leader));
+        long term = leader.raft.getTerm();
+
+        leader.losePower();
+        cluster.run(5);
+        followers.getFirst().raft.onPeerDisconnected(leader.id);
+        cluster.run(5);
+        followers.stream().skip(1).forEach(follower -> follower.raft.onPeerDisconnected(leader.id));
+
+        assertThat(cluster.runUntil(() -> followers.getFirst().raft.getTerm() > term))
+                .isLessThan(5);
+    }
+
+    @Test
     void brokenLinksPausesAndRestartsOfFollowersCauseNoElection() {
         TestCluster cluster = new TestCluster(5);
         cluster.delayMillis = 25;

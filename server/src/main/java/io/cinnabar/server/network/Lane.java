@@ -28,6 +28,9 @@ final class Lane {
     static final int CONTROL_INDEX = 0;
     static final int PAYLOAD_INDEX = NettyPeerTransport.BULK_LANE_COUNT + 1;
 
+    /** Marks the hello of an {@link ExitNotifier}, whose connection belongs to the control lane but carries nothing. */
+    static final int EXIT_INDEX = PAYLOAD_INDEX + 1;
+
     private static final Backoff DIAL_BACKOFF =
             new Backoff(TimeUnit.MILLISECONDS.toNanos(5), TimeUnit.MILLISECONDS.toNanos(250));
 
@@ -50,6 +53,7 @@ final class Lane {
     private final AtomicLong queuedBytes = new AtomicLong();
 
     private volatile @Nullable PeerConnection sender;
+    private @Nullable PeerConnection exitConnection;
     private boolean isDialPending;
     private int dialFailureCount;
 
@@ -133,6 +137,19 @@ final class Lane {
         }
     }
 
+    /** Closes the present connections to that process as soon as the connection of its {@link ExitNotifier} closes. */
+    void watchExit(PeerConnection connection) {
+        List<PeerConnection> watched = connections.stream()
+                .filter(other -> other.getPeerProcessId() == connection.getPeerProcessId())
+                .toList();
+        replaceExitConnection(connection);
+        connection.whenClosed(() -> {
+            if (exitConnection == connection) {
+                watched.forEach(other -> closeConnection(other, "the peer's process has ended"));
+            }
+        });
+    }
+
     void removeConnection(PeerConnection connection) {
         if (connections.remove(connection)) {
             updateSender();
@@ -185,6 +202,14 @@ final class Lane {
         }
     }
 
+    private void replaceExitConnection(@Nullable PeerConnection connection) {
+        PeerConnection replaced = exitConnection;
+        exitConnection = connection;
+        if (replaced != null) {
+            replaced.abort(new IOException("the watched connections were replaced"));
+        }
+    }
+
     private void closeConnection(PeerConnection connection, String reason) {
         connection.abort(new IOException(reason));
         removeConnection(connection);
@@ -202,7 +227,9 @@ final class Lane {
                 transport.getListener().onConnected(peer.id);
             } else {
                 transport.getListener().onDisconnected(peer.id);
+                replaceExitConnection(null);
             }
+            peer.updateExitNotifier(newest != null);
         }
     }
 

@@ -113,6 +113,7 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
         Transport.stopListening(serverChannel);
         Transport.shutDown(bulkLoops);
         Transport.shutDown(controlLoop);
+        peers.values().forEach(peer -> peer.updateExitNotifier(false));
     }
 
     boolean isClosed() {
@@ -135,12 +136,12 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
         return security;
     }
 
-    PeerHello createHello(Lane lane) {
+    PeerHello createHello(int peerId, int laneIndex) {
         return new PeerHello(
                 configuration.clusterId(),
                 replicaId,
-                lane.peer.id,
-                lane.index,
+                peerId,
+                laneIndex,
                 processId,
                 getMemberTable().getMembers());
     }
@@ -154,7 +155,7 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
                             .formatted(hello.clusterId(), configuration.clusterId()));
         }
         Peer peer = peers.get(hello.senderId());
-        if (peer == null || hello.receiverId() != replicaId || hello.laneIndex() > Lane.PAYLOAD_INDEX) {
+        if (peer == null || hello.receiverId() != replicaId || hello.laneIndex() > Lane.EXIT_INDEX) {
             throw new ConnectionException(
                     Code.MALFORMED,
                     "replicaId=%d cannot accept senderId=%d, receiverId=%d, laneIndex=%d"
@@ -166,7 +167,7 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
                     Code.UNAUTHENTICATED,
                     "the certificate is not that of replicaId=%d, generation=%d".formatted(peer.id, generation));
         }
-        return peer.getLane(hello.laneIndex());
+        return peer.getLane(hello.laneIndex() == Lane.EXIT_INDEX ? Lane.CONTROL_INDEX : hello.laneIndex());
     }
 
     private Peer getPeer(int peerId) {

@@ -15,10 +15,13 @@ final class Peer {
     private final List<Lane> lanes = new ArrayList<>();
     private final AtomicLong processId = new AtomicLong();
     private final NettyPeerTransport transport;
+    private final EventLoop notifierLoop;
+    private @Nullable ExitNotifier exitNotifier;
 
     Peer(NettyPeerTransport transport, int id, EventLoop controlLoop, EventLoopGroup bulkLoops) {
         this.id = id;
         this.transport = transport;
+        notifierLoop = bulkLoops.next();
         proxyAddress = transport.getSettings().dialAddresses().get(id);
         for (int index = 0; index <= Lane.PAYLOAD_INDEX; index++) {
             lanes.add(new Lane(transport, this, index, Lane.isBulk(index) ? bulkLoops.next() : controlLoop));
@@ -37,6 +40,16 @@ final class Peer {
 
     void handleMemberChange() {
         lanes.forEach(Lane::handleMemberChange);
+    }
+
+    /** A notifier lasts as long as the control lane stays connected. */
+    synchronized void updateExitNotifier(boolean isConnected) {
+        if (isConnected && exitNotifier == null) {
+            exitNotifier = new ExitNotifier(transport, this, notifierLoop);
+        } else if (!isConnected && exitNotifier != null) {
+            exitNotifier.close();
+            exitNotifier = null;
+        }
     }
 
     Lane getLane(int index) {

@@ -124,7 +124,7 @@ final class PeerConnection extends FramedConnection {
         peerProcessId = hello.processId();
         peerGeneration = hello.getSenderGeneration();
         if (dialler == null) {
-            moveToEventLoopOf(target);
+            moveToEventLoopOf(target, hello.laneIndex() == Lane.EXIT_INDEX);
         } else if (dialler == target) {
             joinLane(target);
         } else {
@@ -141,22 +141,26 @@ final class PeerConnection extends FramedConnection {
     }
 
     private void sendHello(Lane target) {
-        PeerHello hello = transport.createHello(target);
+        PeerHello hello = transport.createHello(target.peer.id, target.index);
         announcedMembers = hello.members();
         writeFrame(FrameType.PEER_HELLO, 0, hello.encode());
     }
 
     /** The dialler sends nothing more until it has our answer, so the channel is idle while it changes threads. */
-    private void moveToEventLoopOf(Lane target) {
+    private void moveToEventLoopOf(Lane target, boolean isExitNotifier) {
         stopTicker();
         channel.deregister()
                 .addListener(deregistration -> target.eventLoop
                         .register(channel)
                         .addListener(registration -> {
                             if (registration.isSuccess() && channel.isActive() && getCloseCause() == null) {
-                                startTicker();
                                 sendHello(target);
-                                joinLane(target);
+                                if (isExitNotifier) {
+                                    target.watchExit(this);
+                                } else {
+                                    startTicker();
+                                    joinLane(target);
+                                }
                             } else if (registration.isSuccess()) {
                                 abort(new IOException("the connection failed during its handshake"));
                             }

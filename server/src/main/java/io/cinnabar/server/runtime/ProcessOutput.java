@@ -1,16 +1,11 @@
 package io.cinnabar.server.runtime;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintStream;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.LoggerFactory;
 
@@ -48,7 +43,7 @@ public final class ProcessOutput {
     public static void flushOrExit(int exitCode) {
         try {
             if (!OUTPUT.waitUntilDrained(BLOCKED_TIMEOUT)) {
-                callLibc("_exit", exitCode);
+                Libc.callFunction("_exit", exitCode);
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -61,35 +56,21 @@ public final class ProcessOutput {
      */
     private static void discardJvmOutputWhileBlocked() {
         waitUntilBlockedIs(true);
-        int originalDescriptor = callLibc("dup", STANDARD_OUTPUT_DESCRIPTOR);
+        int originalDescriptor = Libc.callFunction("dup", STANDARD_OUTPUT_DESCRIPTOR);
         // The JDK closes a standard descriptor by pointing it at /dev/null.
         new PrintStream(new FileOutputStream(FileDescriptor.out), false, UTF_8).close();
-        int nullDescriptor = callLibc("dup", STANDARD_OUTPUT_DESCRIPTOR);
+        int nullDescriptor = Libc.callFunction("dup", STANDARD_OUTPUT_DESCRIPTOR);
         while (true) {
             waitUntilBlockedIs(false);
-            callLibc("dup2", originalDescriptor, STANDARD_OUTPUT_DESCRIPTOR);
+            Libc.callFunction("dup2", originalDescriptor, STANDARD_OUTPUT_DESCRIPTOR);
             waitUntilBlockedIs(true);
-            callLibc("dup2", nullDescriptor, STANDARD_OUTPUT_DESCRIPTOR);
+            Libc.callFunction("dup2", nullDescriptor, STANDARD_OUTPUT_DESCRIPTOR);
         }
     }
 
     private static void waitUntilBlockedIs(boolean expected) {
         while (OUTPUT.isBlocked(BLOCKED_TIMEOUT) != expected) {
             LockSupport.parkNanos(BLOCKED_TIMEOUT.toNanos());
-        }
-    }
-
-    @SuppressWarnings("restricted")
-    private static int callLibc(String name, Integer... arguments) {
-        Linker linker = Linker.nativeLinker();
-        MemoryLayout[] layouts = new MemoryLayout[arguments.length];
-        Arrays.fill(layouts, JAVA_INT);
-        try {
-            return (int) linker.downcallHandle(
-                            linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, layouts))
-                    .invokeWithArguments(Arrays.asList(arguments));
-        } catch (Throwable e) {
-            throw new IllegalStateException("cannot call function=" + name, e);
         }
     }
 }

@@ -28,6 +28,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -100,6 +102,40 @@ final class PeerTransportTests {
         openLane(Lane.CONTROL_INDEX, 7);
         assertThat(first.listener().disconnections.take()).isEqualTo(2);
         assertThat(first.listener().connectedPeers).containsExactly(3);
+    }
+
+    @Test
+    void reportsADisconnectWhenOnlyTheExitConnectionCloses() throws Exception {
+        cluster = new TestCluster(directory, 3, false);
+        Replica first = startReplica(1, createSettings(MEBIBYTE, Duration.ofMinutes(10)));
+        openLane(Lane.CONTROL_INDEX, 7);
+        await().until(() -> first.listener().connectedPeers.contains(2));
+
+        openLane(Lane.EXIT_INDEX, 7).close();
+
+        assertThat(first.listener().disconnections.take()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @EnabledOnOs(OS.LINUX)
+    void exitConnectionsDisturbNoLaneAndEndWithTheTransport(boolean useTls) throws Exception {
+        List<Replica> replicas = startReplicas(useTls);
+
+        await().until(() -> countDescriptorHolders() == 6);
+        replicas.getFirst().transport().sendControl(2, new byte[] {1});
+
+        assertThat(replicas.get(1).listener().controlMessages.take().message()).containsExactly(1);
+        assertThat(replicas)
+                .allMatch(replica -> replica.listener().disconnections.isEmpty());
+        replicas.getFirst().transport().close();
+        await().until(() -> countDescriptorHolders() == 2);
+    }
+
+    private static long countDescriptorHolders() {
+        return Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().equals("descriptor-holder"))
+                .count();
     }
 
     @Test
