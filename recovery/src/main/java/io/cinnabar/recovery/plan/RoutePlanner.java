@@ -6,12 +6,15 @@ import io.cinnabar.recovery.fetch.SourceSet;
 import io.cinnabar.recovery.message.Message.StatusResponse;
 
 /**
- * Chooses the route that moves fewer bytes, from the counts that the peers report. See journal/rejoin-structure.md.
+ * Chooses the faster route, from the byte counts that the peers report. See journal/rejoin-images.md.
  *
  * @param missedLogBytes the entries that a replay would pull
  * @param missingStateBytes the changed lines and the new live details that a transfer would fetch
  */
 public record RoutePlanner(long missedLogBytes, long missingStateBytes) {
+    /** Executing a byte of log takes about as long as transferring this many bytes of state between machines. */
+    public static final int LOG_BYTE_COST = 3;
+
     public static RoutePlanner fromStatuses(SourceSet sources) {
         long missedLogBytes = 0;
         long missingStateBytes = 0;
@@ -35,7 +38,9 @@ public record RoutePlanner(long missedLogBytes, long missingStateBytes) {
             case TRANSFER -> Route.TRANSFER;
             // A short log is replayed however small the state is, because that needs no marker and no checkpoint.
             case AUTO ->
-                missedLogBytes <= Math.max(settings.shortLogBytes(), missingStateBytes) ? Route.REPLAY : Route.TRANSFER;
+                missedLogBytes <= Math.max(settings.shortLogBytes(), missingStateBytes / LOG_BYTE_COST)
+                        ? Route.REPLAY
+                        : Route.TRANSFER;
         };
     }
 }

@@ -20,6 +20,7 @@ import io.cinnabar.recovery.message.Query;
 import io.cinnabar.recovery.message.Query.DetailsQuery;
 import io.cinnabar.recovery.message.Query.LinesQuery;
 import io.cinnabar.recovery.message.Query.LogQuery;
+import io.cinnabar.recovery.plan.RoutePlanner;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.log.EncodedEntries;
@@ -95,7 +96,7 @@ public final class FetchServer {
     private void measureMissingState(LogPoint base, long logBytes, LongConsumer responder) {
         long detailsBytes = context.host().getDetails().getLiveBytesAfter(base.position());
         long maxBytes = context.host().getMemoryUsage().mutableBytes() + detailsBytes;
-        if (logBytes <= context.settings().shortLogBytes() || logBytes > maxBytes) {
+        if (logBytes <= context.settings().shortLogBytes() || logBytes > maxBytes / RoutePlanner.LOG_BYTE_COST) {
             responder.accept(maxBytes);
             return;
         }

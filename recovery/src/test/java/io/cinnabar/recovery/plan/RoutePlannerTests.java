@@ -12,8 +12,8 @@ class RoutePlannerTests {
     private static final long MB = 1_000_000;
 
     @ParameterizedTest
-    @CsvSource({"2400, 600, TRANSFER", "300, 400, REPLAY", "300, 200, TRANSFER", "60, 1, REPLAY"})
-    void routeMovesFewerBytesUnlessTheLogIsShort(long logMegabytes, long stateMegabytes, Route expected) {
+    @CsvSource({"2400, 600, TRANSFER", "300, 1000, REPLAY", "300, 800, TRANSFER", "60, 1, REPLAY"})
+    void onlyAShortLogOrOneFarBelowTheMissingStateIsReplayed(long logMegabytes, long stateMegabytes, Route expected) {
         RoutePlanner planner = new RoutePlanner(logMegabytes * MB, stateMegabytes * MB);
 
         assertThat(planner.chooseRoute(RecoverySettings.createDefault(RouteChoice.AUTO), true, true))
