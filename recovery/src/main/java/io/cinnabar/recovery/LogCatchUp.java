@@ -54,12 +54,14 @@ final class LogCatchUp {
 
     /** Skips if that is allowed and pulling the missed log would take long, and returns whether it did. */
     boolean trySkip(LogView log) {
+        // A transfer needs the entries after its snapshot anyway, and skipping them would take a further checkpoint.
+        long maxPulledBytes = log.hasGap()
+                ? context.settings().shortLogBytes()
+                : context.settings().getMaxUnskippedBytes();
         boolean isDiscarded =
                 sources.getHighestCommitIndex() > log.commitIndex() && !sources.hasEntry(log.commitIndex() + 1);
-        boolean isSkipping = log.canSkip()
-                && (mode == Mode.SUSPENDED
-                        || isDiscarded
-                        || estimateMissedBytes(log) > context.settings().getMaxUnskippedBytes());
+        boolean isSkipping =
+                log.canSkip() && (mode == Mode.SUSPENDED || isDiscarded || estimateMissedBytes(log) > maxPulledBytes);
         if (isSkipping) {
             effects.add(new Skip());
             setMode(Mode.FOLLOWING);

@@ -144,6 +144,7 @@ final class Rejoin {
         StateView state = context.host().getStateView();
         report.recordProgress(log, state, needsPeers(log, state));
         if (!isRepairing() && logCatchUp.trySkip(log)) {
+            LOGGER.info("the log skips the entries after commitIndex={}", log.commitIndex());
             report.recordEvent("log_skipped");
             // A replay now has to close a gap, so the route is chosen again.
             phase = phase instanceof Transferring ? phase : startPlanning(0, false);
