@@ -156,6 +156,17 @@ train unless listed evidence says otherwise. It replaced the guard's rule for mi
 further inputs written afterwards also loaded, such as one number on two routes between the same stations, and are tests now.
 The price is questions: a line that moves by an hour across midnight between two editions used to load, and now asks.
 
+Seconds for 36,000 unnumbered departures on four dates, into one replica, in alternating runs at a load average above 50:
+
+| Feed | Version | First | Repeat | Next edition |
+|---|---|---|---|---|
+| All stops timed | Before | 8.2, 8.6, 7.5 | 10.9, 11.1, 10.0 | 19.5, 20.8, 19.6 |
+| | After | 7.4, 8.2, 7.8 | 9.2, 10.9, 9.8 | 19.2, 19.8, 19.1 |
+| Half the stops untimed, and one trip of 102 hours | Before | 5.9 | 7.8 | |
+| | After | 7.6 | 9.6 | |
+
+The long trip makes the import read the feed twice, and compare twelve dates instead of six.
+
 ## Real feed
 
 VIA Rail Canada, 2026-02-09 to 2026-03-08, matched independently computed values: 1,609 departures of 80 trips, 20,999
