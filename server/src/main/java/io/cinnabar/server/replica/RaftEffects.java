@@ -92,7 +92,7 @@ final class RaftEffects implements RaftOutput {
         // Starting the log removes a damaged tail, which is the evidence for the stale flag until that is durable.
         if (!isLogStarted && raft.isMetadataDurable()) {
             isLogStarted = true;
-            storage.log().start(this::executeLogTask, environment.executors().background(), this::onLogSynced);
+            storage.log().start(this::executeLogTask, environment.executors().logFiles(), this::onLogSynced);
         }
         storage.log().advanceCommitIndex(raft.getStoredCommitIndex());
     }

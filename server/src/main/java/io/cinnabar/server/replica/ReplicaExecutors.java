@@ -8,6 +8,12 @@ import java.util.concurrent.Executor;
  * task must stop the replica.
  *
  * @param core makes every decision and never blocks
+ * @param logFiles prepares the log's next file, for which an append may wait, so it must not queue behind a rejoin
  */
 public record ReplicaExecutors(
-        Executor core, Executor log, Executor metadata, List<Executor> workers, Executor background) {}
+        Executor core,
+        Executor log,
+        Executor logFiles,
+        Executor metadata,
+        List<Executor> workers,
+        Executor background) {}

@@ -50,6 +50,7 @@ public final class ReplicaThreads implements AutoCloseable {
         return new ReplicaExecutors(
                 new FailStopExecutor(coreThread, failureHandler),
                 startSerialExecutor("log"),
+                startSerialExecutor("log-files"),
                 startSerialExecutor("metadata"),
                 IntStream.range(0, workerCount)
                         .mapToObj(index -> startSerialExecutor("worker-" + index))

@@ -78,7 +78,7 @@ class StateHolderTests {
                 InventoryStateMachine::create,
                 fileSystem,
                 null,
-                new ReplicaExecutors(executor, executor, executor, List.of(executor), executor),
+                new ReplicaExecutors(executor, executor, executor, executor, List.of(executor), executor),
                 () -> 0,
                 () -> 0,
                 0,

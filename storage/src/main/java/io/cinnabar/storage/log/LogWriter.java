@@ -71,7 +71,7 @@ final class LogWriter {
                 if (tryBeginFile(begin)) {
                     yield 1;
                 }
-                spareFileProvider.scheduleUnpaced();
+                spareFileProvider.scheduleForBlockedWriter();
                 yield 0;
             }
             case AppendEntry append -> appendEntries(append);

@@ -12,7 +12,7 @@ final class NewLogFile implements AutoCloseable {
 
     private final FileSystem fileSystem;
     private final FileHandle handle;
-    private final int sectorCount;
+    private int sectorCount;
     private int filledSectorCount;
 
     NewLogFile(FileSystem fileSystem, int fileBytes) {
@@ -33,6 +33,11 @@ final class NewLogFile implements AutoCloseable {
         fileSystem.rename(sourceName, LogFile.getName(fileNumber));
         fileSystem.syncDirectory();
         return LogFile.open(fileSystem, fileNumber);
+    }
+
+    /** Makes the next step the last. */
+    void shorten() {
+        sectorCount = Math.min(sectorCount, filledSectorCount + SECTORS_PER_STEP);
     }
 
     /** Does one step, and returns whether the file is now complete and synced. */

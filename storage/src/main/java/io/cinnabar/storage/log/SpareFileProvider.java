@@ -36,6 +36,7 @@ final class SpareFileProvider implements AutoCloseable {
     private int nextFileNumber;
     private @Nullable NewLogFile newFile;
     private volatile boolean isExpiryRequested;
+    private volatile boolean isWriterBlocked;
 
     /** Deletes the files in {@code obsoleteNames}, which are not part of the log and may hold invalid sectors. */
     SpareFileProvider(FileSystem fileSystem, LogFileSet files, int nextFileNumber, List<String> obsoleteNames) {
@@ -68,6 +69,12 @@ final class SpareFileProvider implements AutoCloseable {
     void scheduleUnpaced() {
         creditSectors.set(UNLIMITED_CREDIT);
         task.schedule();
+    }
+
+    /** Provides the next spare at once, however small that leaves it. */
+    void scheduleForBlockedWriter() {
+        isWriterBlocked = true;
+        scheduleUnpaced();
     }
 
     /** Provides the next spare in step with {@link #onSectorsWritten}, since a burst would delay the log's syncs. */
@@ -151,6 +158,9 @@ final class SpareFileProvider implements AutoCloseable {
     }
 
     private void fillNewFile(NewLogFile file) {
+        if (isWriterBlocked) {
+            file.shorten();
+        }
         if (file.fillNextSectors()) {
             file.close();
             newFile = null;
@@ -161,6 +171,7 @@ final class SpareFileProvider implements AutoCloseable {
     private void addSpareFile(String sourceName) {
         files.addSpareFile(NewLogFile.renameToSpare(fileSystem, sourceName, nextFileNumber));
         nextFileNumber = Math.incrementExact(nextFileNumber);
+        isWriterBlocked = false;
         onSpareAdded.run();
     }
 }

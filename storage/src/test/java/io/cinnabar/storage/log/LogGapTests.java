@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.SkipPoint;
+import java.util.ArrayDeque;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Queue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +70,22 @@ class LogGapTests {
         fixture.runTasks();
 
         assertThat(fixture.readFrom(1)).isEmpty();
+    }
+
+    @Test
+    void skipDoesNotWaitUntilALargeSpareFileIsFilled() {
+        LogFixture large = new LogFixture(1, new LogSettings(16 << 20, 16 << 20, 1L << 30));
+        Queue<Runnable> fileTasks = new ArrayDeque<>();
+        large.open(LogPoint.ORIGIN);
+        large.log.start(Runnable::run, fileTasks::add, sequence -> large.syncedSequence = sequence);
+        large.log.skip(1, GAP_END);
+
+        int stepCount = 0;
+        for (; large.syncedSequence == 0; stepCount++) {
+            fileTasks.remove().run();
+        }
+
+        assertThat(stepCount).isLessThanOrEqualTo(2);
     }
 
     @Test

@@ -31,16 +31,19 @@ final class SimulatedThreads {
         this.disk = disk;
         this.taskRunner = taskRunner;
         Executor metadata = new SerialExecutor(ExecutorKind.METADATA, profile.diskNanos());
+        Executor background =
+                task -> schedule(ExecutorKind.BACKGROUND, context.drawDelay(profile.backgroundNanos()), task);
         executors = new ReplicaExecutors(
                 new SerialExecutor(ExecutorKind.CORE, profile.coreNanos()),
                 new SerialExecutor(ExecutorKind.LOG, profile.diskNanos()),
+                background,
                 task -> metadata.execute(attachMetadataListeners(task)),
                 IntStream.range(0, profile.settings().engine().workerCount())
                         .<Executor>mapToObj(index -> new SerialExecutor(
                                 index == 0 ? ExecutorKind.FIRST_WORKER : ExecutorKind.OTHER_WORKERS,
                                 profile.workerNanos()))
                         .toList(),
-                task -> schedule(ExecutorKind.BACKGROUND, context.drawDelay(profile.backgroundNanos()), task));
+                background);
     }
 
     ReplicaExecutors getExecutors() {
