@@ -314,6 +314,7 @@ public final class ResultStore {
         for (int queue = root + QUEUES_OFFSET; queue < root + ROOT_BYTES; queue += QUEUE_BYTES) {
             for (int chunk = image.getInt(queue); chunk != Image.NULL; chunk = image.getInt(chunk + NEXT_OFFSET)) {
                 int end = chunk + image.getChar(chunk + LENGTH_OFFSET);
+                image.loadBlock(chunk, MIN_CHUNK_BYTES);
                 int record = chunk + CHUNK_HEADER_BYTES;
                 for (; record < end; record += ResultRecords.getRecordBytes(ResultRecords.getFields(image, record))) {
                     consumer.accept(record);

@@ -44,6 +44,9 @@ public final class Image {
     private boolean isWritable = true;
     private int usedBytes;
 
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+    private int loadedSum;
+
     public int getLength() {
         return length;
     }
@@ -187,6 +190,16 @@ public final class Image {
             prefetcher.addAddress(address + offset);
             prefetcher.addAddress(locateDirtyWord(offset >>> LINE_SHIFT));
         }
+    }
+
+    /** Loads the lines of a block at once. The misses of consecutive calls overlap too. */
+    public void loadBlock(int offset, int byteCount) {
+        long first = locateRead(offset, byteCount);
+        int sum = 0;
+        for (int lineOffset = 0; lineOffset < byteCount; lineOffset += LINE_BYTES) {
+            sum += UnsafeApi.getByte(first + lineOffset);
+        }
+        loadedSum += sum;
     }
 
     /** Has {@code prefetcher} load the header and the free lists of small blocks, which most commands write. */

@@ -27,7 +27,7 @@ final class SlotPool {
     private static final int LINK_OFFSET = 28;
     private static final int WORDS_PER_EXTENSION = LINK_OFFSET / Integer.BYTES;
     private static final int SLOTS_PER_PAGE = PageList.PAGE_BYTES / SLOT_BYTES;
-    private static final int LISTED_SLOT_COUNT = 8 * SLOTS_PER_PAGE;
+    private static final int LISTED_SLOT_COUNT = 16 * SLOTS_PER_PAGE;
     private static final int COUNT_OFFSET = 4;
     private static final int PAGES_OFFSET = 8;
 
@@ -113,13 +113,13 @@ final class SlotPool {
         }
     }
 
-    /**
-     * Lists the heads among {@link #LISTED_SLOT_COUNT} slots from index {@code first}, and returns their number. No
-     * branch depends on a slot, so their cache misses overlap.
-     */
+    /** Lists the heads among {@link #LISTED_SLOT_COUNT} slots from index {@code first}, and returns their number. */
     private static int listHeads(Image image, int pool, int first, int[] heads) {
-        int count = 0;
         int end = Math.min(first + LISTED_SLOT_COUNT, getCapacity(image, pool));
+        for (int slotIndex = first; slotIndex < end; slotIndex += SLOTS_PER_PAGE) {
+            image.loadBlock(getSlot(image, pool, slotIndex), PageList.PAGE_BYTES);
+        }
+        int count = 0;
         for (int slotIndex = first; slotIndex < end; slotIndex += SLOTS_PER_PAGE) {
             int page = getSlot(image, pool, slotIndex);
             for (int offset = 0; offset < PageList.PAGE_BYTES; offset += SLOT_BYTES) {

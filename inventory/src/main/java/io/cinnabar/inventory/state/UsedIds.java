@@ -95,16 +95,12 @@ final class UsedIds {
     void addAllTo(HashIndex.Builder index) {
         Image image = departure.image;
         int count = getCount();
-        long[] entries = new long[ENTRIES_PER_PAGE];
         for (int first = 0; first < count; first += ENTRIES_PER_PAGE) {
             int page = PageList.getPage(image, getPagesField(), first / ENTRIES_PER_PAGE);
-            int entryCount = Math.min(count - first, ENTRIES_PER_PAGE);
-            // A loop of its own, so that the cache misses of a page overlap.
-            for (int number = 0; number < entryCount; number++) {
-                entries[number] = image.getLong(page + number * Long.BYTES);
-            }
-            for (int number = 0; number < entryCount; number++) {
-                index.add(hashEntry(entries[number]), page + number * Long.BYTES);
+            int end = page + Math.min(count - first, ENTRIES_PER_PAGE) * Long.BYTES;
+            image.loadBlock(page, PageList.PAGE_BYTES);
+            for (int offset = page; offset < end; offset += Long.BYTES) {
+                index.add(hashEntry(image.getLong(offset)), offset);
             }
         }
     }
