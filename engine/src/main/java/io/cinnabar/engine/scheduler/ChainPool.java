@@ -1,5 +1,6 @@
 package io.cinnabar.engine.scheduler;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.cinnabar.engine.EngineSettings;
 import java.util.Arrays;
 import org.agrona.collections.LongArrayList;
@@ -7,6 +8,10 @@ import org.agrona.collections.LongArrayQueue;
 
 /** The workers of a {@link ChainScheduler}, and the ready operations that none of them has taken. Thread-safe. */
 final class ChainPool {
+    /** More idle workers would only contend for each operation that becomes ready. */
+    private static final int MAX_POLLING_COUNT = 2;
+
+    private final AtomicInteger pollingCount = new AtomicInteger();
     private final ChainWorker[] workers;
     private final EngineSettings settings;
 
@@ -37,6 +42,15 @@ final class ChainPool {
         return activeCount > 1;
     }
 
+    /** Returns whether the caller may poll for operations, until it calls {@link #stopPolling}. */
+    boolean tryStartPolling() {
+        return pollingCount.getAndUpdate(count -> Math.min(count + 1, MAX_POLLING_COUNT)) < MAX_POLLING_COUNT;
+    }
+
+    void stopPolling() {
+        pollingCount.decrementAndGet();
+    }
+
     boolean hasOperations() {
         return queuedCount > 0;
     }
@@ -55,7 +69,7 @@ final class ChainPool {
         synchronized (this) {
             add(operations, firstIndex, resumedOperations);
         }
-        wakeWorkers(1);
+        wakeWorkers(pollingCount.get() == 0 || queuedCount > minShare ? 1 : 0);
     }
 
     /** Moves one worker's share, at most {@code maxCount} operations, to {@code target}. */

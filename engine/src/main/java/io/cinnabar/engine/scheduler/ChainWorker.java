@@ -35,13 +35,16 @@ final class ChainWorker extends Worker {
     @Override
     int step(OperationRunner runner) {
         formGroup();
-        if (groupLength == 0 && pool.hasSeveralActive() && pool.isActive(workerIndex)) {
+        if (groupLength == 0 && pool.hasSeveralActive() && pool.isActive(workerIndex) && pool.tryStartPolling()) {
             // Another worker is likely to supply work sooner than this one could be woken.
             runner.flush();
             for (int spin = 0; groupLength == 0 && spin < spinCount; spin++) {
                 Thread.onSpinWait();
-                formGroup();
+                if (pool.hasOperations()) {
+                    formGroup();
+                }
             }
+            pool.stopPolling();
         }
         if (groupLength == 0) {
             return 0;
