@@ -11,6 +11,9 @@ import io.cinnabar.protocol.Envelope;
 public final class RequestGroup {
     public static final int MAX_COUNT = 64;
 
+    /** Covers a request with a few small details. */
+    private static final int LOADED_LINE_COUNT = 4;
+
     private final State state;
     private final Segment segment;
     private final Prefetcher prefetcher = new Prefetcher();
@@ -92,7 +95,9 @@ public final class RequestGroup {
         int sum = 0;
         for (int index = 0; index < count; index++) {
             byte[] array = getArray(index);
-            sum += array[offsets[index]] + array[Math.min(offsets[index] + Image.LINE_BYTES, array.length - 1)];
+            for (int line = 0; line < LOADED_LINE_COUNT; line++) {
+                sum += array[Math.min(offsets[index] + line * Image.LINE_BYTES, array.length - 1)];
+            }
         }
         int keyCount = listKeys();
         for (int index = 0; index < keyCount; index++) {

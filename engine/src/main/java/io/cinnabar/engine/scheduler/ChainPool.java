@@ -1,8 +1,8 @@
 package io.cinnabar.engine.scheduler;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.cinnabar.engine.EngineSettings;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongArrayQueue;
 
