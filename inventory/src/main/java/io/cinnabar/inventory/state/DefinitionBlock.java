@@ -33,7 +33,7 @@ final class DefinitionBlock {
 
     private DefinitionBlock() {}
 
-    static int create(Image image, DepartureDefinition definition, DepartureState state, StopTimes times) {
+    static ByteWriter encode(DepartureDefinition definition, DepartureState state, StopTimes times) {
         ByteWriter writer = new ByteWriter(1024);
         writer.reserve(CLOSE_TIME_OFFSET);
         writer.writeLong(toLogTime(definition.salesCloseTime()))
@@ -44,13 +44,23 @@ final class DefinitionBlock {
                 writer.writeLong(times.getLeaveTime(stopIndex));
             }
         }
-        Bytes.putShort(writer.getArray(), STATE_FIELD_OFFSET, writer.getLength());
-        state.write(writer);
-        Bytes.putShort(writer.getArray(), DEFINITION_FIELD_OFFSET, writer.getLength());
-        writer.writeBytes(DefinitionCodec.encode(definition));
-        Bytes.putInt(writer.getArray(), 0, writer.getLength());
-        int block = image.allocate(writer.getLength());
-        image.putBytes(block, writer.getArray(), 0, writer.getLength());
+        appendState(writer, state);
+        return writer.writeBytes(DefinitionCodec.encode(definition));
+    }
+
+    /** Returns the content of {@code block} with another state, but the same times. It decodes nothing. */
+    static ByteWriter encodeWithState(Image image, int block, DepartureState state) {
+        ByteWriter writer = new ByteWriter(1024);
+        copyRange(image, block, block + image.getChar(block + STATE_FIELD_OFFSET), writer);
+        appendState(writer, state);
+        writeDefinition(image, block, writer);
+        return writer;
+    }
+
+    static int create(Image image, ByteWriter content) {
+        int block = image.allocate(content.getLength());
+        image.putBytes(block, content.getArray(), 0, content.getLength());
+        image.putInt(block, content.getLength());
         return block;
     }
 
@@ -93,6 +103,12 @@ final class DefinitionBlock {
     static void writeId(Image image, int block, ByteWriter target) {
         int offset = locateDefinition(image, block);
         copyRange(image, offset, offset + Short.BYTES + image.getChar(offset) + Integer.BYTES, target);
+    }
+
+    private static void appendState(ByteWriter writer, DepartureState state) {
+        Bytes.putShort(writer.getArray(), STATE_FIELD_OFFSET, writer.getLength());
+        state.write(writer);
+        Bytes.putShort(writer.getArray(), DEFINITION_FIELD_OFFSET, writer.getLength());
     }
 
     private static int locateDefinition(Image image, int block) {

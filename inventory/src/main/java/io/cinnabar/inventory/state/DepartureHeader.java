@@ -149,29 +149,33 @@ public final class DepartureHeader {
     /** Replaces the state and the times, and stores the definition. */
     void writeState(DepartureDefinition definition, DepartureState state) {
         StopTimes times = new StopTimes(definition.id(), definition.stops(), state.delayMinutes());
-        Image image = departure.image;
-        freeDefinitionBlock();
-        int block = DefinitionBlock.create(
-                image,
-                definition,
-                departure.hasCurrentRules ? state : new DepartureState(state.status(), state.definitionHash()),
-                times);
-        image.putInt(departure.root + DEFINITION_BLOCK_OFFSET, block);
-        image.putInt(departure.root + HASH_OFFSET, state.definitionHash());
-        writeStatus(state.status());
         putLong(
                 CLOSE_TIME_OFFSET,
                 Math.min(DefinitionBlock.toLogTime(definition.salesCloseTime()), times.getLastLeaveTime()));
         putLong(RETIRE_TIME_OFFSET, computeRetireTime(definition, times));
         putLong(FIRST_LEAVE_TIME_OFFSET, times.getFirstLeaveTime());
+        writeDefinitionBlock(DefinitionBlock.encode(definition, getStoredState(state), times), state);
+    }
+
+    /** Returns the content of the {@link DefinitionBlock} with {@code state}, and with the present times. */
+    ByteWriter encodeWithState(DepartureState state) {
+        return DefinitionBlock.encodeWithState(departure.image, getDefinitionBlock(), getStoredState(state));
+    }
+
+    /** Replaces the {@link DefinitionBlock} by {@code content}, which has {@code state}. */
+    void writeDefinitionBlock(ByteWriter content, DepartureState state) {
+        freeDefinitionBlock();
+        departure.image.putInt(
+                departure.root + DEFINITION_BLOCK_OFFSET, DefinitionBlock.create(departure.image, content));
+        departure.image.putInt(departure.root + HASH_OFFSET, state.definitionHash());
+        writeStatus(state.status());
         refresh();
     }
 
     /** Writes what remains of a departure that an operator retired, to a header that is zero. */
-    void writeRetired(DepartureDefinition definition, DepartureState state, long discardTime) {
-        writeState(definition, state);
+    void writeRetired(ByteWriter content, DepartureState state, long discardTime) {
+        writeDefinitionBlock(content, state);
         putLong(CLOSE_TIME_OFFSET, discardTime);
-        putLong(RETIRE_TIME_OFFSET, 0);
     }
 
     void freeDefinitionBlock() {
@@ -342,6 +346,10 @@ public final class DepartureHeader {
     @SuppressWarnings("EnumOrdinal") // The ordinal is the encoding.
     private void writeStatus(Status status) {
         departure.image.putByte(departure.root + COUNTS_OFFSET, (byte) status.ordinal());
+    }
+
+    private DepartureState getStoredState(DepartureState state) {
+        return departure.hasCurrentRules ? state : new DepartureState(state.status(), state.definitionHash());
     }
 
     private int getDefinitionBlock() {

@@ -4,6 +4,7 @@ import io.cinnabar.engine.ExecutionContext;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.engine.partition.Segment;
+import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.DepartureState.Status;
@@ -106,7 +107,11 @@ public final class StoredDeparture {
 
     /** Replaces the state, and keeps all else. */
     public void setState(DepartureState state) {
-        header.writeState(header.decodeDefinition(), state);
+        if (state.delayMinutes() == header.decodeState().delayMinutes()) {
+            header.writeDefinitionBlock(header.encodeWithState(state), state);
+        } else {
+            header.writeState(header.decodeDefinition(), state);
+        }
     }
 
     /**
@@ -124,12 +129,12 @@ public final class StoredDeparture {
     /** Removes the departure, but for its history and the record that an operator retired it. */
     public void retire(ExecutionContext context) {
         long discardTime = header.getArrivalTime() + Limits.RETIRED_DEPARTURE_RETENTION_MILLIS;
-        DepartureDefinition definition = header.decodeDefinition();
         DepartureState state = header.decodeState().withStatus(Status.RETIRED).withDelay(0);
+        ByteWriter content = header.encodeWithState(state);
         clear(context);
         if (hasCurrentRules && logTime < discardTime) {
             replaceRoot(RootLayout.MIN_ROOT_BYTES);
-            header.writeRetired(definition, state, discardTime);
+            header.writeRetired(content, state, discardTime);
         }
     }
 
