@@ -73,11 +73,13 @@ final class ModelDeparture {
     }
 
     boolean hasLeft(int stopIndex, long now) {
+        return stopIndex < definition.stops().size()
+                && hasPassed(getLeaveTime(stopIndex), now - delayMinutes * 60_000L);
+    }
+
+    /** Returns the scheduled time. */
+    private Instant getLeaveTime(int stopIndex) {
         List<Stop> stops = definition.stops();
-        if (stopIndex >= stops.size()) {
-            return false;
-        }
-        long scheduledNow = now - delayMinutes * 60_000L;
         Stop stop = stops.get(stopIndex);
         return Stream.concat(
                         Stream.of(stop.departureTime(), stop.arrivalTime()),
@@ -86,15 +88,15 @@ final class ModelDeparture {
                                 .flatMap(later -> Stream.of(later.arrivalTime(), later.departureTime())))
                 .filter(Objects::nonNull)
                 .findFirst()
-                .map(time -> hasPassed(time, scheduledNow))
-                .orElseGet(() -> hasPassed(getServiceDateEnd(), scheduledNow)
-                        && listStopTimes().allMatch(time -> hasPassed(time, scheduledNow)));
+                .orElseGet(() -> Stream.concat(listStopTimes(), Stream.of(getServiceDateEnd()))
+                        .max(Instant::compareTo)
+                        .orElseThrow());
     }
 
+    /** A stop without a time is left at the next time that follows, which can be an arrival after its departure. */
     Instant getArrivalTime() {
-        Stop lastStop = definition.stops().getLast();
-        boolean hasTimedEnd = lastStop.arrivalTime() != null || lastStop.departureTime() != null;
-        return Stream.concat(listStopTimes(), hasTimedEnd ? Stream.empty() : Stream.of(getServiceDateEnd()))
+        return IntStream.range(0, definition.stops().size())
+                .mapToObj(this::getLeaveTime)
                 .max(Instant::compareTo)
                 .orElseThrow()
                 .plusSeconds(60L * delayMinutes);
