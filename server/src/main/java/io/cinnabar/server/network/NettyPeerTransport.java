@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Connects a replica to each peer by a control lane, a payload lane and {@link #BULK_LANE_COUNT} bulk lanes. The first
- * two have a thread of their own, so that neither the bytes nor the encryption of a state transfer delays a commit.
+ * two have a thread each, so that neither the bytes nor the encryption of a state transfer delays a commit.
  */
 public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     /** Part of the protocol: both sides must have the same lanes. */
@@ -35,6 +35,7 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     private final ServerSecurity security;
     private final PeerSettings settings;
     private final EventLoop controlLoop;
+    private final EventLoop payloadLoop;
     private final EventLoopGroup bulkLoops;
     private final Map<Integer, Peer> peers = new HashMap<>();
     private final long processId = ThreadLocalRandom.current().nextLong() ^ System.currentTimeMillis();
@@ -57,10 +58,11 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
         this.security = security;
         this.settings = settings;
         this.controlLoop = Transport.createSharedEventLoop("core");
+        this.payloadLoop = Transport.createSharedEventLoop("peer-payload");
         this.bulkLoops = Transport.createEventLoops("peer-bulk", settings.bulkThreadCount());
         for (int peerId = 1; peerId <= configuration.getReplicaCount(); peerId++) {
             if (peerId != replicaId) {
-                peers.put(peerId, new Peer(this, peerId, controlLoop, bulkLoops));
+                peers.put(peerId, new Peer(this, peerId, controlLoop, payloadLoop, bulkLoops));
             }
         }
     }
@@ -112,6 +114,7 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
         isClosed = true;
         Transport.stopListening(serverChannel);
         Transport.shutDown(bulkLoops);
+        Transport.shutDown(payloadLoop);
         Transport.shutDown(controlLoop);
         peers.values().forEach(peer -> peer.updateExitNotifier(false));
     }

@@ -18,13 +18,18 @@ final class Peer {
     private final EventLoop notifierLoop;
     private @Nullable ExitNotifier exitNotifier;
 
-    Peer(NettyPeerTransport transport, int id, EventLoop controlLoop, EventLoopGroup bulkLoops) {
+    Peer(NettyPeerTransport transport, int id, EventLoop controlLoop, EventLoop payloadLoop, EventLoopGroup bulkLoops) {
         this.id = id;
         this.transport = transport;
         notifierLoop = bulkLoops.next();
         proxyAddress = transport.getSettings().dialAddresses().get(id);
         for (int index = 0; index <= Lane.PAYLOAD_INDEX; index++) {
-            lanes.add(new Lane(transport, this, index, Lane.isBulk(index) ? bulkLoops.next() : controlLoop));
+            EventLoop eventLoop = switch (index) {
+                case Lane.CONTROL_INDEX -> controlLoop;
+                case Lane.PAYLOAD_INDEX -> payloadLoop;
+                default -> bulkLoops.next();
+            };
+            lanes.add(new Lane(transport, this, index, eventLoop));
         }
     }
 

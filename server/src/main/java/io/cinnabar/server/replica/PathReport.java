@@ -11,25 +11,25 @@ import java.util.List;
  * @param endOffset that of the last one
  * @param sendNanos that of the last one
  * @param minDelayNanos the least one-way delay among them, plus the unknown offset between the two clocks
- * @param backlogs by replica id minus 1, the reporter's own {@link PayloadPath#getBacklogBytes}
+ * @param loads by replica id minus 1, those of the reporter's own paths
  */
-record PathReport(long endOffset, long sendNanos, long minDelayNanos, List<Integer> backlogs) {
+record PathReport(long endOffset, long sendNanos, long minDelayNanos, List<PathLoad> loads) {
     byte[] encode() {
         return new ByteWriter()
                 .writeEnum(PeerMessageType.PATH_REPORT)
                 .writeLong(endOffset)
                 .writeLong(sendNanos)
                 .writeLong(minDelayNanos)
-                .writeList(backlogs, (backlog, writer) -> writer.writeInt(backlog))
+                .writeList(loads, PathLoad::encode)
                 .finish();
     }
 
     static PathReport decode(ByteReader reader, int replicaCount) {
         PathReport report = new PathReport(
-                reader.readLong(), reader.readLong(), reader.readLong(), reader.readList(ByteReader::readInt));
-        if (report.backlogs.size() != replicaCount) {
+                reader.readLong(), reader.readLong(), reader.readLong(), reader.readList(PathLoad::decode));
+        if (report.loads.size() != replicaCount) {
             throw new MalformedMessageException(
-                    "backlogs has size=%d, expected %d".formatted(report.backlogs.size(), replicaCount));
+                    "loads has size=%d, expected %d".formatted(report.loads.size(), replicaCount));
         }
         return report;
     }

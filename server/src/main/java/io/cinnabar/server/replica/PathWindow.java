@@ -15,10 +15,13 @@ final class PathWindow {
     /** The minimum covers one to two periods, so it follows a longer route and the drift of the clocks. */
     static final long BASE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private static final long MAX_SAMPLE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int DECREASE_DIVISOR = 2;
     private static final int INCREASE_DIVISOR = 4;
 
     private long limitBytes = MAX_BYTES;
+    private long queueNanos;
+    private long deliveryNanos;
     private long periodStartNanos;
     private long periodMinDelayNanos = Long.MAX_VALUE;
     private long previousMinDelayNanos = Long.MAX_VALUE;
@@ -26,6 +29,11 @@ final class PathWindow {
     /** An empty path is always open, so that it keeps being measured. */
     boolean isOpen(long inFlightBytes) {
         return inFlightBytes <= limitBytes;
+    }
+
+    /** Returns the queue that the last delivery met, or 0 if the path has been idle since. */
+    long getQueueNanos(long nowNanos) {
+        return nowNanos - deliveryNanos > MAX_SAMPLE_AGE_NANOS ? 0 : queueNanos;
     }
 
     void close() {
@@ -40,8 +48,9 @@ final class PathWindow {
             periodMinDelayNanos = Long.MAX_VALUE;
         }
         periodMinDelayNanos = Math.min(periodMinDelayNanos, delayNanos);
-        boolean isQueued = delayNanos - Math.min(periodMinDelayNanos, previousMinDelayNanos) > TARGET_QUEUE_NANOS;
-        long newLimitBytes = isQueued
+        queueNanos = delayNanos - Math.min(periodMinDelayNanos, previousMinDelayNanos);
+        deliveryNanos = nowNanos;
+        long newLimitBytes = queueNanos > TARGET_QUEUE_NANOS
                 ? Math.min(limitBytes, inFlightBytes) - deliveredBytes / DECREASE_DIVISOR
                 : limitBytes + deliveredBytes / INCREASE_DIVISOR;
         limitBytes = Math.clamp(newLimitBytes, 0, MAX_BYTES);

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a proposal to many peers so that no path has to carry the whole log. A peer gets it directly while the window
- * of that path is open, and otherwise from the direct recipient with the least backlog toward it. Each peer still
- * receives one copy, so a window that closes without need costs only a hop. Confined to the core thread.
+ * of that path is open, and otherwise from the direct recipient with the least backlog toward it, if that
+ * avoids the queue. Each peer still receives one copy, so a needless relay costs only a hop. Confined to the core thread.
  */
 final class PayloadDistributor {
     private final int replicaCount;
@@ -23,7 +23,7 @@ final class PayloadDistributor {
     /** Sorted by peer id. */
     private final List<PayloadPath> paths = new ArrayList<>();
 
-    /** What the next tick reports to each peer, without the backlogs. */
+    /** What the next tick reports to each peer, without the loads. */
     private final Map<Integer, PathReport> dueReportsByPeerId = new HashMap<>();
 
     PayloadDistributor(int replicaId, int replicaCount, PeerTransport transport, LongSupplier nanoClock) {
@@ -59,8 +59,8 @@ final class PayloadDistributor {
     }
 
     /** Relays the proposal as its sender asks, and acknowledges it at the next tick. */
-    void receive(int peerId, SharedProposal message) {
-        long delayNanos = nanoClock.getAsLong() - message.sendNanos();
+    void receive(int peerId, SharedProposal message, long arrivalNanos) {
+        long delayNanos = arrivalNanos - message.sendNanos();
         PathReport due = dueReportsByPeerId.get(peerId);
         long minDelayNanos = due == null ? delayNanos : Math.min(delayNanos, due.minDelayNanos());
         dueReportsByPeerId.put(
@@ -88,16 +88,22 @@ final class PayloadDistributor {
             }
         }
         if (!dueReportsByPeerId.isEmpty()) {
-            sendReports();
+            sendReports(nowNanos);
         }
     }
 
-    /** Returns null if no candidate's path to {@code target} has a smaller backlog than the direct one. */
-    private static @Nullable PayloadPath chooseRelay(List<PayloadPath> candidates, PayloadPath target) {
+    /**
+     * Returns null unless a candidate's path to {@code target} has a smaller backlog and a much shorter queue than the
+     * direct one. A busy receiver or a slow interface delays all paths to it alike, and a relay would only add a hop.
+     */
+    private @Nullable PayloadPath chooseRelay(List<PayloadPath> candidates, PayloadPath target) {
         PayloadPath best = null;
         long leastBacklogBytes = target.getBacklogBytes();
+        long maxQueueNanos = target.getLoad(nanoClock.getAsLong()).queueNanos() / 2 - PathWindow.TARGET_QUEUE_NANOS;
         for (PayloadPath candidate : candidates) {
-            if (candidate.isResponsive() && candidate.getRelayBacklogBytes(target.peerId) < leastBacklogBytes) {
+            if (candidate.isResponsive()
+                    && candidate.getRelayQueueNanos(target.peerId) < maxQueueNanos
+                    && candidate.getRelayBacklogBytes(target.peerId) < leastBacklogBytes) {
                 best = candidate;
                 leastBacklogBytes = candidate.getRelayBacklogBytes(target.peerId);
             }
@@ -123,11 +129,11 @@ final class PayloadDistributor {
         transport.sendPayloadParts(path.peerId, message.encodeHeader(), proposal.payload());
     }
 
-    private void sendReports() {
-        List<Integer> backlogs = new ArrayList<>(Collections.nCopies(replicaCount, 0));
-        paths.forEach(path -> backlogs.set(path.peerId - 1, path.getBacklogBytes()));
+    private void sendReports(long nowNanos) {
+        List<PathLoad> loads = new ArrayList<>(Collections.nCopies(replicaCount, PathLoad.IDLE));
+        paths.forEach(path -> loads.set(path.peerId - 1, path.getLoad(nowNanos)));
         dueReportsByPeerId.forEach((peerId, due) -> transport.sendControl(
-                peerId, new PathReport(due.endOffset(), due.sendNanos(), due.minDelayNanos(), backlogs).encode()));
+                peerId, new PathReport(due.endOffset(), due.sendNanos(), due.minDelayNanos(), loads).encode()));
         dueReportsByPeerId.clear();
     }
 

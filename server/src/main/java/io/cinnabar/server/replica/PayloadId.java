@@ -7,4 +7,15 @@ record PayloadId(long origin, long sequence) {
     PayloadId(byte[] payloadOrReference) {
         this(CommandBatch.getOrigin(payloadOrReference), CommandBatch.getSequence(payloadOrReference));
     }
+
+    /** A record's own methods are linked at their first call, which stalled a restarted core thread for 70 ms. */
+    @Override
+    public int hashCode() {
+        return Long.hashCode(31 * origin + sequence);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof PayloadId id && id.origin == origin && id.sequence == sequence;
+    }
 }

@@ -28,6 +28,9 @@ final class PayloadPath {
     /** By replica id minus 1: the peer's own backlogs as last reported, plus what it has been asked to relay since. */
     private final long[] relayBacklogs;
 
+    /** By replica id minus 1: the queues on the peer's own paths, as last reported. */
+    private final long[] relayQueueNanos;
+
     private PathWindow window = new PathWindow();
     private long sentOffset;
     private long settledOffset;
@@ -40,6 +43,7 @@ final class PayloadPath {
     PayloadPath(int peerId, int replicaCount) {
         this.peerId = peerId;
         relayBacklogs = new long[replicaCount];
+        relayQueueNanos = new long[replicaCount];
     }
 
     boolean isOpen() {
@@ -58,6 +62,15 @@ final class PayloadPath {
     /** Returns the estimated backlog of the path from this peer to {@code targetId}. */
     long getRelayBacklogBytes(int targetId) {
         return relayBacklogs[targetId - 1];
+    }
+
+    PathLoad getLoad(long nowNanos) {
+        return new PathLoad(getBacklogBytes(), isResponsive ? window.getQueueNanos(nowNanos) : MAX_ROUND_TRIP_NANOS);
+    }
+
+    /** Returns the queue on the path from this peer to {@code targetId}. */
+    long getRelayQueueNanos(int targetId) {
+        return relayQueueNanos[targetId - 1];
     }
 
     void addRelayBacklog(int targetId, int byteCount) {
@@ -79,7 +92,8 @@ final class PayloadPath {
         long sampleNanos = Math.clamp(nowNanos - report.sendNanos(), 0, MAX_ROUND_TRIP_NANOS);
         roundTripNanos += (sampleNanos - roundTripNanos) / ROUND_TRIP_SAMPLE_COUNT;
         for (int index = 0; index < relayBacklogs.length; index++) {
-            relayBacklogs[index] = report.backlogs().get(index);
+            relayBacklogs[index] = report.loads().get(index).backlogBytes();
+            relayQueueNanos[index] = report.loads().get(index).queueNanos();
         }
         long deliveredBytes = Math.max(0, report.endOffset() - settledOffset);
         window.recordDelivery(sentOffset - settledOffset, deliveredBytes, report.minDelayNanos(), nowNanos);

@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * Carries an entry from any replica to the leader's log, at most once for each call of {@link #propose}. Confined to
@@ -32,7 +34,12 @@ final class ProposalRouter {
     private final PayloadResolver payloads;
     private final Raft raft;
     private final PeerTransport transport;
+    private final LongSupplier nanoClock;
     private final BatchPacer pacer;
+
+    /** The shared payloads that the network's thread has decoded, and that wait for the core thread. */
+    private final AtomicLong unhandledBytes = new AtomicLong();
+
     private long sentCount;
 
     // The leader's state, valid for one term.
@@ -53,6 +60,7 @@ final class ProposalRouter {
         this.incarnation = environment.incarnation();
         this.transport = environment.transport();
         this.sharedPayloadBytes = settings.sharedPayloadBytes();
+        this.nanoClock = environment.nanoClock();
         this.raft = raft;
         this.payloads = payloads;
         this.pacer = new BatchPacer(settings.maxBatchIntervalNanos(), latencyMonitor);
@@ -88,8 +96,17 @@ final class ProposalRouter {
         if (proposal.type() != EntryType.COMMANDS) {
             throw new MalformedMessageException("a peer may not share type=" + proposal.type());
         }
+        // A wait for the core thread is no queue on the path.
+        long arrivalNanos = nanoClock.getAsLong();
+        int length = proposal.payload().length;
+        if (unhandledBytes.addAndGet(length) > MAX_QUEUED_BYTES) {
+            // The payload is fetched or sent again, as after a loss in the network.
+            unhandledBytes.addAndGet(-length);
+            return () -> {};
+        }
         return () -> {
-            payloads.getDistributor().receive(peerId, shared);
+            unhandledBytes.addAndGet(-length);
+            payloads.getDistributor().receive(peerId, shared, arrivalNanos);
             payloads.addSharedPayload(proposal.payload());
             enqueue(proposal);
         };

@@ -66,7 +66,7 @@ final class PeerTransportTests {
                 assertDelivery(listener.controlMessages.take(), senderId, message, "core");
                 assertDelivery(listener.bulkMessages.take(), senderId, message, "peer-bulk");
                 replicas.get(senderId - 1).transport().sendPayloadParts(receiverId, message);
-                assertDelivery(listener.controlMessages.take(), senderId, message, "core");
+                assertDelivery(listener.controlMessages.take(), senderId, message, "peer-payload");
             }
         }
         assertThat(replicas)

@@ -8,6 +8,7 @@ import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.storage.EntryType;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -19,8 +20,8 @@ class PayloadDistributorTests implements PeerTransport {
     private static final Proposal PROPOSAL =
             new Proposal(1, 1, 7, 1, EntryType.COMMANDS, new CommandBatch.Builder().build(7, 1));
     private static final long CLOCK_OFFSET_NANOS = -123_456_789_000L;
-    private static final long QUEUE_NANOS = PathWindow.TARGET_QUEUE_NANOS + 1;
-    private static final List<Integer> NO_BACKLOGS = List.of(0, 0, 0, 0);
+    private static final long QUEUE_NANOS = 3 * PathWindow.TARGET_QUEUE_NANOS;
+    private static final List<PathLoad> IDLE_LOADS = Collections.nCopies(REPLICA_COUNT, PathLoad.IDLE);
 
     private record Hop(int peerId, SharedProposal message) {}
 
@@ -41,7 +42,7 @@ class PayloadDistributorTests implements PeerTransport {
     @Test
     void peerBehindAQueueIsServedByTheRelayWithTheLeastBacklog() {
         closePathToSecondReplica();
-        distributor.recordReport(3, new PathReport(0, 0, CLOCK_OFFSET_NANOS, List.of(0, 1, 0, 0)));
+        distributor.recordReport(3, new PathReport(0, 0, CLOCK_OFFSET_NANOS, createLoads(2, new PathLoad(1, 0))));
 
         assertThat(distribute()).isEqualTo(Map.of(3, 0, 4, 1 << 2));
         assertThat(distribute()).isEqualTo(Map.of(3, 1 << 2, 4, 0));
@@ -52,7 +53,19 @@ class PayloadDistributorTests implements PeerTransport {
         closePathToSecondReplica();
         for (int peerId : List.of(3, 4)) {
             distributor.recordReport(
-                    peerId, new PathReport(0, 0, CLOCK_OFFSET_NANOS, List.of(0, PayloadPath.UNREACHABLE, 0, 0)));
+                    peerId,
+                    new PathReport(0, 0, CLOCK_OFFSET_NANOS, createLoads(2, new PathLoad(PayloadPath.UNREACHABLE, 0))));
+        }
+
+        assertThat(distribute()).isEqualTo(Map.of(2, 0, 3, 0, 4, 0));
+    }
+
+    @Test
+    void peerWithAQueueOnEveryPathIsServedDirectly() {
+        closePathToSecondReplica();
+        for (int peerId : List.of(3, 4)) {
+            distributor.recordReport(
+                    peerId, new PathReport(0, 0, CLOCK_OFFSET_NANOS, createLoads(2, new PathLoad(0, QUEUE_NANOS))));
         }
 
         assertThat(distribute()).isEqualTo(Map.of(2, 0, 3, 0, 4, 0));
@@ -97,13 +110,13 @@ class PayloadDistributorTests implements PeerTransport {
     void pathWithoutTrafficIsOfferedForRelayingAgainAfterATimeout() {
         distributor.onPeerDisconnected(4);
         for (long tickNanos : List.of(PayloadPath.RETRY_DELAY_NANOS, PayloadPath.RETRY_DELAY_NANOS + 1)) {
-            distributor.receive(2, new SharedProposal(30, 0, 0, PROPOSAL));
+            distributor.receive(2, new SharedProposal(30, 0, 0, PROPOSAL), nowNanos);
             distributor.tick(tickNanos);
         }
 
         assertThat(reports)
-                .extracting(PathReport::backlogs)
-                .containsExactly(List.of(0, 0, 0, PayloadPath.UNREACHABLE), NO_BACKLOGS);
+                .extracting(report -> report.loads().get(3).backlogBytes())
+                .containsExactly(PayloadPath.UNREACHABLE, 0);
     }
 
     @Test
@@ -124,9 +137,9 @@ class PayloadDistributorTests implements PeerTransport {
     @Test
     void relayForwardsAtOnceAndReportsTheLeastDelayOfATick() {
         nowNanos = 100;
-        distributor.receive(2, new SharedProposal(30, 95, 1 << 4, PROPOSAL));
+        distributor.receive(2, new SharedProposal(30, 95, 1 << 4, PROPOSAL), nowNanos);
         nowNanos = 200;
-        distributor.receive(2, new SharedProposal(60, 150, 0, PROPOSAL));
+        distributor.receive(2, new SharedProposal(60, 150, 0, PROPOSAL), nowNanos);
         distributor.tick(nowNanos);
         distributor.tick(nowNanos);
 
@@ -152,6 +165,12 @@ class PayloadDistributorTests implements PeerTransport {
         throw new AssertionError("unexpected bulk message");
     }
 
+    private static List<PathLoad> createLoads(int replicaId, PathLoad load) {
+        List<PathLoad> loads = new ArrayList<>(IDLE_LOADS);
+        loads.set(replicaId - 1, load);
+        return loads;
+    }
+
     private void closePathToSecondReplica() {
         reportDelays(0, 0, 0);
         reportDelays(QUEUE_NANOS, 0, 0);
@@ -168,7 +187,7 @@ class PayloadDistributorTests implements PeerTransport {
                             hop.message().endOffset(),
                             nowNanos,
                             CLOCK_OFFSET_NANOS + delayNanos[hop.peerId() - 2],
-                            NO_BACKLOGS));
+                            IDLE_LOADS));
         }
     }
 

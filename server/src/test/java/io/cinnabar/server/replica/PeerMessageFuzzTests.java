@@ -41,7 +41,8 @@ class PeerMessageFuzzTests {
 
     @Test
     void mutatedPathReportIsDecodedOrDropped() {
-        byte[] report = new PathReport(1, 2, 3, List.of(4, 0, 5)).encode();
+        byte[] report =
+                new PathReport(1, 2, 3, List.of(new PathLoad(4, 6), PathLoad.IDLE, new PathLoad(5, 7))).encode();
         fuzzMessage(PeerMessageType.PATH_REPORT, writer -> writer.writeBytes(report, 1, report.length - 1));
     }
 

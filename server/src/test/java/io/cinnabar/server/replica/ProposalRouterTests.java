@@ -12,6 +12,8 @@ import io.cinnabar.consensus.RestartState;
 import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.Envelope;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.SkipPoint;
@@ -20,6 +22,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ProposalRouterTests implements PeerTransport {
@@ -56,6 +60,30 @@ class ProposalRouterTests implements PeerTransport {
         router.propose(EntryType.COMMANDS, new CommandBatch.Builder().build(7, 1));
         router.flush(0);
         assertThat(raft.getLastIndex()).isEqualTo(startIndex + 3);
+    }
+
+    @Test
+    void sharedPayloadsThatWaitForTheCoreThreadAreBounded() {
+        ProposalRouter router = createRouter(createFollower(), ORIGIN_ID, REPLICA_COUNT, createResolver(ORIGIN_ID));
+        ByteWriter envelope = new ByteWriter();
+        int offset = Envelope.begin(envelope, 1);
+        Envelope.writeKey(envelope, 1, 1);
+        Envelope.writeCommandFields(envelope, offset, 1, 1, 1);
+        Envelope.end(envelope.writeBytes(new byte[1 << 17]), offset);
+        CommandBatch.Builder builder = new CommandBatch.Builder();
+        builder.add(envelope.getArray(), 0, envelope.getLength(), 1);
+        byte[] payload = builder.build(7, 1);
+        Proposal proposal = new Proposal(3, 1, 7, 1, EntryType.COMMANDS, payload);
+        byte[] message = Bytes.concatenate(new SharedProposal(1, 0, 1 << 4, proposal).encodeHeader(), payload);
+        Supplier<Runnable> decoder =
+                () -> router.decodeSharedProposal(3, new ByteReader(message, 1, message.length - 1));
+
+        Stream.generate(decoder).limit(1000).toList().forEach(Runnable::run);
+        int relayedCount = receiverIds.size();
+        decoder.get().run();
+
+        assertThat(relayedCount).isBetween(500, 512);
+        assertThat(receiverIds).hasSize(relayedCount + 1);
     }
 
     @Test
