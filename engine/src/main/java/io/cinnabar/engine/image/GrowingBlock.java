@@ -13,6 +13,12 @@ final class GrowingBlock {
     private static final int MAX_SMALL_CAPACITY = 512 << 10;
     private static final int PAGE_BYTES = 4096;
 
+    /** A small block with less room than this is about to move to a slot. */
+    private static final int MOVE_MARGIN_BYTES = MAX_SMALL_CAPACITY / 8;
+
+    /** The slot that a small block will move to, or 0. */
+    private long nextSlot;
+
     private long allocation;
     private long address;
     private int capacity;
@@ -34,9 +40,8 @@ final class GrowingBlock {
             newCapacity = (int) Math.min(largerCapacity, Image.MAX_LENGTH);
         }
         long alignment = newCapacity > MAX_SMALL_CAPACITY ? AddressSlots.HUGE_PAGE_BYTES : Image.LINE_BYTES;
-        long newAllocation = newCapacity == AddressSlots.SLOT_BYTES
-                ? AddressSlots.SHARED.allocate()
-                : UnsafeApi.allocateMemory(newCapacity + alignment);
+        long newAllocation =
+                newCapacity == AddressSlots.SLOT_BYTES ? takeSlot() : UnsafeApi.allocateMemory(newCapacity + alignment);
         long newAddress = BitUtil.align(newAllocation, alignment);
         if (newCapacity > AddressSlots.SLOT_BYTES) {
             HugePages.tryEnable(newAddress, newCapacity);
@@ -59,7 +64,20 @@ final class GrowingBlock {
         touchedLength = offset;
     }
 
+    /** Touches the slot that a nearly full small block will move to, since a huge page's fault takes milliseconds. */
+    void prepareMove(int length) {
+        if (nextSlot == 0 && capacity == MAX_SMALL_CAPACITY && capacity - length < MOVE_MARGIN_BYTES) {
+            nextSlot = AddressSlots.SHARED.allocate();
+            for (int offset = 0; offset <= capacity; offset += PAGE_BYTES) {
+                UnsafeApi.putByte(nextSlot + offset, (byte) 0);
+            }
+        }
+    }
+
     void free() {
+        if (nextSlot != 0) {
+            AddressSlots.SHARED.free(takeSlot());
+        }
         if (capacity == AddressSlots.SLOT_BYTES) {
             AddressSlots.SHARED.free(allocation);
         } else {
@@ -69,5 +87,11 @@ final class GrowingBlock {
         address = 0;
         capacity = 0;
         touchedLength = 0;
+    }
+
+    private long takeSlot() {
+        long slot = nextSlot == 0 ? AddressSlots.SHARED.allocate() : nextSlot;
+        nextSlot = 0;
+        return slot;
     }
 }

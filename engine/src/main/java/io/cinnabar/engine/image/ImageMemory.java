@@ -224,6 +224,7 @@ final class ImageMemory {
     synchronized void prefault() {
         int currentLength = length;
         block.touchPages(currentLength, currentLength + PREFAULT_BYTES);
+        block.prepareMove(currentLength);
     }
 
     /** Empties the image and closes its versions, but keeps its block. */
