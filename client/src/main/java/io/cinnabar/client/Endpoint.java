@@ -23,6 +23,7 @@ final class Endpoint {
     private static final long FIRST_REDUCED_WINDOW_BYTES = 128 * 1024;
     private static final int WINDOW_GROWTH_DIVISOR = 4;
     private static final int LATENCY_SAMPLE_COUNT = 16;
+    private static final int STALL_LATENCY_FACTOR = 4;
 
     /** A latency this old is measured again, so that a replica that was slow is not avoided for ever. */
     static final long MAX_LATENCY_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -120,6 +121,12 @@ final class Endpoint {
         int byteCount = attempt.batch().payload.length;
         windowBytes = Math.min(
                 Frame.MAX_IN_FLIGHT_BYTES, Math.max(windowBytes, byteCount) + 1 + byteCount / WINDOW_GROWTH_DIVISOR);
+    }
+
+    /** Returns whether an attempt has waited for several times the recent latency. */
+    boolean isStalled(long nowNanos) {
+        Attempt oldest = findOldestAttempt();
+        return oldest != null && hasSample() && nowNanos - oldest.sendNanos() > STALL_LATENCY_FACTOR * latencyNanos;
     }
 
     boolean hasSample() {

@@ -73,7 +73,7 @@ final class ReplicaSelector {
         if (isSpreading(nowNanos)) {
             return 0;
         }
-        boolean isLeaderPreferred = isLeaderPreferred(batch);
+        boolean isLeaderPreferred = isLeaderPreferred(batch, nowNanos);
         int dueCount = 0;
         boolean hasRecentSample = false;
         for (Endpoint endpoint : endpoints) {
@@ -87,7 +87,7 @@ final class ReplicaSelector {
 
     /** Endpoints of equal cost take turns. */
     private @Nullable Endpoint chooseByCost(Batch batch, long nowNanos) {
-        boolean isLeaderPreferred = isLeaderPreferred(batch);
+        boolean isLeaderPreferred = isLeaderPreferred(batch, nowNanos);
         Endpoint best = null;
         double bestCost = Double.POSITIVE_INFINITY;
         for (int step = 1; step <= endpoints.size(); step++) {
@@ -104,10 +104,11 @@ final class ReplicaSelector {
         return best;
     }
 
-    private boolean isLeaderPreferred(Batch batch) {
+    /** During a stall the backlog is spread, since each replica admits only so much of it. */
+    private boolean isLeaderPreferred(Batch batch, long nowNanos) {
         for (Endpoint endpoint : endpoints) {
             if (endpoint.load.isLeader() && !endpoint.load.isLogRateHigh() && endpoint.canTake(batch)) {
-                return true;
+                return !endpoint.isStalled(nowNanos);
             }
         }
         return false;

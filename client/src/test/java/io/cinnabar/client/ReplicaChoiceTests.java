@@ -39,6 +39,25 @@ final class ReplicaChoiceTests {
     }
 
     @Test
+    void backlogOfAStallIsSpreadOverAllReplicas() {
+        fixture.announceLoad(1, false);
+        countLeaderFrames(5, 7, 7);
+        int[] frameCounts = new int[3];
+
+        for (int millis = 0; millis < 180; millis++) {
+            for (int request = 0; request < 50; request++) {
+                fixture.enqueue(true);
+            }
+            fixture.submit(true);
+            fixture.passMillis(1);
+        }
+        fixture.requests.forEach(frame -> frameCounts[frame.endpoint().replicaId - 1]++);
+
+        // A replica admits a bounded backlog, and its refusal would make the client limit all its traffic.
+        assertThat(frameCounts[0]).isLessThan(75);
+    }
+
+    @Test
     void leaderIsAvoidedWhileTheLogRateIsHigh() {
         fixture.announceLoad(1, true);
         assertThat(countLeaderFrames(5, 7, 7)).isLessThan(20);
