@@ -1,4 +1,4 @@
-# Sourced by bin/cinnabar. A replica starts from an AOT cache of loaded classes and method profiles, which is valid
+# Sourced by bin/cinnabar. A replica starts from an AOT cache of loaded and linked classes, which is valid
 # only for one JDK and one set of jars, so each installation records its own. CINNABAR_AOT_CACHE=off disables it.
 
 # Prints a checksum of the paths and contents of the jars and of the JDK's description. The JVM would run the classes of
@@ -32,9 +32,8 @@ is_aot_cache_current() {
 record_aot_cache() {
   local output=$aot_cache.$$ prefix=${aot_cache%.*.aot}
   echo "Recording an AOT cache for fast restarts, once for this installation..." >&2
-  # The lower thresholds put the loops of a transfer in the cache, which its threads would otherwise profile together.
   if ! CINNABAR_AOT_CACHE=off "$JAVA_HOME/bin/java" "@$home/bin/jvm.options" "@$home/bin/replica.options" \
-    -Dcinnabar.imageSlotBytes=2097152 -XX:CompileThresholdScaling=0.1 -XX:AOTCacheOutput="$output" \
+    -Dcinnabar.imageSlotBytes=2097152 -XX:AOTCacheOutput="$output" \
     "${program[@]}" record-aot-cache </dev/null >"$prefix.aot.log" 2>&1; then
     echo "warning: replicas will start more slowly, because recording failed; see $prefix.aot.log" >&2
     : >"$output"

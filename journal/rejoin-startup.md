@@ -63,3 +63,28 @@ ones for the state's regions, and the prefaulting thread for the Java heap and t
 
 **Opening the jars** cannot be avoided, because parsing a certificate makes the JDK search the class path for a `LoggerFinder`. It took
 145 ms, mostly for the signed manifests of Bouncy Castle, which a replica never uses. The launcher now leaves those jars out.
+By itself that gained nothing measurable (762 against 766), because the next limit was behind it.
+
+### The cached profiles did harm
+
+With them, the JVM queues thousands of compilations as classes initialize. The first compiler picks each task by scanning its whole queue
+under a lock, which every thread needs to report a hot method. In a wall-clock profile of a rejoin under load, the core thread spent **over half
+of its first 5 s** waiting for that lock, the compiler half of its time scanning, and the hottest code was still interpreted after 2 s.
+
+| 6 machines, 3 starts on each | `recovery_started` | `voting` |
+|---|---|---|
+| With the profiles | 518 | 762 |
+| With them, and 6 compiler threads instead of 4 | 495 | 806 |
+| **`-XX:-AOTReplayTraining`** | **341** | **525** |
+
+One `rejoin --quorum` each with 500 MB of state, the first under the profiler: voting after 1.75 against 0.82 s, a gap in sales of 3.9 s with an
+election against 0.28 s without, and the rejoin 12.2 against 6.3 s. The cache now holds only classes, and shrank from 58 to 44 MB.
+
+What remains of a start on these machines: 40 ms in the launcher, 150 ms to create the JVM, about 200 ms in which TLS and the storage are
+set up (most of it the JDK's table for its elliptic curve, and its providers), 130 ms of handshakes, and 50 to 100 ms to probe and skip.
+
+### A skip that waited for a file
+
+In one run the log skipped at 1.2 s and the replica voted at 2.9 s. A skip begins a new log file, which needs two spares, and a killed
+replica has usually been filling the second. Filling it again took up to 256 steps on the background threads, each behind the reads of the checkpoint.
+The log's files now have their own thread, and a fill ends early when the writer waits for it. The skip then took 23 to 54 ms.
