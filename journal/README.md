@@ -63,6 +63,7 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 ## Requests and interfaces
 
 - [The request path under load](request-path.md)
+- [The write path on the new state layout](write-path.md)
 - [Client batching and retries](client-retries.md)
 - [Many clients](many-clients.md)
 - [Connections between replicas](peer-transport.md)
