@@ -5,6 +5,7 @@ import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.storage.LogEntry;
+import java.util.function.ObjIntConsumer;
 
 /**
  * The payload of a COMMANDS entry.
@@ -16,6 +17,8 @@ import io.cinnabar.storage.LogEntry;
  * 18  u16  {@link FormatVersion} minus 1
  * 20  envelopes
  * </pre>
+ *
+ * In the log, the envelopes may be packed by {@link PayloadCodec}, so read them with {@link #forEachCommand}.
  */
 public final class CommandBatch {
     public static final int HEADER_BYTES = 20;
@@ -40,6 +43,14 @@ public final class CommandBatch {
 
     public static int getFormatVersion(byte[] payload) {
         return FormatVersion.unpackVersion(Bytes.getInt(payload, COUNT_OFFSET));
+    }
+
+    /** Passes each envelope of a valid payload, packed or not, to {@code consumer} as an array and an offset. */
+    public static void forEachCommand(byte[] payload, ObjIntConsumer<byte[]> consumer) {
+        byte[] batch = PayloadCodec.unpack(payload);
+        for (int offset = HEADER_BYTES; offset < batch.length; offset += Envelope.getLength(batch, offset)) {
+            consumer.accept(batch, offset);
+        }
     }
 
     /** Checks the layout and each envelope's header, but not the bodies; throws {@link MalformedMessageException}. */

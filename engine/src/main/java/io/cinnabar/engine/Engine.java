@@ -114,7 +114,7 @@ public final class Engine implements AutoCloseable {
         int commandCount = entry.type() == EntryType.COMMANDS ? CommandBatch.getCount(entry.payload()) : 0;
         LogPoint point = new LogPoint(entry.index(), entry.term(), entry.logTime(), previous.position() + commandCount);
         if (entry.type() == EntryType.COMMANDS) {
-            target.dispatchCommands(entry.payload(), point, callback);
+            target.dispatchCommands(PayloadCodec.unpack(entry.payload()), point, callback);
         } else if (entry.type() == EntryType.SWEEP) {
             target.dispatchSweep(entry.payload(), point);
         } else {

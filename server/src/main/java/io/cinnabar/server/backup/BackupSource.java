@@ -10,7 +10,6 @@ import io.cinnabar.engine.image.ImageVersion;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.ByteWriter;
-import io.cinnabar.protocol.Envelope;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
@@ -120,12 +119,10 @@ final class BackupSource implements AutoCloseable {
         if (entry.type() == EntryType.COMMANDS) {
             SynchronousEngine target = loadEngine();
             target.setFormatVersion(CommandBatch.getFormatVersion(payload));
-            for (int offset = CommandBatch.HEADER_BYTES;
-                    offset < payload.length;
-                    offset += Envelope.getLength(payload, offset)) {
+            CommandBatch.forEachCommand(payload, (array, offset) -> {
                 buffer.truncate(0);
-                target.executeCommand(payload, offset, entry.logTime(), buffer);
-            }
+                target.executeCommand(array, offset, entry.logTime(), buffer);
+            });
             position = target.getPosition();
         } else if (entry.type() == EntryType.SWEEP) {
             SynchronousEngine target = loadEngine();

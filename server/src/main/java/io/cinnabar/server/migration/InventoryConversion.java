@@ -1,6 +1,7 @@
 package io.cinnabar.server.migration;
 
 import io.cinnabar.engine.CommandBatch;
+import io.cinnabar.engine.PayloadCodec;
 import io.cinnabar.engine.SweepEntry;
 import io.cinnabar.engine.SynchronousEngine;
 import io.cinnabar.engine.checkpoint.ImageWriter;
@@ -74,7 +75,7 @@ final class InventoryConversion implements Migration.Conversion {
         importOnce();
         List<byte[]> payloads = entries.stream()
                 .filter(entry -> entry.type() == EntryType.COMMANDS)
-                .map(LogEntry::payload)
+                .map(entry -> PayloadCodec.unpack(entry).payload())
                 .toList();
         if (!guard.hasRoomFor(payloads)) {
             throw new Migration.UncertainReplayException(
@@ -139,20 +140,17 @@ final class InventoryConversion implements Migration.Conversion {
     }
 
     private void replayCommands(LogEntry entry) {
-        byte[] payload = entry.payload();
-        engine.setFormatVersion(CommandBatch.getFormatVersion(payload));
-        for (int offset = CommandBatch.HEADER_BYTES;
-                offset < payload.length;
-                offset += Envelope.getLength(payload, offset)) {
+        engine.setFormatVersion(CommandBatch.getFormatVersion(entry.payload()));
+        CommandBatch.forEachCommand(entry.payload(), (array, offset) -> {
             result.truncate(0);
             engine.setPosition(replayDetails.getNextId() - 1);
-            engine.executeCommand(payload, offset, entry.logTime(), result);
-            if (!guard.addCommand(payload, offset, new ByteReader(result.getArray(), 0, result.getLength()))) {
+            engine.executeCommand(array, offset, entry.logTime(), result);
+            if (!guard.addCommand(array, offset, new ByteReader(result.getArray(), 0, result.getLength()))) {
                 throw new Migration.UncertainReplayException(
                         "release 0.1 may have refused a command at index=%d for lack of room in segmentKey=%x"
-                                .formatted(entry.index(), Envelope.getSegmentKey(payload, offset, 0)));
+                                .formatted(entry.index(), Envelope.getSegmentKey(array, offset, 0)));
             }
-        }
+        });
     }
 
     /** Numbers the details from 1. Each came from a command of its own, so no id exceeds the position. */

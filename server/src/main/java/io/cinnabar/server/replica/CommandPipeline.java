@@ -2,6 +2,7 @@ package io.cinnabar.server.replica;
 
 import io.cinnabar.engine.BatchResults;
 import io.cinnabar.engine.CommandBatch;
+import io.cinnabar.engine.PayloadCodec;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.ResultCode;

@@ -2,6 +2,7 @@ package io.cinnabar.server.replica;
 
 import io.cinnabar.consensus.RaftMessage;
 import io.cinnabar.consensus.RaftMessageCodec;
+import io.cinnabar.engine.PayloadCodec;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.admin.StateDigest;

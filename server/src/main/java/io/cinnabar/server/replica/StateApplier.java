@@ -3,6 +3,7 @@ package io.cinnabar.server.replica;
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.PartitionSource;
+import io.cinnabar.engine.PayloadCodec;
 import io.cinnabar.engine.checkpoint.CheckpointLoader;
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.partition.PartitionInstaller;

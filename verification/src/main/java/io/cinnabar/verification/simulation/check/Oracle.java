@@ -136,19 +136,16 @@ public final class Oracle implements AutoCloseable {
     }
 
     private void executeCommands(LogEntry entry) {
-        byte[] payload = entry.payload();
-        int offset = CommandBatch.HEADER_BYTES;
-        for (int commandIndex = 0; commandIndex < CommandBatch.getCount(payload); commandIndex++) {
+        CommandBatch.forEachCommand(entry.payload(), (array, offset) -> {
             result.truncate(0);
-            engine.executeCommand(payload, offset, entry.logTime(), result);
+            engine.executeCommand(array, offset, entry.logTime(), result);
             recordResult(
-                    commands.get((int) Envelope.getRequestIdLow(payload, offset)),
+                    commands.get((int) Envelope.getRequestIdLow(array, offset)),
                     entry,
-                    Envelope.getDeadline(payload, offset),
+                    Envelope.getDeadline(array, offset),
                     result.toByteArray());
-            offset += Envelope.getLength(payload, offset);
             position++;
-        }
+        });
     }
 
     private void recordResult(TrackedCommand tracked, LogEntry entry, long deadline, byte[] resultBytes) {

@@ -1,6 +1,5 @@
-package io.cinnabar.server.replica;
+package io.cinnabar.engine;
 
-import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
@@ -28,7 +27,7 @@ import io.cinnabar.storage.LogEntry;
  *
  * An instance is reusable and not thread-safe.
  */
-final class PayloadCodec {
+public final class PayloadCodec {
     private static final int HAS_REQUEST_ID = 0x80;
     private static final int HAS_DEADLINE = 0x40;
     private static final int KEY_COUNT_MASK = Envelope.MAX_KEY_COUNT - 1;
@@ -41,7 +40,7 @@ final class PayloadCodec {
     private long requestIdLow;
     private long deadline;
 
-    PayloadCodec() {
+    public PayloadCodec() {
         this(new ByteWriter());
     }
 
@@ -50,7 +49,7 @@ final class PayloadCodec {
     }
 
     /** Returns the packed form of a valid batch, or {@code batch} itself if that is no longer. */
-    byte[] pack(byte[] batch) {
+    public byte[] pack(byte[] batch) {
         requestIdHigh = 0;
         requestIdLow = 0;
         deadline = 0;
@@ -65,10 +64,17 @@ final class PayloadCodec {
     }
 
     /** Returns {@code entry} in the form that the engine executes. */
-    static LogEntry unpack(LogEntry entry) {
-        byte[] payload = entry.payload();
-        if (entry.type() != EntryType.COMMANDS || !isPacked(payload)) {
+    public static LogEntry unpack(LogEntry entry) {
+        if (entry.type() != EntryType.COMMANDS || !isPacked(entry.payload())) {
             return entry;
+        }
+        return new LogEntry(entry.index(), entry.term(), entry.logTime(), entry.type(), unpack(entry.payload()));
+    }
+
+    /** Returns the unpacked batch for a payload of either form. */
+    static byte[] unpack(byte[] payload) {
+        if (!isPacked(payload)) {
+            return payload;
         }
         ByteReader reader = createReader(payload);
         PayloadCodec codec = new PayloadCodec(new ByteWriter(getUnpackedLength(payload)));
@@ -77,11 +83,11 @@ final class PayloadCodec {
             int bodyLength = codec.unpackHeader(reader);
             codec.writer.writeBytes(payload, reader.skip(bodyLength), bodyLength);
         }
-        return new LogEntry(entry.index(), entry.term(), entry.logTime(), entry.type(), codec.writer.finish());
+        return codec.writer.finish();
     }
 
     /** Is {@link CommandBatch#validate} for a payload of either form. It copies no bodies. */
-    static void validate(byte[] payload) {
+    public static void validate(byte[] payload) {
         if (!isPacked(payload)) {
             CommandBatch.validate(payload);
             return;

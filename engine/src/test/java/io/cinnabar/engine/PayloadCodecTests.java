@@ -1,9 +1,8 @@
-package io.cinnabar.server.replica;
+package io.cinnabar.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Envelope;
@@ -43,6 +42,20 @@ class PayloadCodecTests {
         writeCommand(envelopes, 1, 0x60, 7, 101, 5000, 20);
 
         assertThat(codec.pack(createBatch(envelopes, 2))).hasSize(firstLength + 11 + 20);
+    }
+
+    @Test
+    void forEachCommandReadsBothForms() {
+        byte[] batch = createRandomBatch(10);
+        byte[] packed = codec.pack(batch);
+        assertThat(packed.length).isLessThan(batch.length);
+
+        for (byte[] payload : new byte[][] {batch, packed}) {
+            ByteWriter envelopes = new ByteWriter();
+            CommandBatch.forEachCommand(
+                    payload, (array, offset) -> envelopes.writeBytes(array, offset, Envelope.getLength(array, offset)));
+            assertThat(createBatch(envelopes, 10)).isEqualTo(batch);
+        }
     }
 
     @Test
