@@ -6,7 +6,7 @@ package io.cinnabar.server.replica;
  * of the log. See docs/checkpoints.md.
  *
  * @param minFreeBytes see {@link MaintenanceSettings}
- * @param intervalBytes the log between two checkpoints at peak
+ * @param intervalBytes see {@link MarkerScheduler#getIntervalBytes}
  */
 record DiskBudget(
         long freeBytes, long logBytes, long imageBytes, long stateBytes, long minFreeBytes, long intervalBytes) {
@@ -25,14 +25,6 @@ record DiskBudget(
     DiskBudget {
         freeBytes = Math.min(freeBytes, MAX_BYTES);
         intervalBytes = Math.min(intervalBytes, MAX_BYTES);
-    }
-
-    static DiskBudget create(
-            ReplicaSettings settings, long freeBytes, long logBytes, long imageBytes, long stateBytes) {
-        MaintenanceSettings maintenance = settings.maintenance();
-        long intervalBytes =
-                Math.min(maintenance.checkpointLogBytes(), settings.log().retentionBytes() / 2);
-        return new DiskBudget(freeBytes, logBytes, imageBytes, stateBytes, maintenance.minFreeBytes(), intervalBytes);
     }
 
     /** Returns whether commands must be refused, because a checkpoint of all images might not fit. */

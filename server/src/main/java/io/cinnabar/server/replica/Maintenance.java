@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 final class Maintenance {
     private static final Logger LOGGER = LoggerFactory.getLogger(Maintenance.class);
 
-    private final ReplicaSettings settings;
+    private final long minFreeBytes;
     private final Executor background;
     private final ReplicaStorage storage;
     private final StateHolder state;
@@ -42,7 +42,7 @@ final class Maintenance {
             Executor core,
             ReplicaObserver observer,
             Consumer<String> damageListener) {
-        this.settings = settings;
+        minFreeBytes = settings.maintenance().minFreeBytes();
         background = environment.executors().background();
         this.storage = storage;
         this.state = state;
@@ -56,7 +56,7 @@ final class Maintenance {
                 damageListener,
                 this::applyDiskBudget);
         purges = new PurgeScheduler(environment, settings.maintenance().purgeMillis(), storage, core, observer);
-        budget = DiskBudget.create(settings, disk.getFreeBytes(), 0, 0, 0);
+        budget = new DiskBudget(disk.getFreeBytes(), 0, 0, 0, 0, 0);
         memory = new MemoryMonitor(environment.getReplicaId(), environment.getReplicaCount(), environment.transport());
     }
 
@@ -117,7 +117,13 @@ final class Maintenance {
 
     private void applyDiskBudget(long freeBytes, long logBytes) {
         MemoryUsage usage = state.getEngine().getMemoryUsage();
-        budget = DiskBudget.create(settings, freeBytes, logBytes, usage.mutableBytes(), usage.getStateBytes());
+        budget = new DiskBudget(
+                freeBytes,
+                logBytes,
+                usage.mutableBytes(),
+                usage.getStateBytes(),
+                minFreeBytes,
+                markers.getIntervalBytes());
         storage.log().setSizeLimit(budget.getLogLimitBytes());
         state.setDiskBudget(budget);
         long newCount = storage.checkpoints().getRefusedWriteCount();

@@ -25,6 +25,7 @@ final class MarkerScheduler {
     private long logTime;
     private long checkpointTime;
     private long bytesSinceCheckpoint;
+    private long minIntervalBytes;
     private long proposalExpiryTime;
     private long sweepTime;
     private int nextPartition;
@@ -41,6 +42,8 @@ final class MarkerScheduler {
         logTime = entry.logTime();
         bytesSinceCheckpoint += entry.getEncodedLength();
         if (entry.type() == EntryType.CHECKPOINT || checkpointTime == 0) {
+            long elapsedMillis = Math.max(logTime - checkpointTime, settings.minCheckpointMillis());
+            minIntervalBytes = bytesSinceCheckpoint * settings.minCheckpointMillis() / Math.max(1, elapsedMillis);
             checkpointTime = logTime;
             bytesSinceCheckpoint = 0;
             proposalExpiryTime = 0;
@@ -48,6 +51,11 @@ final class MarkerScheduler {
         if (entry.type() == EntryType.SWEEP && logTime >= sweepTime + settings.sweepMillis()) {
             nextPartition = SweepEntry.getPartitionNumber(entry.payload());
         }
+    }
+
+    /** Returns the log between two checkpoints at the recent rate, if neither is deferred. */
+    long getIntervalBytes() {
+        return Math.min(Math.max(settings.checkpointLogBytes(), minIntervalBytes), retentionBytes / 2);
     }
 
     /**

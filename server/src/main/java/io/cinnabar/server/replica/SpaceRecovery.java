@@ -15,12 +15,15 @@ import org.slf4j.LoggerFactory;
 final class SpaceRecovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(SpaceRecovery.class);
 
+    private static final int INTERVALS_PER_RETENTION = 8;
+
     private SpaceRecovery() {}
 
     /** Blocks. The directory must be locked and of the current version, and its checkpoint and log not open. */
     static void freeSpaceIfFull(FileSystem fileSystem, ReplicaSettings settings, Supplier<StateMachine> stateMachines) {
         long initialBytes = fileSystem.getFreeBytes();
-        if (initialBytes >= settings.maintenance().minFreeBytes()) {
+        long minFreeBytes = settings.maintenance().minFreeBytes();
+        if (initialBytes >= minFreeBytes) {
             return;
         }
         // Opening deletes the data files that no manifest lists.
@@ -32,8 +35,15 @@ final class SpaceRecovery {
                 for (DetailsRun run : checkpoint.getDetailsRuns()) {
                     stateBytes += run.getDetailsBytes() - run.getGarbageBytes();
                 }
-                budget = DiskBudget.create(
-                        settings, fileSystem.getFreeBytes(), 0, checkpoint.getImageBytes(), stateBytes);
+                // The rate of the log is not known yet, so the largest plausible interval takes its place.
+                long intervalBytes = settings.log().retentionBytes() / INTERVALS_PER_RETENTION;
+                budget = new DiskBudget(
+                        fileSystem.getFreeBytes(),
+                        0,
+                        checkpoint.getImageBytes(),
+                        stateBytes,
+                        minFreeBytes,
+                        intervalBytes);
             }
             if (store.getPoint().index() > 0) {
                 Compaction.freeBytes(store, stateMachines.get(), budget.getShortageBytes());

@@ -51,6 +51,21 @@ class MarkerSchedulerTests {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"20, 4, 80", "400, 4, 400", "2000, 20, 400", "2000, 4, 512"})
+    void intervalBytesFollowTheLogRateButNotADeferral(int mebibytes, int seconds, long expectedMebibytes) {
+        MarkerScheduler markers = new MarkerScheduler(
+                MaintenanceSettings.DEFAULT.withCheckpointLogBytes(80 << 20), RETENTION_BYTES, (_, _) -> {});
+        markers.onDispatched(new LogEntry(1, 1, 1, EntryType.CHECKPOINT, new byte[0]));
+        LogEntry entry = new LogEntry(1, 1, 1, EntryType.COMMANDS, new byte[1 << 20]);
+        for (int count = 0; count < mebibytes; count++) {
+            markers.onDispatched(entry);
+        }
+        markers.onDispatched(new LogEntry(1, 1, 1 + 1000L * seconds, EntryType.CHECKPOINT, new byte[0]));
+
+        assertThat(markers.getIntervalBytes() >> 20).isEqualTo(expectedMebibytes);
+    }
+
     @Test
     void onlyASmallerTriggerChangesTheMinimumInterval() {
         assertThat(MaintenanceSettings.DEFAULT.withCheckpointLogBytes(8 << 20).minCheckpointMillis())
