@@ -43,4 +43,5 @@ and erased details would stay in partly live blocks, so the purge would still co
   and the next is planned only at a marker after it has finished.
 - The first version deleted the old checkpoint whenever a transfer was refused, which an existing test forbids. It now stays if the disk
   would be short without it too.
-- A file of ballast would cost each start its writes. The spare log files serve as one, since a start may truncate them.
+- A file of ballast would cost each start its writes. The spare log files serve as one, since a start may truncate them. At first every
+  start on a full disk did, and a second fill of the disk then left no room to compact.

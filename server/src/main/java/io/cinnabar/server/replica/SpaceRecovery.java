@@ -30,7 +30,7 @@ final class SpaceRecovery {
         try (CheckpointStore store = CheckpointStore.open(fileSystem, settings.store(), Runnable::run)) {
             DiskBudget budget;
             try (Checkpoint checkpoint = store.acquire()) {
-                Log.freeSpace(fileSystem, settings.log(), checkpoint.getPoint());
+                Log.freeSpace(fileSystem, settings.log(), checkpoint.getPoint(), minFreeBytes);
                 long stateBytes = checkpoint.getImageBytes();
                 for (DetailsRun run : checkpoint.getDetailsRuns()) {
                     stateBytes += run.getDetailsBytes() - run.getGarbageBytes();

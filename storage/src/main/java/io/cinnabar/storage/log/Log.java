@@ -53,16 +53,18 @@ public final class Log implements AutoCloseable {
 
     /**
      * Frees what it can of a log that is not open, and writes no data: deletes the files that {@code checkpoint} makes
-     * obsolete, and shrinks the spare files.
+     * obsolete. If that leaves less than {@code minFreeBytes}, it shrinks the spare files, which are the last reserve.
      */
-    public static void freeSpace(FileSystem fileSystem, LogSettings settings, LogPoint checkpoint) {
+    public static void freeSpace(FileSystem fileSystem, LogSettings settings, LogPoint checkpoint, long minFreeBytes) {
         OpenedLog opened = open(fileSystem, settings, checkpoint);
         try (Log log = opened.log()) {
             if (opened.damage() == null) {
                 log.files.setSizeLimit(0);
                 log.spareFileProvider.deleteUnneededFiles();
             }
-            log.files.listSpareFiles().forEach(LogFile::shrinkSpare);
+            if (fileSystem.getFreeBytes() < minFreeBytes) {
+                log.files.listSpareFiles().forEach(LogFile::shrinkSpare);
+            }
         }
     }
 

@@ -203,6 +203,25 @@ class LogTests {
     }
 
     @Test
+    void freeingSpaceTakesTheSpareFilesOnlyWhenNoOldFileIsLeft() {
+        fixture.openAndStart(LogPoint.ORIGIN);
+        appendWithCheckpoints(1, 500);
+        fixture.log.close();
+        LogPoint checkpoint = LogFixture.createPoint(490, 1);
+
+        for (int count = 0; count < 2; count++) {
+            fileSystem.setCapacityBytes(fileSystem.getUsedBytes());
+            Log.freeSpace(fileSystem, fixture.settings, checkpoint, FILE_BYTES);
+            assertThat(fileSystem.getFreeBytes()).isGreaterThan(FILE_BYTES);
+        }
+
+        fileSystem.losePower();
+        OpenedLog opened = fixture.open(checkpoint);
+        assertThat(opened.damage()).isNull();
+        assertThat(fixture.readAbove(490, opened)).hasSize(10);
+    }
+
+    @Test
     void fullLogRecyclesItsFiles() {
         fixture.openAndStart(LogPoint.ORIGIN);
         appendWithCheckpoints(1, 500);
