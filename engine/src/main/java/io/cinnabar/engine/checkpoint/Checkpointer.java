@@ -28,6 +28,14 @@ public final class Checkpointer {
     /** The garbage is recounted at an engine's first checkpoint, and once this many times the state has been appended. */
     private static final int RECOUNT_STATE_FACTOR = 2;
 
+    /**
+     * A step that takes longer than a chunk does at the configured rate has met a saturated disk. The checkpoint then
+     * pauses for this many times the excess, so that the log gets the disk. See journal/checkpoint-interval.md.
+     */
+    private static final int BACKOFF_FACTOR = 8;
+
+    private static final double NANOS_PER_SECOND = 1e9;
+
     private final CheckpointStore store;
     private final CheckpointSettings settings;
     private final Supplier<StateMachine> stateMachineFactory;
@@ -111,7 +119,7 @@ public final class Checkpointer {
      * Limits the garbage in the details files.
      *
      * @param spareBytes by how much it may grow; if negative, by how much it must shrink
-     * @param isShort whether collection is unpaced, and checkpoints do not yield
+     * @param isShort whether collection is unpaced, and checkpoints neither yield nor back off
      */
     public void setDiskSpace(long spareBytes, boolean isShort) {
         spareGarbageBytes = spareBytes;
@@ -252,6 +260,7 @@ public final class Checkpointer {
                 return;
             }
             isStepRunning = true;
+            long startNanos = nowNanos;
             submit(() -> {
                 int byteCount = currentJob.images.runStep();
                 if (currentJob.images.isFinished()) {
@@ -260,11 +269,19 @@ public final class Checkpointer {
                 return () -> {
                     if (run == this) {
                         isStepRunning = false;
-                        bucket.charge(isUrgent ? 0 : byteCount);
+                        bucket.charge(
+                                isUrgent ? 0 : byteCount + computeBackoffBytes(currentJob, nowNanos - startNanos));
                         startStep(currentJob);
                     }
                 };
             });
+        }
+
+        /** The steps of a scan are long because they compute. */
+        private long computeBackoffBytes(Job currentJob, long stepNanos) {
+            double stepBytes = stepNanos / NANOS_PER_SECOND * settings.writeBytesPerSecond();
+            long excessBytes = (long) stepBytes - store.getSettings().chunkBytes();
+            return currentJob.scan.isEmpty() && !isDiskShort ? BACKOFF_FACTOR * Math.max(0, excessBytes) : 0;
         }
 
         private Runnable commit(Job currentJob) {

@@ -14,6 +14,10 @@ record DetailsScan(
         StateMachine stateMachine,
         @Nullable DetailsCollection collection,
         @Nullable GarbageRecount recount) {
+    boolean isEmpty() {
+        return collection == null && recount == null;
+    }
+
     void scanPartition(int number) {
         if (recount != null) {
             recount.addPartition(counter -> listDetails(number, (id, length) -> {

@@ -292,6 +292,28 @@ class CheckpointerTests {
                 .isBetween(100 + 2000L, 100 + 2400L);
     }
 
+    @Test
+    void slowStepPausesTheCheckpoint() {
+        CheckpointSettings settings =
+                new CheckpointSettings(1_000_000, Duration.ZERO, Duration.ofMinutes(1), 1, 1, Duration.ZERO);
+        try (SimulatedReplica replica = new SimulatedReplica(disk, history, settings, 1).load()) {
+            replica.storeCheckpointAt(20);
+            replica.executeThrough(40);
+            replica.runTicks(20);
+            long initialBytes = disk.getUsedBytes();
+            replica.startCheckpoint();
+            replica.runUntil(() -> disk.getUsedBytes() > initialBytes);
+
+            replica.nowNanos += 100 * SimulatedReplica.TICK_NANOS;
+            replica.checkpointer.tick(replica.nowNanos);
+            replica.runTicks(700);
+            assertThat(replica.completedIndex).isEqualTo(20);
+
+            replica.runTicks(300);
+            assertThat(replica.completedIndex).isEqualTo(40);
+        }
+    }
+
     /** Writes about 30 KB at 100 KB/s, after a delay of 100 ms. */
     private long measureMillis(Duration maxDuration, Consumer<Checkpointer> action) {
         CheckpointSettings settings =

@@ -119,9 +119,7 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
 
     /** Stores the state at the entry that was just dispatched, unless the previous checkpoint is still running. */
     void startCheckpoint() {
-        if (checkpointer.isRunning()) {
-            checkpointer.expedite();
-        } else {
+        if (!checkpointer.isRunning()) {
             isCheckpointAtMarker = true;
             checkpointer.start(engine.openSnapshot(), getDetails());
         }
