@@ -1,6 +1,5 @@
 package io.cinnabar.benchmark.execution;
 
-import io.cinnabar.benchmark.system.NativeDetailsStore;
 import io.cinnabar.engine.BatchResults;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.EngineExecutors;
@@ -27,7 +26,7 @@ final class EngineDriver implements AutoCloseable {
     private final EngineSettings settings;
     private final ReplicaThreads threads;
     private final StatePrefaulter prefaulter;
-    private final NativeDetailsStore details = new NativeDetailsStore();
+    private final WriteOnlyDetailsStore details = new WriteOnlyDetailsStore();
     private final Executor core;
     private final Engine engine;
 
@@ -80,7 +79,6 @@ final class EngineDriver implements AutoCloseable {
         prefaulter.close();
         threads.close();
         engine.close();
-        details.close();
     }
 
     private <T> T callOnCore(Supplier<T> task) {
