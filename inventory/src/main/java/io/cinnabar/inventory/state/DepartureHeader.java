@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DepartureHeader {
     private static final int COUNTS_OFFSET = RootLayout.HEADER_OFFSET;
-    private static final int BLOCKED_COUNT_OFFSET = 86;
+    private static final int BLOCKED_COUNT_SHIFT = 48;
     private static final int HASH_OFFSET = 88;
     private static final int DEFINITION_BLOCK_OFFSET = 92;
     private static final int CLOSE_TIME_OFFSET = 96;
@@ -279,13 +279,12 @@ public final class DepartureHeader {
     }
 
     public boolean hasBlockedSeats() {
-        return counts >>> ((BLOCKED_COUNT_OFFSET - COUNTS_OFFSET) * Byte.SIZE) != 0;
+        return counts >>> BLOCKED_COUNT_SHIFT != 0;
     }
 
     void addBlockedSeats(int delta) {
-        int offset = departure.root + BLOCKED_COUNT_OFFSET;
-        departure.image.putChar(offset, (char) (departure.image.getChar(offset) + delta));
-        refresh();
+        counts += (long) delta << BLOCKED_COUNT_SHIFT;
+        putLong(COUNTS_OFFSET, counts);
     }
 
     public int getFirstSeatNumber(int coachIndex) {

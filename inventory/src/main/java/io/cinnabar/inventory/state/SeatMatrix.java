@@ -62,12 +62,14 @@ public final class SeatMatrix {
 
     /** Returns whether that changed the seat. */
     public boolean setBlocked(char seat, boolean isBlocked) {
-        if (isBlocked(seat) == isBlocked) {
-            return false;
-        }
         int seatNumber = header.getSeatNumber(seat);
         int offset = locateBlocked(seatNumber / Long.SIZE);
-        departure.image.putLong(offset, departure.image.getLong(offset) ^ 1L << seatNumber);
+        long blocked = departure.image.getLong(offset);
+        boolean wasBlocked = (blocked & 1L << seatNumber) != 0;
+        if (wasBlocked == isBlocked) {
+            return false;
+        }
+        departure.image.putLong(offset, blocked ^ 1L << seatNumber);
         header.addBlockedSeats(isBlocked ? 1 : -1);
         return true;
     }
