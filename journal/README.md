@@ -41,6 +41,7 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [Trains that have left](departed-trains.md)
 - [The list of departures](departure-list.md)
 - [The cost of a command](execution-cost.md)
+- [The cost of a command in an image](execution-in-images.md)
 
 ## Recovery
 

@@ -338,7 +338,6 @@ public final class Image {
         }
     }
 
-    /** bin/jvm.options names this method, so that the compiler does not copy it into every write. */
     private void markFirstWrite(int line) {
         UnsafeApi.putLong(locateDirtyWord(line), UnsafeApi.getLong(locateDirtyWord(line)) | 1L << line);
         memory.prepareFirstWrite(line);

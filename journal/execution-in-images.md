@@ -1,0 +1,95 @@
+# The cost of a command in an image
+
+## Problem
+
+With [images](state-images.md) a command took 2.4 µs on one worker and 4.0 µs in a replica at 200,000 commands/s, against 0.7 µs
+in a prototype. That bounds throughput and replay. A rejoining replica also spent 1.3 s of CPU time on indexes of about 520 MB.
+
+## Method
+
+The standard log was recorded once: 72,000 departures, 10.8 million preloaded bookings, then 30 million commands. Builds were loaded
+into one JVM and alternated **on the same thread** every 20,000 commands, with all replies compared. That resolves about 2%. With a
+thread for each build and turns of 500,000 commands, equal builds differed by 10%, which first hid a gain and showed a false one.
+The machines were AMD EPYC virtual machines without performance counters.
+
+## Roofline
+
+| Quantity | Value |
+|---|---|
+| Dependent load in 1 GB; in 8 MB | 250 to 330 ns; 170 ns. In effect there is no third-level cache. |
+| Independent load, 64 at a time | 13 to 18 ns |
+| Prefetched loads for each command | 22 without stored results and dirty bits; about 35 with them, counted from the code |
+| Instructions for each command, by single-stepping | About 3,700 (the count of commands was estimated), from 115 to 135 KB of code |
+| Share of a worker's time: prefetch loads, prefetch logic, inventory, stored results and the rest | 20%, 19%, 40%, 21% |
+
+Memory alone costs about 0.5 µs, and Java cannot overlap it with execution, since it has no prefetch instruction. The other 1.5 µs
+has no peak: the 100 busiest instructions have 38% of the samples, prefetch loads included. Three times the rate of 0.1.2 would leave
+0.4 µs for all of it. Removing features, one after the other, shows what they cost:
+
+| Without | Time |
+|---|---|
+| Every bounds check of images, indexes and envelopes | -3% |
+| And dirty tracking with its hashes | -12% |
+| And stored results | -34% |
+
+The prototype has none of the used ids, line hashes and layers, so its 0.7 µs was not a forecast of a complete product.
+
+## Changes
+
+| Change | Own effect |
+|---|---|
+| A group loads its requests and its partitions' objects; result chunks of 1 KiB are freed unread, reused uncleared and prefetched | -1% |
+| Index groups of a whole line; a prefetch loop for each kind of access; one check for a range of legs | -4% |
+| Groups of 32 for the sequential scheduler, not 64 | -2%. Groups of 16 were equal to 64, and groups of 8 took 4% more. |
+| A queue's first hold needs no block; the dirty bits of queues are prefetched | -5% |
+| All of these | -12 to -14% on one worker; 3.99 to 3.26 µs at 200,000/s in entries of 150 |
+| A group loads four lines of each request, not two | -6% with 6 workers |
+| At most two idle workers poll | 2.42 to 3.56 million/s on 24 workers, with 20% less CPU time; nothing on 8 |
+| Indexes are built by counting, from pages that are loaded together | 1.25 to 0.6-0.8 s in a new JVM |
+| They are built with 8 bytes for each entry, not 12.8 | About 520 to 340 MB, computed for the state below |
+
+The changes within one row were not measured apart. The remaining cost of `chain` is 16% over `sequential` in a backlog on one
+worker, and 5% at 200,000/s. At that rate a command takes 1 µs more than in a backlog, presumably because a worker that has slept
+finds its caches cold; waking the core thread is 2% even in a backlog.
+
+### What failed
+
+- **A flat path for bookings with one line on one departure**, with no parsed request, draft or views, and branch-free encoding. Its
+  replies were identical, and it saved 9.5%. That did not justify stating the rules of a sale twice, and the sketch was not committed.
+- **Loading each address where it is computed**, instead of listing a level first: +37%. A load that misses blocks retirement, so
+  only a tight loop keeps enough of them in flight.
+- **Spreading the images over the cache and TLB sets.** Their headers are 128 MiB apart. One machine showed -5%, and a quieter one +1%.
+- **Avoiding the collector's fence when the opcode is stored**: nothing, although it had 0.8% of the samples.
+- **Counting completed operations for 64 at a time**, instead of at each change of batch: nothing.
+- **Never inlining the first write to a line** showed -10% with the coarse method, and nothing with the fine one. The flag was removed.
+- **Groups of 8 in `chain`**: equal on 8 workers, and 15% slower on 24.
+- **Compiler flags**: no loop unrolling, or fewer loop optimizations, changed nothing. `FreqInlineSize=80` with `InlineSmallCode=1000`
+  cost about 4% and more than halved the compiler's time.
+
+## Bytes
+
+After the whole log, before the changes above, in MB:
+
+| Structure | Size | Changed by the last 24 million commands |
+|---|---|---|
+| Booking slots: 12.7 million heads, 4.8 million extensions, 9% free | 615 | 245 |
+| Used ids, 17.2 million | 154 | 123 |
+| Roots and seat matrices | 115 | 92 |
+| Stored results, 2.2 million | 102 | 102 |
+| Definitions; page lists; queues; free blocks | 38; 13; 7; 3 | 0; 6; 6; not counted |
+| Images | 1,050 | 577 |
+| The same in whole huge pages | 1,403 | |
+| Indexes as they had grown: bookings, history, results | 154, 159, 78 | |
+
+The slots were left as they are, since the benchmark would fill its 2 GB with more bookings. The largest waste is the unused half
+of each image's last huge page. Ending an image at a page boundary needs its final length, which is unknown when its checkpoint is read.
+
+## Operations and cliffs
+
+OPERATIONS
+
+| Cliff of release 0.1 | Now |
+|---|---|
+| Cancelling one leg of 4,000 return bookings with large details | [134 ms in all](inventory-layout.md); `detailsAreStoredOnceAndOutliveACancelledLeg` |
+| Expired results hold their memory, and a full store refuses to close sales | `lookupsFreeExpiredResultsWithoutASweep`, `fullStoreAnswersRetriesAndAcceptsAgainAfterDeadlines` |
+| A million departures exhaust the heap of a replica that is killed during a transfer | It rejoined 12.5 s after its first start, with the default heap, in one verified run of `bench rejoin --trains 125000 --state 2500MB --replicas 3 --disk empty --route transfer --second-crash self --rate 20k --backlog 200000` on 8 cores |
