@@ -62,9 +62,17 @@ finds its caches cold; waking the core thread is 2% even in a backlog.
 - **Avoiding the collector's fence when the opcode is stored**: nothing, although it had 0.8% of the samples.
 - **Counting completed operations for 64 at a time**, instead of at each change of batch: nothing.
 - **Never inlining the first write to a line** showed -10% with the coarse method, and nothing with the fine one. The flag was removed.
+- **A queue for each worker, with a home worker for each partition and stealing**: equal on 8 workers, and 40% slower on 24. Cache
+  affinity was a wrong guess for the [second time](partition-scheduling.md#wrong-guesses).
 - **Groups of 8 in `chain`**: equal on 8 workers, and 15% slower on 24.
 - **Compiler flags**: no loop unrolling, or fewer loop optimizations, changed nothing. `FreqInlineSize=80` with `InlineSmallCode=1000`
   cost about 4% and more than halved the compiler's time.
+
+### The benchmark's own store
+
+`bench execution` kept details in native memory, and freed each record on one background thread: 22% of the sequential worker's time,
+which no worker count divides. It now buffers them and counts their garbage, as a replica does. Release 0.1.2 keeps them in memory,
+within its workers' time, so the comparison leaves out the writing of files.
 
 ## Bytes
 
@@ -86,7 +94,15 @@ of each image's last huge page. Ending an image at a page boundary needs its fin
 
 ## Operations and cliffs
 
-OPERATIONS
+`bench operations --replicas 3 --repeat 40` was first alternated with 0.1.2 on 8-core machines, whose latency drifted fourfold between
+runs. Both releases then ran at the same time on the 32-core machine, three times. The median operation took 1.06 times as long.
+
+| Slower than 0.1.2 | Extra ms | Outcome |
+|---|---|---|
+| Closing and opening sales, 8,192 seats | 0.5 | Fixed: the definition was decoded and encoded again |
+| Blocking and unblocking 8,192 seats | 0.5 to 1.2 | The header is no longer read again for each seat |
+| Retiring a train with 8,192 bookings | 1.7 to 2.5 | Stays. It records each id, so that a late retry cannot sell again. |
+| Reading a booking | 0 to 0.4 | Stays. Probably the background task that reads details, so that no worker waits for a disk. |
 
 | Cliff of release 0.1 | Now |
 |---|---|
