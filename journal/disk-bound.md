@@ -35,8 +35,18 @@ Holes would save a quarter of the details' writes, which is 6% of all writes. Th
 the file system's journal and a discard. A backup's hard links rely on files that never change, a run's checksum covers all its bytes,
 and erased details would stay in partly live blocks, so the purge would still copy. They were not built.
 
+## Runs
+
+| Run | Result |
+|---|---|
+| Tickets, 2.3 GB, two rejoins, five machines | Details files peaked at 4.8 to 5.4 GB and returned to 4.1. Before, they reached 5.2 to 6.3. |
+| Tickets, 10.4 GB, two rejoins, disks of 24 GB | Verified. The log shrank from 4.5 to 0.7 GB, and at least 2.0 GB stayed free. |
+| One replica with 2.1 GB, killed, and its disk filled to the last block | It deleted 3.8 GB of log, and sold after 3 s. |
+| The same disk filled again | It compacted its details from 3.8 to 2.1 GB, and sold after 11 s. |
+
 ## What failed
 
+- The recount made the checkpoint that closes a gap take 6 s instead of 0.7, since that is an engine's first. It now waits for the next.
 - Collecting file by file needs the least room, but never merges the runs of different files. Each generation made the runs smaller,
   until the padding exceeded the details. Only a compaction uses that order.
 - I expected a peak of three checkpoint intervals above the limit. The test showed four: a collection starts when its checkpoint ends,

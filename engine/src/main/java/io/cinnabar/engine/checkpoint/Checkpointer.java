@@ -134,10 +134,16 @@ public final class Checkpointer {
         this.isYielding = isYielding;
     }
 
-    /** Ends the pacing of the running checkpoint, if any. */
+    /**
+     * Makes the running checkpoint, if any, end as soon as possible: it is not paced, and unless the disk is short, it
+     * leaves garbage and long chains to the next one.
+     */
     public void expedite() {
         if (run != null) {
             run.isExpedited = true;
+            if (!isDiskShort) {
+                run.isMinimal = true;
+            }
         }
     }
 
@@ -166,6 +172,9 @@ public final class Checkpointer {
         private long preparedNanos;
         private boolean isStepRunning;
         private boolean isExpedited;
+
+        /** Is never cleared, and also read by the steps. The scan is complete only if it is still false after them. */
+        private volatile boolean isMinimal;
 
         Run(Snapshot snapshot, FileDetailsStore details) {
             this.snapshot = snapshot;
@@ -218,7 +227,9 @@ public final class Checkpointer {
                         store.createBackgroundWriter(base, point, snapshot.getFormatVersion(), purgeEpoch);
                 ImageWriter images = new ImageWriter(
                         snapshot, base, writer, store.getSettings().chunkBytes(), number -> {
-                            scan.scanPartition(number);
+                            if (!isMinimal) {
+                                scan.scanPartition(number);
+                            }
                             snapshot.getVersion(number).close();
                         });
                 return () -> onPrepared(new Job(writer, images, scan));
@@ -262,7 +273,7 @@ public final class Checkpointer {
             isStepRunning = true;
             long startNanos = nowNanos;
             submit(() -> {
-                int byteCount = currentJob.images.runStep();
+                int byteCount = currentJob.images.runStep(/* prefersDeltas= */ isMinimal);
                 if (currentJob.images.isFinished()) {
                     return commit(currentJob);
                 }
@@ -285,7 +296,9 @@ public final class Checkpointer {
         }
 
         private Runnable commit(Job currentJob) {
-            currentJob.scan.finish();
+            if (!isMinimal) {
+                currentJob.scan.finish();
+            }
             details.addTo(currentJob.writer);
             // Once the snapshot is closed, the details that it refers to may have been dropped.
             if (snapshot.isClosed() || !currentJob.writer.commit(snapshot.getDigest())) {
@@ -294,7 +307,9 @@ public final class Checkpointer {
             return () -> {
                 if (run == this) {
                     end();
-                    finishScan(currentJob.scan);
+                    if (!isMinimal) {
+                        finishScan(currentJob.scan);
+                    }
                     listener.onCompleted(snapshot.getPoint(), snapshot.getDigest());
                 }
             };

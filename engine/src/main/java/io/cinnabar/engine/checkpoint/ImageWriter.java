@@ -80,7 +80,7 @@ public final class ImageWriter {
             ImageWriter images =
                     new ImageWriter(snapshot, base, writer, store.getSettings().chunkBytes(), _ -> {});
             while (!images.isFinished()) {
-                images.runStep();
+                images.runStep(/* prefersDeltas= */ false);
             }
             details.addTo(writer);
             return writer.commit(snapshot.getDigest());
@@ -99,21 +99,22 @@ public final class ImageWriter {
     /**
      * Writes the next chunk that is not empty, and returns its bytes.
      *
+     * @param prefersDeltas whether an image is written whole only if it has no usable chain
      * @throws DamagedStateException if a whole image in memory does not have its hash
      */
-    int runStep() {
+    int runStep(boolean prefersDeltas) {
         chunk.truncate(0);
         while (chunk.getLength() == 0 && !isFinished()) {
             if (nextLine == ImageVersion.END) {
-                beginPartition();
+                beginPartition(prefersDeltas);
             }
             writeChunk(snapshot.getVersion(partitionNumber));
         }
         return chunk.getLength();
     }
 
-    private void beginPartition() {
-        boolean isDue = creditBytes >= 0;
+    private void beginPartition(boolean prefersDeltas) {
+        boolean isDue = creditBytes >= 0 && !prefersDeltas;
         partitionNumber = isDue ? remaining.removeFirst() : remaining.removeLast();
         StoredImage stored = base.getImage(partitionNumber);
         boolean isDelta = !isDue

@@ -76,6 +76,13 @@ class GarbageCollectionTests {
         disk.restart();
         try (SimulatedReplica replica = SimulatedReplica.start(disk, history, 1)) {
             assertThat(replica.details.getLiveBytes()).isGreaterThan(5 * countLiveBytes(replica));
+            long initialBytes = disk.getUsedBytes();
+            replica.startCheckpoint();
+            replica.checkpointer.expedite();
+            replica.finishCheckpoint();
+            assertThat(disk.getUsedBytes()).as("after an expedited checkpoint").isEqualTo(initialBytes);
+            assertThat(replica.details.getLiveBytes()).isGreaterThan(5 * countLiveBytes(replica));
+
             replica.storeCheckpointAt(5000);
             assertThat(replica.details.getLiveBytes())
                     .isBetween(countLiveBytes(replica) * 9 / 10, countLiveBytes(replica));
