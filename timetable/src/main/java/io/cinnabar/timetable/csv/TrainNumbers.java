@@ -84,8 +84,11 @@ public final class TrainNumbers {
         String firstLetters = NON_LETTER.matcher(firstKey).replaceAll("");
         String secondLetters = NON_LETTER.matcher(secondKey).replaceAll("");
         return (firstLetters.contains(secondLetters) || secondLetters.contains(firstLetters))
-                && listDigitGroups(firstKey).isEmpty()
-                        == listDigitGroups(secondKey).isEmpty();
+                && hasDigits(firstKey) == hasDigits(secondKey);
+    }
+
+    public static boolean hasDigits(String key) {
+        return PLAIN_NUMBER.matcher(key).find();
     }
 
     private static List<String> listDigitGroups(String key) {

@@ -55,7 +55,7 @@ final class PossibleDuplicates {
         Train longer = isFirstShorter ? second : first;
         String key = shorter.getNumberKey();
         Alignment alignment = new Alignment(shorter.getItinerary(), longer.getItinerary());
-        // Two categories, as in S1 and RE1, and an unnumbered trip of another route usually are other trains.
+        // An unnumbered trip of another route usually is another train.
         boolean hasSameLine = key.isEmpty()
                 ? shorter.getRun().routeId().equals(longer.getRun().routeId())
                 : TrainNumbers.mayHaveOneCategory(key, longer.getNumberKey());
@@ -63,7 +63,12 @@ final class PossibleDuplicates {
         boolean isContained = key.isEmpty()
                 && alignment.countCommonCalls()
                         == shorter.getItinerary().calls().size();
+        // A train may change its category, as from RJ 412 to EC 412, but the lines S1 and RE1 are unrelated.
+        boolean mayHaveChangedCategory = TrainNumbers.hasDigits(key)
+                && TrainNumbers.hasDigits(longer.getNumberKey())
+                && (!isLine || hasTrainNumber.test(shorter));
         return alignment.mayBeSimultaneous()
+                || (mayHaveChangedCategory && areTooClose(alignment, !isLine && hasTrainNumber.test(shorter)))
                 || (isContained && !isLine && alignment.isCloserThan(Alignment.MIN_MAIN_LINE_HEADWAY_SECONDS))
                 || (hasSameLine && areTooClose(alignment, !isLine));
     }

@@ -171,8 +171,10 @@ class ContradictoryEvidenceTests extends ImportTestBase {
                 "c - B=9:30 C=10:30",
                 "d - C=9:02 B=10:02",
                 "e S1 E=8:00 F=9:00",
-                "f RE1 E=8:03 F=9:03");
-        assertThat(report.createdCount()).isEqualTo(6);
+                "f RE1 E=8:03 F=9:03",
+                "g S1 E=9:00 F=10:00",
+                "h S1 E=10:00 F=11:00");
+        assertThat(report.createdCount()).isEqualTo(8);
     }
 
     private static LoadOptions createFeedOptions(String feedName) {

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.timetable.load.Difference.Kind;
 import io.cinnabar.timetable.load.LoadOptions.Policy;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -126,6 +128,47 @@ class DoubleSaleTests extends ImportTestBase {
         harness.trainNames = "trip_id,train\na,412\nb,412";
         load(trips);
         assertOnSale("412 ABC 08:00");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "EC412 B=8:30 C=9:01",
+                "EC412 B=8:31 C=9:00",
+                "412EC B=8:50 C=9:20",
+                "EC412/9 B=8:35 C= D=9:35",
+                "EC412 A=8:00 B=8:30 C=9:00 D=9:31"
+            })
+    void refusesOneNumberWithTwoCategoriesOnASection(String listing) {
+        String[] trips = {"a RJ412 A=8:00 B=8:30 C=9:00 D=9:30", "b " + listing};
+        assertThatThrownBy(() -> load(trips)).hasMessageContainingAll("'a'", "'b'", "--train-names");
+        assertOnSale();
+        harness.trainNames = "trip_id,train\na,412\nb,412";
+        load(trips);
+        assertOnSale("412 ABCD 08:00");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"EC412 B=9:30 C=10:00", "EC412 C=8:30 B=9:01", "EC412 D=9:35 E=10:00", "EC413 B=8:30 C=9:01"})
+    void loadsTwoCategoriesThatDifferInTimeSectionOrDigits(String listing) {
+        assertThat(load("a RJ412 A=8:00 B=8:30 C=9:00 D=9:30", "b " + listing).createdCount())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void loadsLinesThatShareTheirDigitsAndRefusesOnlyATrainAtTheirTimes() {
+        List<String> trips = new ArrayList<>(List.of("x ICE1 A=8:10 B=8:30"));
+        List<String> lines = List.of("S1", "RE1", "RB1");
+        for (int hour = 7; hour < 10; hour++) {
+            for (int index = 0; index < lines.size(); index++) {
+                trips.add("%1$s-%2$d %1$s A=%2$d:0%3$d B=%2$d:2%3$d".formatted(lines.get(index), hour, index));
+            }
+        }
+        assertThat(load(trips.toArray(String[]::new)).createdCount()).isEqualTo(10);
+
+        trips.set(0, "x ICE1 A=8:02 B=8:23");
+        assertThatThrownBy(() -> load(trips.toArray(String[]::new))).hasMessageContainingAll("'x'", "'RB1-8'");
     }
 
     @Test
