@@ -52,6 +52,9 @@ public record ClusterHealth(
     private static String formatSummary(SalesState sales, int answerCount, int replicaCount) {
         return switch (sales) {
             case RUNNING -> "Sales are running.";
+            // Open connections continue, and the JDK, unlike OpenSSL, ignores the expiry of a trusted authority.
+            case CERTIFICATE_EXPIRED ->
+                "Sales have stopped for some or all clients: %s.".formatted(sales.getDescription());
             case UNREACHABLE ->
                 "Sales have stopped, unless the %d of %d replicas that do not answer here still reach each other."
                         .formatted(replicaCount - answerCount, replicaCount);

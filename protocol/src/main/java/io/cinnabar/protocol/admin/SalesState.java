@@ -8,7 +8,7 @@ public enum SalesState {
     RUNNING("commands are accepted and applied"),
     MEMORY_FULL("the state is at its memory limit; reads and cancellations work"),
     DISK_FULL("the disk is almost full; reads work"),
-    CERTIFICATE_EXPIRED("a certificate has expired, so no new connection can be opened"),
+    CERTIFICATE_EXPIRED("a certificate has expired, so clients that check it cannot connect"),
     OVERLOADED("execution lags behind the log"),
     STALLED("there is a leader, but no log entry is being committed and applied"),
     NO_LEADER("there is no leader"),

@@ -65,6 +65,13 @@ class HealthTests {
     }
 
     @Test
+    void expiredCertificateDoesNotClaimThatAllSalesHaveStopped() {
+        SalesState expired = SalesState.CERTIFICATE_EXPIRED;
+        assertThat(evaluateFive(expired, expired, expired).summary())
+                .startsWith("Sales have stopped for some or all clients: a certificate has expired");
+    }
+
+    @Test
     void votingReplicaIsNotReadyUntilItIsComplete() {
         ReplicaStatus status = createStatus(SalesState.RUNNING, false, Instant.ofEpochMilli(Long.MAX_VALUE));
         ClusterHealth health = ClusterHealth.evaluate(List.of(status), 1, NOW);

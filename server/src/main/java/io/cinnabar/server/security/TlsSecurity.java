@@ -98,7 +98,7 @@ final class TlsSecurity implements ServerSecurity {
     private void warnOfExpiry() {
         Instant expiryTime = Instant.ofEpochMilli(getCertificateExpiryMillis());
         if (ReplicaHealth.isCertificateExpiring(expiryTime, Instant.now())) {
-            LOGGER.warn("no TLS connection can be opened after expiryTime={}; renew the certificate", expiryTime);
+            LOGGER.warn("clients that check the certificate cannot connect after expiryTime={}; renew it", expiryTime);
         }
     }
 
