@@ -1,5 +1,6 @@
 package io.cinnabar.server.http;
 
+import io.cinnabar.client.transport.Transport;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -126,7 +128,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             }
         } catch (RuntimeException failure) {
             current.isRefused = true;
-            respond(context, current, describeFailure(current, failure));
+            respond(context, current, reserveMemory(current, describeFailure(current, failure)));
             return;
         }
         if (current.isReceived) {
@@ -161,6 +163,25 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private void execute(ChannelHandlerContext context, Exchange current) {
         decoder.pause();
         isExecuting = true;
+        byte[] bodyBytes = body.finish();
+        boolean usesReadThread = Objects.requireNonNull(current.match).route().usesReadThread();
+        CompletableFuture<Response> result = usesReadThread
+                ? server.readThreads()
+                        .submit(thread -> runHandler(current, bodyBytes, thread), context.channel()::isActive)
+                : runHandler(current, bodyBytes, context.executor());
+        result.whenComplete((value, failure) -> {
+            // Reserved on the handler's thread, so that the budget also bounds the responses on their way from there.
+            Response response = reserveMemory(current, failure == null ? value : describeFailure(current, failure));
+            if (usesReadThread) {
+                Transport.tryExecute(context.executor(), () -> respond(context, current, response));
+            } else {
+                respond(context, current, response);
+            }
+        });
+    }
+
+    /** Runs on {@code eventLoop}, which may be a read thread, so it uses no mutable field of the connection. */
+    private CompletableFuture<Response> runHandler(Exchange current, byte[] bodyBytes, Executor eventLoop) {
         Router.Match match = Objects.requireNonNull(current.match);
         WorkingMemory memory =
                 new WorkingMemory(server.workingBudget(), !match.route().isReadOnly());
@@ -169,26 +190,23 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 match.queryParameters(),
                 current.head.headers(),
                 current.caller,
-                body.finish(),
+                bodyBytes,
                 memory,
-                context.executor());
+                eventLoop);
         CompletableFuture<Response> response;
         try {
             response = match.route().handler().handle(request);
         } catch (RuntimeException failure) {
             response = CompletableFuture.failedFuture(failure);
         }
-        response.whenComplete((value, failure) -> {
-            memory.release();
-            respond(context, current, failure == null ? value : describeFailure(current, failure));
-        });
+        return response.whenComplete((value, failure) -> memory.release());
     }
 
-    private void respond(ChannelHandlerContext context, Exchange current, Response result) {
+    /** {@code response} is a result of {@link #reserveMemory}. */
+    private void respond(ChannelHandlerContext context, Exchange current, Response response) {
         isExecuting = false;
         body.release();
         setTimeout(server.settings().transferTimeout());
-        Response response = reserveMemory(current, result);
         server.listener().onResponse(current.match == null ? null : current.match.route(), response.status());
         boolean isKeptAlive = !current.isRefused && HttpUtil.isKeepAlive(current.head);
         context.writeAndFlush(encodeResponse(current.head, response, isKeptAlive))

@@ -40,6 +40,7 @@ public final class HttpServer implements AutoCloseable {
             MemoryBudget requestBudget,
             MemoryBudget responseBudget,
             MemoryBudget workingBudget,
+            ReadThreads readThreads,
             HttpSettings settings,
             ResponseListener listener) {}
 
@@ -47,6 +48,7 @@ public final class HttpServer implements AutoCloseable {
     private final ServerSecurity security;
     private final HttpSettings settings;
     private final EventLoopGroup eventLoops;
+    private final ReadThreads readThreads;
     private final MemoryBudget requestBudget;
 
     /** Separate, so that clients that read slowly cannot keep a sale with large details out. */
@@ -60,6 +62,7 @@ public final class HttpServer implements AutoCloseable {
         this.security = security;
         this.settings = settings;
         this.eventLoops = Transport.createEventLoops("http-io", settings.threadCount());
+        this.readThreads = new ReadThreads(settings);
         this.requestBudget = new MemoryBudget(settings.maxBufferedBytes());
         this.responseBudget = new MemoryBudget(settings.maxBufferedBytes());
     }
@@ -71,6 +74,7 @@ public final class HttpServer implements AutoCloseable {
                 requestBudget,
                 responseBudget,
                 new MemoryBudget(settings.maxWorkingBytes()),
+                readThreads,
                 settings,
                 listener);
         serverChannel = Transport.listen(address.resolveHttpAddress(), eventLoops, new ChannelInitializer<>() {
@@ -84,9 +88,11 @@ public final class HttpServer implements AutoCloseable {
 
     /** Returns the event loop that runs the calling handler. */
     public Executor getCurrentEventLoop() {
-        for (EventExecutor eventLoop : eventLoops) {
-            if (eventLoop.inEventLoop()) {
-                return eventLoop;
+        for (EventLoopGroup group : List.of(eventLoops, readThreads.getEventLoops())) {
+            for (EventExecutor eventLoop : group) {
+                if (eventLoop.inEventLoop()) {
+                    return eventLoop;
+                }
             }
         }
         throw new IllegalStateException("thread=%s is not an HTTP event loop".formatted(Thread.currentThread()));
@@ -109,6 +115,7 @@ public final class HttpServer implements AutoCloseable {
     public void close() {
         Transport.stopListening(serverChannel);
         Transport.shutDown(eventLoops);
+        Transport.shutDown(readThreads.getEventLoops());
     }
 
     private void addConnection(Channel channel, Context context) {

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.cinnabar.client.transport.Transport;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.config.ReplicaAddress;
@@ -35,6 +37,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HttpServerTests {
     private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
     private static final int BUDGET_BYTES = 300_000;
+    private static final String BLOCKING_READ = "GET /blocking HTTP/1.1\r\n\r\n";
+    private static final String PENDING_READ = "GET /pending HTTP/1.1\r\n\r\n";
     private static final String POST = "POST /echo HTTP/1.1\r\nContent-Type: application/json\r\n";
 
     private final ReplicaAddress address = FreePorts.findAddress();
@@ -47,6 +51,7 @@ class HttpServerTests {
 
     @AfterEach
     void closeResources() throws Exception {
+        delayedResponse.cancel(false);
         for (AutoCloseable resource : resources) {
             resource.close();
         }
@@ -67,6 +72,73 @@ class HttpServerTests {
         for (int index = 0; index < 1000; index++) {
             assertThat(readResponse(socket)).endsWith("\r\n" + index);
         }
+    }
+
+    @Test
+    void answersCommandsWhileReadsOccupyTheirThread() throws IOException {
+        startServer(10, LONG_TIMEOUT);
+        List<Socket> readers = List.of(send(BLOCKING_READ), send(BLOCKING_READ));
+        await().until(() -> handledCount.get() == 1);
+
+        assertThat(readResponse(send(POST + "Content-Length: 2\r\n\r\n{}"))).startsWith("HTTP/1.1 200");
+
+        delayedResponse.complete(createText("done"));
+        for (Socket reader : readers) {
+            assertThat(readResponse(reader)).endsWith("done");
+        }
+    }
+
+    @Test
+    void startsFurtherReadsOnlyAfterEarlierOnesAndIfTheirClientWaits() throws IOException {
+        HttpServer server = startServer(1000, LONG_TIMEOUT);
+        startPendingReads();
+        send(PENDING_READ).close();
+        Socket waitingClient = send(PENDING_READ);
+        await().during(Duration.ofMillis(200))
+                .until(() -> server.getConnectionCount() == ReadThreads.MAX_STARTED_COUNT + 1);
+        assertThat(handledCount).hasValue(ReadThreads.MAX_STARTED_COUNT);
+
+        delayedResponse.complete(createText("done"));
+        assertThat(readResponse(waitingClient)).endsWith("done");
+        assertThat(handledCount).hasValue(ReadThreads.MAX_STARTED_COUNT + 1);
+    }
+
+    @Test
+    void refusesAReadWhoseWaitExceedsTheTimeout() throws Exception {
+        Duration timeout = Duration.ofMillis(1);
+        ReadThreads threads = new ReadThreads(new HttpSettings(1, 10, BUDGET_BYTES, BUDGET_BYTES, timeout, timeout));
+        resources.add(() -> Transport.shutDown(threads.getEventLoops()));
+        threads.getEventLoops().execute(delayedResponse::join);
+        CompletableFuture<Response> response = threads.submit(_ -> completedFuture(createText("late")), () -> true);
+        Thread.sleep(timeout.multipliedBy(2));
+
+        delayedResponse.complete(createText("done"));
+        assertThatThrownBy(response::join).hasCauseInstanceOf(ProblemException.class);
+    }
+
+    private void startPendingReads() throws IOException {
+        for (int index = 0; index < ReadThreads.MAX_STARTED_COUNT; index++) {
+            send(PENDING_READ);
+        }
+        await().until(() -> handledCount.get() == ReadThreads.MAX_STARTED_COUNT);
+    }
+
+    @Test
+    void boundsTheReadsOfClosedConnections() throws IOException {
+        HttpServer server = startServer(1, LONG_TIMEOUT);
+        Socket reader = send(BLOCKING_READ);
+        await().until(() -> handledCount.get() == 1);
+        reader.close();
+        await().until(() -> server.getConnectionCount() == 0);
+
+        Socket socket = send(BLOCKING_READ);
+        assertThat(readResponse(socket)).contains("503", "reads in progress");
+
+        delayedResponse.complete(createText("done"));
+        await().pollInSameThread().until(() -> {
+            socket.getOutputStream().write(BLOCKING_READ.getBytes(UTF_8));
+            return readResponse(socket).endsWith("done");
+        });
     }
 
     @Test
@@ -247,6 +319,14 @@ class HttpServerTests {
                                 request -> delayedResponse.thenApplyAsync(response -> response, request.eventLoop())),
                         createRoute("POST", "/parse", request -> {
                             request.parseBody(String[].class);
+                            return delayedResponse.thenApplyAsync(response -> response, request.eventLoop());
+                        }),
+                        Route.createRead("GET", "/blocking", Role.READ, request -> {
+                            handledCount.incrementAndGet();
+                            return completedFuture(delayedResponse.join());
+                        }),
+                        Route.createRead("GET", "/pending", Role.READ, request -> {
+                            handledCount.incrementAndGet();
                             return delayedResponse.thenApplyAsync(response -> response, request.eventLoop());
                         }),
                         createRoute("GET", "/large", large),

@@ -66,10 +66,12 @@ final class BookingEndpoints {
     }
 
     private final NamedInventory inventory;
+    private final NamedInventory readInventory;
     private final IdempotencyKeys keys;
 
-    BookingEndpoints(NamedInventory inventory, IdempotencyKeys keys) {
+    BookingEndpoints(NamedInventory inventory, NamedInventory readInventory, IdempotencyKeys keys) {
         this.inventory = inventory;
+        this.readInventory = readInventory;
         this.keys = keys;
     }
 
@@ -112,12 +114,12 @@ final class BookingEndpoints {
                                 body.expectedVersion() == null
                                         ? Command.ANY_VERSION
                                         : requireVersion(body.expectedVersion()))),
-                new Route(
+                Route.createRead(
                         "GET",
                         BOOKING_PATH,
                         Role.DETAILS,
-                        request -> toResponse(inventory.getBooking(parseReference(request)))),
-                new Route(
+                        request -> toResponse(readInventory.getBooking(parseReference(request)))),
+                Route.createRead(
                         "GET",
                         DepartureEndpoints.DEPARTURE_PATH + "/bookings/{id}",
                         Role.DETAILS,
@@ -171,7 +173,8 @@ final class BookingEndpoints {
 
     private CompletableFuture<Response> getBookingById(Request request) {
         BookingId id = BookingId.parse(request.pathParameters().getLast());
-        return toResponse(inventory.getBooking(new BookingReference(id, DepartureEndpoints.parseDeparture(request))));
+        return toResponse(
+                readInventory.getBooking(new BookingReference(id, DepartureEndpoints.parseDeparture(request))));
     }
 
     private static Response toCreatedResponse(NamedResult<NamedReceipt> result) {

@@ -84,23 +84,25 @@ final class DepartureEndpoints {
     }
 
     private final NamedInventory inventory;
+    private final NamedInventory readInventory;
     private final IdempotencyKeys keys;
 
-    DepartureEndpoints(NamedInventory inventory, IdempotencyKeys keys) {
+    DepartureEndpoints(NamedInventory inventory, NamedInventory readInventory, IdempotencyKeys keys) {
         this.inventory = inventory;
+        this.readInventory = readInventory;
         this.keys = keys;
     }
 
     List<Route> listRoutes() {
         return List.of(
-                new Route("GET", DEPARTURE_PATH + "/availability", Role.READ, this::getAvailability)
+                Route.createRead("GET", DEPARTURE_PATH + "/availability", Role.READ, this::getAvailability)
                         .withQueryParameters("from", "to"),
-                new Route("POST", "/v1/availability", Role.READ, this::searchAvailability),
-                new Route("GET", DEPARTURE_PATH + "/seats", Role.READ, this::getSeatMap)
+                Route.createRead("POST", "/v1/availability", Role.READ, this::searchAvailability),
+                Route.createRead("GET", DEPARTURE_PATH + "/seats", Role.READ, this::getSeatMap)
                         .withQueryParameters("from", "to"),
-                new Route("GET", DEPARTURE_PATH + "/manifest", Role.READ, this::getManifest)
+                Route.createRead("GET", DEPARTURE_PATH + "/manifest", Role.READ, this::getManifest)
                         .withQueryParameters("cursor", "limit", "details"),
-                new Route("GET", DEPARTURE_PATH, Role.READ, this::getDeparture),
+                Route.createRead("GET", DEPARTURE_PATH, Role.READ, this::getDeparture),
                 new Route("POST", "/v1/departures", Role.ADMIN, this::loadDepartures)
                         .withMaxBodyBytes(MAX_ADMIN_BODY_BYTES),
                 createCommandRoute("PUT", "", this::loadDeparture).withMaxBodyBytes(MAX_ADMIN_BODY_BYTES),
@@ -188,7 +190,7 @@ final class DepartureEndpoints {
     }
 
     private CompletableFuture<Response> getAvailability(Request request) {
-        return toResponse(inventory
+        return toResponse(readInventory
                 .getAvailability(List.of(parseRange(request)))
                 .thenApply(results -> Results.requireAccepted(results).getFirst()));
     }
@@ -196,7 +198,7 @@ final class DepartureEndpoints {
     private CompletableFuture<Response> searchAvailability(Request request) {
         List<NamedRange> ranges = request.parseBody(AvailabilityBody.class).ranges();
         request.memory().reserve(Math.min(ranges.size(), Limits.MAX_AVAILABILITY_RANGES) * RANGE_WORKING_BYTES);
-        return inventory
+        return readInventory
                 .getAvailability(ranges)
                 .thenApply(results ->
                         Response.createJson(new Results.ResultList<>(Results.requireAccepted(results).stream()
@@ -205,11 +207,11 @@ final class DepartureEndpoints {
     }
 
     private CompletableFuture<Response> getSeatMap(Request request) {
-        return toResponse(inventory.getSeatMap(parseRange(request)));
+        return toResponse(readInventory.getSeatMap(parseRange(request)));
     }
 
     private CompletableFuture<Response> getDeparture(Request request) {
-        return toResponse(inventory.getDeparture(parseDeparture(request)));
+        return toResponse(readInventory.getDeparture(parseDeparture(request)));
     }
 
     private CompletableFuture<Response> getManifest(Request request) {
@@ -221,7 +223,7 @@ final class DepartureEndpoints {
         if ("true".equals(details)) {
             request.caller().requireRole(Role.DETAILS);
         }
-        return toResponse(inventory.getManifest(new Query.GetManifest(
+        return toResponse(readInventory.getManifest(new Query.GetManifest(
                 parseDeparture(request),
                 cursor == null ? null : BookingId.parse(cursor),
                 parseLimit(request),

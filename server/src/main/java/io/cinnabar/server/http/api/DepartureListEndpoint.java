@@ -30,7 +30,7 @@ final class DepartureListEndpoint {
     }
 
     Route createRoute() {
-        return new Route("GET", "/v1/departures", Role.READ, this::listDepartures)
+        return Route.createRead("GET", "/v1/departures", Role.READ, this::listDepartures)
                 .withQueryParameters("first_date", "last_date", "train", "cursor", "limit");
     }
 

@@ -46,16 +46,18 @@ public final class HttpApi implements AutoCloseable {
         server = new HttpServer(listenAddress, security, settings);
         try {
             OperationSubmitter submitter = createSubmitter(monitor.getHandler(), server);
-            NamedInventory inventory =
-                    new NamedInventory(submitter, Runtime.getRuntime().maxMemory() / 16);
+            // Two caches, so that reads neither evict the definitions of commands nor use up their memory.
+            long cacheBytes = Runtime.getRuntime().maxMemory() / 16;
+            NamedInventory inventory = new NamedInventory(submitter, cacheBytes);
+            NamedInventory readInventory = new NamedInventory(submitter, cacheBytes);
             IdempotencyKeys keys = new IdempotencyKeys();
             ReplicaMetrics metrics = new ReplicaMetrics(monitor, cluster.getReplicaCount());
             metrics.registerGauge("http_connections", "Open HTTP connections.", server::getConnectionCount);
             metrics.registerGauge(
                     "http_buffered_bytes", "Memory of large HTTP bodies.", () -> (double) server.getBufferedBytes());
-            routes.addAll(new DepartureEndpoints(inventory, keys).listRoutes());
+            routes.addAll(new DepartureEndpoints(inventory, readInventory, keys).listRoutes());
             routes.add(new DepartureListEndpoint(new DepartureLister(submitter)).createRoute());
-            routes.addAll(new BookingEndpoints(inventory, keys).listRoutes());
+            routes.addAll(new BookingEndpoints(inventory, readInventory, keys).listRoutes());
             routes.addAll(new OperatorEndpoints(monitor, metrics, cluster.getReplicaCount()).listRoutes());
             routes.add(new ClusterEndpoint(cluster, replicaId, addresses, monitor, submitter).createRoute());
             routes.addAll(StaticFiles.loadRoutes());

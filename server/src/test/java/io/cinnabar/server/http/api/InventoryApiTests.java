@@ -57,6 +57,15 @@ class InventoryApiTests {
     }
 
     @Test
+    void exactlyTheInventoryReadsUseReadThreads() {
+        assertThat(cluster.getRoutes()).allSatisfy(route -> {
+            boolean isInventoryRead = route.path().equals("/v1/availability")
+                    || (route.method().equals("GET") && route.path().matches("/v1/(departures|bookings).*"));
+            assertThat(route.usesReadThread()).as(route.path()).isEqualTo(isInventoryRead);
+        });
+    }
+
+    @Test
     void theDocumentListsEveryRouteWithItsRole() {
         assertThat(cluster.getRoutes().stream()
                         .filter(route -> !route.path().matches("/|/dashboard.*"))
