@@ -48,6 +48,23 @@ their CPU time, and the loops were only 20 to 35% busy. Identical runs ranged fr
 load. Four threads and 1,024 connections gave 173,000 to 227,000. No server code was tuned for it, and the rate on an
 idle machine is unknown.
 
+## Reads that delayed sales
+
+5,000 connections each requested a departure of 128 stops and 8,192 seats, and read nothing. Memory stayed bounded, but
+a sale waited behind the JSON of the reads on its event loop. The table has the slowest of three sales during such a
+burst, from one run each on a busy machine.
+
+| Design | Departures | Availability | Manifests |
+|---|---|---|---|
+| One set of event loops | over 8 s | 7.6 s | 5.2 s |
+| Reads on their own threads, with their own definition cache | 0.1 s | 0.1 s | 2.0 s; 0.3 s in a second run |
+| Also at most 256 started reads per thread | under 0.1 s | 0.1 s | under 0.1 s |
+
+Separate threads were not enough: with every manifest started at once, the collector's threads were nearly as busy as the
+read threads, and the workers repeated the reads whose results had been skipped. Admission by cost was not built, because
+a read's cost is known only from its result. Small reads still wait behind large ones: after a burst of searches of 64
+large departures each, a later read got 503, and one after the next burst no answer in 15 s.
+
 ## Dashboard and metrics
 
 The browser could have asked every replica, but that needs CORS and a route from the browser to each. It would also miss
