@@ -40,6 +40,9 @@ Each machine ran the rows in another order:
 
 The limiter stops all writes for about 100 ms once it is exceeded, so every row still has such gaps.
 
+A longer checkpoint keeps its undo logs longer. Five replicas of 1 GB on an overloaded machine, at load averages of 57 and 43, had 21% of extra
+memory with the pauses, and 8% before any of these changes. Neither run sustained its rate, and the causes were not separated.
+
 ## The survivors
 
 Five machines, with outages of 25 to 40 s. A probe on each machine reported syncs over 30 ms and stalls over 20 ms.
