@@ -94,9 +94,42 @@ In a burst the replicas were 56 to 75% busy: 2.1 to 2.4 cores in the workers, ov
 the core thread. Paths' round trips were at most 65 ms while commands took 150, so most of the delay is probably not
 in the network. A higher admission limit did not help, in a run that a host disturbed.
 
+## Bursts on the new state layout
+
+Two generators, two bursts and 300 MB of state; one run for each row, with one generator's figures beside the other's. The first generator's host
+withheld 10 to 35% of its time in the first three rows, and the machine was replaced for the last two, so the step between them is partly that.
+
+| Variant | Worst second | p99, ms | Copies relayed |
+|---|---|---|---|
+| As above | 0.68, 0.64 | Over 1% failed | About a quarter, mostly toward the replica that was down |
+| No relaying | 0.84, 0.87 | 299, 248 | 0 |
+| A relay only if its own path has under half the queue | 0.64, 0.73 | Over 1% failed, 487 | |
+| Payloads on their own thread, no relaying | 0.88, 0.89 | 136, 139 | 0 |
+| That thread, the comparison of queues, and windows that shrink only after 30 ms of queue | 0.88, 0.88 | 135, 135 | 1 to 5% |
+
+**Comparing the queues alone did not help**, although it was the planned cure. The core thread, which also encrypted and decoded the payloads, was
+busy 57 to 72% of the time on average, and so presumably saturated in the bursts. A payload's delay was taken when that thread reached it, so a busy core looked like a queue
+on every path, each at another moment. The payload lanes now have a thread, which also takes the time of arrival, and the core thread fell to 41 to 50%.
+
+The comparison stayed, because a peer that is slow on every path, such as one that is rejoining, should be served directly. The delay of 30 ms did not: it
+failed the scripted scenario with small payloads, and its own gain was not measured.
+
+With 2 GB of state, seeds 1, 2 and 3:
+
+| Scenario | Worst second | p99, ms |
+|---|---|---|
+| One path limited | 0.984, 0.974, 0.984 | 33, 38, 29 |
+| Every path limited | 0.979, 0.987, 0.987 | 30, 39, 29 |
+| Bursts | **0.84, 0.93, 0.85** | **196**, 93, **171** |
+
+The limited paths are easier than before for another reason too: above 32 MB/s of log the clients now use the followers, so one path carries
+about a quarter of the log.
+
+**Bursts still miss the target.** The cluster carries the doubled load, but a second falls short by as much as the latency rises within it, and 95%
+allows 50 ms. Stalls of 200 to 380 ms remain. In a burst the processors are 55 to 72% busy, and each disk writes 300 to 420 MB/s: the log, the details again,
+and a checkpoint every 4 s. The two worse runs also had a replica whose host withheld up to 20% of its time, with only one replica to spare. Neither cause was isolated.
+
 ## What remains
 
-- Windows also close when the *receiver* is busy, where a relay cannot help and costs a hop: in a burst, a third of the
-  copies were relayed. Comparing the relay's queue delay with the direct one would avoid that.
 - A payload under 12 KiB reaches the leader only directly, and a follower fetches only from the leader.
 - A path that stalls for control messages too still delays that follower's reads, and its clients' commands.
