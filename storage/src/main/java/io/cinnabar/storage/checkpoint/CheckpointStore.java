@@ -1,6 +1,5 @@
 package io.cinnabar.storage.checkpoint;
 
-import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.FileAppender.Priority;
 import io.cinnabar.storage.file.DamagedFileException;
@@ -58,7 +57,7 @@ public final class CheckpointStore implements AutoCloseable {
      */
     public static CheckpointStore open(FileSystem fileSystem, StoreSettings settings, Executor background) {
         CheckpointStore store = new CheckpointStore(fileSystem, settings, background);
-        store.load();
+        store.load(background);
         return store;
     }
 
@@ -234,12 +233,12 @@ public final class CheckpointStore implements AutoCloseable {
         }
     }
 
-    private synchronized void load() {
+    private synchronized void load(Executor background) {
         List<String> names = fileSystem.listFiles();
         List<DataFile> files = dataFiles.register(names);
         boolean isSuspect = names.contains(SUSPECT_NAME);
         if (names.contains(MANIFEST_NAME)) {
-            loadCurrent(files, isSuspect);
+            loadCurrent(files, isSuspect, background);
         }
         if (names.contains(PROGRESS_NAME) && (isSuspect || !tryLoadProgress(files))) {
             fileSystem.delete(PROGRESS_NAME);
@@ -259,12 +258,12 @@ public final class CheckpointStore implements AutoCloseable {
         }
     }
 
-    private synchronized void loadCurrent(List<DataFile> files, boolean isSuspect) {
+    private synchronized void loadCurrent(List<DataFile> files, boolean isSuspect, Executor background) {
         List<DamagedFileException> damages = new ArrayList<>();
         try {
             Checkpoint checkpoint = readCheckpoint(MANIFEST_NAME, files, damages);
             if (isSuspect) {
-                verifyExtents(checkpoint, damages);
+                damages.addAll(ExtentVerifier.findDamages(checkpoint.getManifest(), background));
             }
             if (damages.isEmpty()) {
                 current = checkpoint;
@@ -307,19 +306,6 @@ public final class CheckpointStore implements AutoCloseable {
                 damages.add(missingFile.reportDamage(0, "the file is missing"));
             }
         }
-    }
-
-    private static void verifyExtents(Checkpoint checkpoint, List<DamagedFileException> damages) {
-        ByteWriter buffer = new ByteWriter();
-        checkpoint.getManifest().forEachExtent(extent -> {
-            try {
-                if (!extent.file().isDamaged()) {
-                    extent.read(buffer);
-                }
-            } catch (DamagedFileException e) {
-                damages.add(e);
-            }
-        });
     }
 
     private synchronized void setCurrent(Checkpoint checkpoint) {

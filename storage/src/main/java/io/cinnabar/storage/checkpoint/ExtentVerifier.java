@@ -1,0 +1,57 @@
+package io.cinnabar.storage.checkpoint;
+
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.storage.file.StorageException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+
+/** Reads every extent of a manifest. Several threads keep the disk busy. */
+final class ExtentVerifier {
+    private static final int BACKGROUND_TASK_COUNT = 5;
+
+    private final Queue<Extent> unclaimed = new ConcurrentLinkedQueue<>();
+    private final Queue<StorageException> failures = new ConcurrentLinkedQueue<>();
+    private final Semaphore verified = new Semaphore(0);
+
+    private ExtentVerifier() {}
+
+    /** Blocks, and reads on the calling thread too, so it ends even if {@code background} runs nothing meanwhile. */
+    static List<DamagedFileException> findDamages(Manifest manifest, Executor background) {
+        ExtentVerifier verifier = new ExtentVerifier();
+        manifest.forEachExtent(verifier.unclaimed::add);
+        int extentCount = verifier.unclaimed.size();
+        for (int task = 0; task < BACKGROUND_TASK_COUNT; task++) {
+            background.execute(verifier::verifyUnclaimed);
+        }
+        verifier.verifyUnclaimed();
+        verifier.verified.acquireUninterruptibly(extentCount);
+        List<DamagedFileException> damages = new ArrayList<>();
+        for (StorageException failure : verifier.failures) {
+            if (!(failure instanceof DamagedFileException damage)) {
+                throw failure;
+            }
+            damages.add(damage);
+        }
+        return damages;
+    }
+
+    private void verifyUnclaimed() {
+        ByteWriter buffer = new ByteWriter();
+        for (Extent extent; (extent = unclaimed.poll()) != null; ) {
+            try {
+                if (!extent.file().isDamaged()) {
+                    extent.read(buffer);
+                }
+            } catch (StorageException e) {
+                failures.add(e);
+            } finally {
+                verified.release();
+            }
+        }
+    }
+}
