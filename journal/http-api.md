@@ -65,6 +65,10 @@ read threads, and the workers repeated the reads whose results had been skipped.
 a read's cost is known only from its result. Small reads still wait behind large ones: after a burst of searches of 64
 large departures each, a later read got 503, and one after the next burst no answer in 15 s.
 
+Small availability reads, on 256 connections to one replica, in three alternating runs of 5 s: 97,000, 102,000 and
+132,000 per second before, and 184,000, 180,000 and 186,000 after, with twice the threads. The replica's processor time
+per read was 42, 41 and 31 µs before, and 39 µs in each run after.
+
 ## Dashboard and metrics
 
 The browser could have asked every replica, but that needs CORS and a route from the browser to each. It would also miss
