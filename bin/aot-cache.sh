@@ -1,4 +1,4 @@
-# Sourced by bin/cinnabar. A replica starts from an AOT cache of loaded and linked classes, which is valid
+# Sourced by bin/cinnabar. A replica starts from an AOT cache of classes and method profiles, which is valid
 # only for one JDK and one set of jars, so each installation records its own. CINNABAR_AOT_CACHE=off disables it.
 
 # Prints a checksum of the paths and contents of the jars and of the JDK's description. The JVM would run the classes of

@@ -88,3 +88,9 @@ set up (most of it the JDK's table for its elliptic curve, and its providers), 1
 In one run the log skipped at 1.2 s and the replica voted at 2.9 s. A skip begins a new log file, which needs two spares, and a killed
 replica has usually been filling the second. Filling it again took up to 256 steps on the background threads, each behind the reads of the checkpoint.
 The log's files now have their own thread, and a fill ends early when the writer waits for it. The skip then took 23 to 54 ms.
+
+### The profiles came back
+
+The flood came mostly from recording with `-XX:CompileThresholdScaling=0.1`, which put thousands of lukewarm methods in the cache.
+Recorded with the default thresholds, the profiles cost no time before voting (427 and 663 ms against 461 and 655 without them), and they
+shorten a transfer; see [the compiler](rejoin-images.md#the-compiler). They are on again.

@@ -22,7 +22,7 @@ import java.util.Objects;
 
 /**
  * Runs a small cluster inside this JVM through every kind of rejoin, so that the JVM can record an AOT cache of the
- * classes that a restarted replica needs. See journal/rejoin-startup.md.
+ * classes and method profiles that a restarted replica needs. See journal/rejoin-startup.md.
  */
 public final class TrainingRun implements AutoCloseable {
     private static final int REPLICA_COUNT = 3;
