@@ -70,6 +70,9 @@ shared table. A private table closes when its own thread ends.
 with `pread` from the module image, and the failure recursed until the stack overflowed. The thread now keeps that descriptor. POSIX locks belong to
 a table, so closing the copy of the data directory's lock file releases nothing; a test checks that.
 
+With all changes, at 200,000 commands/s: 52, 35, 25, 38, 40 and 36 ms on separate machines, and 15, 27 and 39 ms on one machine with 1 GB of state. A
+silent loss took 563 and 561 ms on separate machines. Each loss took one election.
+
 Two delays in Raft went too, neither measured by itself. A campaign starts with the disconnect instead of at the next tick (up to 4 ms). A voter
 that loses the leader just after refusing a pre-vote answers it again, instead of waiting for the next campaign (10 ms) or the retry (25 ms).
 The candidate's and the voters' metadata syncs still run one after the other: overlapping them changes a rule, for about 3 ms.

@@ -52,6 +52,17 @@ The two ranges need not survive a crash. The files that a skip replaces were alr
 readable until a checkpoint passes them, and nothing changes on disk or in Raft. A replay executes them, pulls only the missed
 entries, and closes the gap with a checkpoint. That checkpoint is the price, so up to 14 MiB is still pulled.
 
+After an outage of 3 s, with the [faster start](rejoin-startup.md#from-the-launcher-to-the-vote), a replica then voted after 0.36 to 0.60 s on one machine and 0.67 s on
+separate ones, and received 0.8 times the missed commands' size. **It became a complete copy 1.2 to 1.5 s after it served on one machine, and 3.8 s on separate
+ones**, where it had needed no checkpoint before.
+
+## Commits that depend on the replica
+
+With two others killed when it votes, the worst second was 63, 78 and **4%** on separate machines, with gaps of 0.37, 0.12 and 0.90 s, and no election. The target
+of 95% is missed. Two stalls were found and removed, [the cached profiles and a spare log file](rejoin-startup.md#the-cached-profiles-did-harm). In a later profile on one
+machine the log's thread was mostly idle, while the core thread had no idle time in its first second and waited for the compiler's queue in a third to a half of it.
+The gap of 0.90 s is not explained. One suspect is the fetch of payloads that were shared before the replica had connected to their origins: each waits up to 100 ms first.
+
 ## Open
 
 With a gap no log is discarded, so a replica whose transfer cannot finish fills its disk.
