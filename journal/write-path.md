@@ -24,12 +24,12 @@ Cores of one follower, with 2 GB of state:
 | The kernel and its tunnel | 0.5 | 1.0 | 1.0 |
 
 - **Execution is the limit.** A command costs a worker 4 to 4.5 µs at every rate, much of it in cache misses. At 1 million/s
-  that and the rest take 6.5 of 8 cores, and the cluster delivered about 850,000/s. Validation, TLS, the log and garbage
+  that and the rest take 6.5 of 8 cores, and the cluster delivered about 800,000/s. Validation, TLS, the log and garbage
   collection (one pause of 4 ms for each 600,000 commands) are each under 3%. A quarter of the core thread's time is waking others.
 - **The generator is not the limit.** It uses 1.7 cores for 320,000/s, and sends 1.5 ms late at p99. It fails only after
   the cluster does, when its backlog causes long collections.
-- **The tail at 200,000/s coincides with nothing.** p99 was 15 to 18 ms in most intervals of 200 ms, with or without a collection,
-  a checkpoint or a slow sync. It is the sum of the network's delays.
+- **The tail at 200,000/s follows the host.** In one run p99 was 15 to 18 ms in most intervals of 200 ms, with or without a collection,
+  a checkpoint or a slow sync. In another it was 8 to 13 ms, but 20 to 30 in the seconds in which the leader lost a core to its host.
 
 A C program that does nothing but the two round trips of a commit, with the same bytes, gives the floor:
 
@@ -72,6 +72,17 @@ The engine still sees plain envelopes, so old logs and its serial stage are unch
 
 **Small states.** At 200 MB, workers stalled for 10 ms up to 25 times a second, at the same moments on all replicas. By the code, that is
 an image outgrowing 512 KiB and moving to an untouched huge page. The page is now touched in advance. A state of 2 GB had no such stalls.
+
+**Together**, with 2 GB of state and with the engine's changes of the same day. One value is one run, and the versions alternated.
+
+| | After | 0.1.2 |
+|---|---|---|
+| p99 at 600,000/s, ms | 35, 47 | Not run, 84 |
+| p99 at 700,000 and 800,000/s, ms | 71 and 120 | 90 and 87 |
+| p99 at 200,000/s, ms | 13.5, 25.0 | 14.6, 16.5 |
+| p99 of 400,000 reads/s beside that, ms | 18.6, 16.0 | 23.8 |
+
+The run with 25 ms is the one whose leader lost a core. Sending everything through the leader may have made that worse.
 
 ## What failed
 
