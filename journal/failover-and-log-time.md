@@ -71,7 +71,8 @@ with `pread` from the module image, and the failure recursed until the stack ove
 a table, so closing the copy of the data directory's lock file releases nothing; a test checks that.
 
 With all changes, at 200,000 commands/s: 52, 35, 25, 38, 40 and 36 ms on separate machines, and 15, 27 and 39 ms on one machine with 1 GB of state. A
-silent loss took 563 and 561 ms on separate machines. Each loss took one election.
+silent loss took 563 and 561 ms on separate machines. Each loss took one election. The run with the first four gaps did not verify: two
+leftover generators had preloaded the same booking ids into its cluster, and 35 of its purchases were rejected as ended or moved. Its digests agreed.
 
 Two delays in Raft went too, neither measured by itself. A campaign starts with the disconnect instead of at the next tick (up to 4 ms). A voter
 that loses the leader just after refusing a pre-vote answers it again, instead of waiting for the next campaign (10 ms) or the retry (25 ms).
