@@ -24,7 +24,7 @@ The machines were AMD EPYC virtual machines without performance counters.
 
 Memory alone costs about 0.5 µs, and Java cannot overlap it with execution, since it has no prefetch instruction. The other 1.5 µs
 has no peak: the 100 busiest instructions have 38% of the samples, prefetch loads included. Three times the rate of 0.1.2 would leave
-0.4 µs for all of it. Removing features, one after the other, shows what they cost:
+about 0.4 µs for all of it. Removing features, one after the other, shows what they cost:
 
 | Without | Time |
 |---|---|
@@ -66,13 +66,39 @@ finds its caches cold; waking the core thread is 2% even in a backlog.
   affinity was a wrong guess for the [second time](partition-scheduling.md#wrong-guesses).
 - **Groups of 8 in `chain`**: equal on 8 workers, and 15% slower on 24.
 - **Compiler flags**: no loop unrolling, or fewer loop optimizations, changed nothing. `FreqInlineSize=80` with `InlineSmallCode=1000`
-  cost about 4% and more than halved the compiler's time.
+  cost about 4% and more than halved the compiler's time. The replica's values, 100 and 600, took -8, 6, 15 and 20% more time in four
+  pairs of concurrent processes.
 
 ### The benchmark's own store
 
 `bench execution` kept details in native memory, and freed each record on one background thread: 22% of the sequential worker's time,
 which no worker count divides. It now buffers them and counts their garbage, as a replica does. Release 0.1.2 keeps them in memory,
 within its workers' time, so the comparison leaves out the writing of files.
+
+## Result
+
+Million commands/s, alternated with 0.1.2, every run verified. The first table is `cinnabar bench execution --workers 8 --commands 1500000`
+(2 GB) on two 8-core machines; 0.1.2 preloads 9.8 million bookings, and this layout 10.8.
+
+| Seed | 0.1.2, one worker | Now | 0.1.2, 8 workers | Now |
+|---|---|---|---|---|
+| 1 | 0.33 | 0.54 | 2.44 | 2.79 |
+| 2 | 0.36 | 0.62 | 2.36 | 2.70 |
+| 3 | 0.40 | 0.43 | 2.22 | 2.57 |
+| 4 | 0.30 | 0.50 | 2.09 | 2.50 |
+
+The second is `--state 300MB --commands 1000000 --workers 8,24` on a shared 32-core machine, as the rates of 1, 8 and 24 workers.
+
+| Seed | Load average | 0.1.2 | Now |
+|---|---|---|---|
+| 1 | 37 | 0.39, 2.15, 1.90 | 0.38, 2.48, 2.54 |
+| 2 | 9 | 0.33, 2.28, 1.54 | 0.52, 2.74, 3.42 |
+| 3 | 15, and 53 after the second run | 0.45, 2.56, 1.58 | 0.63, **1.17, 0.72** |
+| 3, repeated | 53 to 57 | | 0.49, 2.06, 1.32 |
+
+So one worker is 1.1 to 1.7 times as fast at 2 GB and eight are 1.15 to 1.2 times, against targets of 3 and 2.5. There is no drop at 24
+workers unless other programs take their cores. With `--hot-train-share 0.5 --state 300MB --commands 700000` on 8 cores, and the
+benchmark's earlier store, 8 workers ran 1.40, 1.54 and 1.73 million/s against 1.13, 1.66 and 1.56.
 
 ## Bytes
 
@@ -96,12 +122,14 @@ of each image's last huge page. Ending an image at a page boundary needs its fin
 
 `bench operations --replicas 3 --repeat 40` was first alternated with 0.1.2 on 8-core machines, whose latency drifted fourfold between
 runs. Both releases then ran at the same time on the 32-core machine, three times. The median operation took 1.06 times as long.
+After the fixes, three such runs on 8 cores gave 1.01.
 
 | Slower than 0.1.2 | Extra ms | Outcome |
 |---|---|---|
 | Closing and opening sales, 8,192 seats | 0.5 | Fixed: the definition was decoded and encoded again |
-| Blocking and unblocking 8,192 seats | 0.5 to 1.2 | The header is no longer read again for each seat |
-| Retiring a train with 8,192 bookings | 1.7 to 2.5 | Stays. It records each id, so that a late retry cannot sell again. |
+| Blocking and unblocking 8,192 seats | 0.5 to 1.2 | Now -0.6 to 0.4: the header is no longer read again for each seat |
+| Retiring a train with 8,192 bookings | 1.5 to 2.5 | Stays. It records each id, so that a late retry cannot sell again. |
+| Loading 8,192 seats | 0 to 0.7 | Stays; not investigated |
 | Reading a booking | 0 to 0.4 | Stays. Probably the background task that reads details, so that no worker waits for a disk. |
 
 | Cliff of release 0.1 | Now |
