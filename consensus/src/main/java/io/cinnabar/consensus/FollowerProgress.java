@@ -168,9 +168,12 @@ final class FollowerProgress {
         return isVoting && isActive() && isReplicating();
     }
 
-    /** Returns the index through which this follower does not need the leader's tail. */
+    /**
+     * Returns the index through which this follower does not need the leader's tail. One that is behind it and does not
+     * pull is about to skip, and needs the entries that arrive until its log has been reset.
+     */
     long getUnneededIndex() {
-        if (!isActive() || (sentIndex < log.getBaseIndex() && !isApproachingTail())) {
+        if (!isActive() || (isCatchingUp && sentIndex < log.getBaseIndex() && !isApproachingTail())) {
             return Long.MAX_VALUE;
         }
         return isCatchingUp ? sentIndex : matchIndex;

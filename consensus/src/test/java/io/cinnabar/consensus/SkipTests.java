@@ -77,6 +77,25 @@ class SkipTests {
     }
 
     @Test
+    void leaderKeepsItsTailForAFollowerThatIsAboutToSkip() {
+        cluster.kill(first);
+        commitBeyondTail(leader);
+        commitBeyondTail(leader);
+        commitBeyondTail(leader);
+        first.isSkipEnabled = false;
+        cluster.restart(first);
+        cluster.runUntil(() -> first.raft.canSkip());
+        cluster.run(2 * SMALL_TAIL.heartbeatMillis());
+        long firstCachedIndex = leader.raft.getFirstCachedIndex();
+
+        for (int count = 0; count < 5; count++) {
+            cluster.commit(leader);
+        }
+
+        assertThat(leader.raft.getFirstCachedIndex()).isEqualTo(firstCachedIndex);
+    }
+
+    @Test
     void followerWithinTheLeadersTailDoesNotSkip() {
         cluster.kill(first);
         cluster.commit(leader);

@@ -168,10 +168,14 @@ final class Rejoin {
 
     /** Call it once no effect is pending, so that no request is for entries that have just been supplied. */
     void sendFetchRequests() {
-        scheduler.sendRequests(
-                phase instanceof Transferring(Transfer transfer)
-                        ? List.of(transfer::pollUrgentFetch, logCatchUp.getPuller(), statePuller, transfer)
-                        : List.of(logCatchUp.getPuller(), statePuller));
+        if (!(phase instanceof Transferring(Transfer transfer))) {
+            scheduler.sendRequests(List.of(logCatchUp.getPuller(), statePuller));
+        } else if (logCatchUp.getMode() == Mode.PULLING) {
+            // The replica does not vote meanwhile, so the log must not queue behind the transfer.
+            scheduler.sendRequests(List.of(transfer::pollUrgentFetch, logCatchUp.getPuller(), statePuller));
+        } else {
+            scheduler.sendRequests(List.of(transfer::pollUrgentFetch, logCatchUp.getPuller(), statePuller, transfer));
+        }
     }
 
     /** Ends a rejoin that a repair replaces. A transfer that is committing may still store its checkpoint. */
