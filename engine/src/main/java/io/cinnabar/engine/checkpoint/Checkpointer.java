@@ -147,6 +147,13 @@ public final class Checkpointer {
         }
     }
 
+    /** Ends the running checkpoint's yielding, but not its pacing, because a later checkpoint waits for it. */
+    public void stopYielding() {
+        if (run != null) {
+            run.mayYield = false;
+        }
+    }
+
     /** Abandons all work. A checkpoint that is already replacing the manifest may still be stored. */
     public void cancel() {
         if (run != null) {
@@ -172,6 +179,7 @@ public final class Checkpointer {
         private long preparedNanos;
         private boolean isStepRunning;
         private boolean isExpedited;
+        private boolean mayYield = true;
 
         /** Is never cleared, and also read by the steps. The scan is complete only if it is still false after them. */
         private volatile boolean isMinimal;
@@ -266,7 +274,7 @@ public final class Checkpointer {
             long writingNanos = nowNanos - preparedNanos - settings.startDelay().toNanos();
             double elapsedShare = (double) writingNanos / settings.maxDuration().toNanos();
             boolean isUrgent = isExpedited || currentJob.images.getProgress() < elapsedShare;
-            boolean isPaused = isYielding && !isExpedited && !isDiskShort && elapsedShare < 0.5;
+            boolean isPaused = isYielding && mayYield && !isExpedited && !isDiskShort && elapsedShare < 0.5;
             if (isPaused || (!isUrgent && (writingNanos < 0 || !bucket.hasCredit()))) {
                 return;
             }

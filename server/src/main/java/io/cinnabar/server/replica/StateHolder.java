@@ -119,7 +119,9 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
 
     /** Stores the state at the entry that was just dispatched, unless the previous checkpoint is still running. */
     void startCheckpoint() {
-        if (!checkpointer.isRunning()) {
+        if (checkpointer.isRunning()) {
+            checkpointer.stopYielding();
+        } else {
             isCheckpointAtMarker = true;
             checkpointer.start(engine.openSnapshot(), getDetails());
         }
