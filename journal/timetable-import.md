@@ -167,6 +167,26 @@ Seconds for 36,000 unnumbered departures on four dates, into one replica, in alt
 
 The long trip makes the import read the feed twice, and compare twelve dates instead of six.
 
+## Numbers that are evidently different
+
+Five checks in a row each found one more spelling that sold a seat twice. The last was `RE1 4012` beside `4012`: the
+comparison used the key, which drops spaces, so it saw 14012 and 4012. It also required one name's digits to contain all
+of the other's, which `RE1 4012` and `RE11 4012` do not.
+
+| Option | Result |
+|---|---|
+| Strip a line prefix | Rejected: it fixes one more spelling. |
+| Keep spaces between digits in the key | Rejected: compositions and names of 0.1 are looked up by that key. |
+| List every number that a name's digits can denote, and require that two names share none | Chosen, as `NumberDigits`. A name without digits, or a missing one, differs from nothing. |
+
+A shared line does not count if both names also have a train number, or coupled `RE1 4012` and `RE1 4014` would stop every
+import. A shared part, as in the British `1A05` and `1A23`, stops only trips that run together; the 30 minutes for one
+number would stop every such pair of successive trains. The cost is more refusals: `RE14012` and `RE24012` may both be
+4012, and unnumbered trips of two routes a minute apart now need `--train-names`.
+
+A booked train that changes its category and its times stays ambiguous, even with its trip id. The matcher accepts only
+equal keys, because a wrong match moves bookings, while a refusal costs one row in `--train-names`.
+
 ## Real feed
 
 VIA Rail Canada, 2026-02-09 to 2026-03-08, matched independently computed values: 1,609 departures of 80 trips, 20,999

@@ -2,9 +2,7 @@ package io.cinnabar.timetable.csv;
 
 import java.math.BigDecimal;
 import java.text.Normalizer;
-import java.util.List;
 import java.util.Locale;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /** Undoes what spreadsheets and input methods do to the number of a train or coach, so that every file agrees on it. */
@@ -20,7 +18,6 @@ public final class TrainNumbers {
     private static final Pattern IGNORED_IN_KEY = Pattern.compile("^0+(?=.)|\\h");
 
     private static final Pattern NON_LETTER = Pattern.compile("\\P{L}");
-    private static final Pattern NON_DIGIT = Pattern.compile("[^0-9]");
 
     private TrainNumbers() {}
 
@@ -50,33 +47,9 @@ public final class TrainNumbers {
         return IGNORED_IN_KEY.matcher(normalize(number)).replaceAll("").toLowerCase(Locale.ROOT);
     }
 
-    /** Returns whether {@code key} has only digits. Two plain keys are either equal or {@linkplain #areDifferent different}. */
-    public static boolean isPlain(String key) {
-        return PLAIN_NUMBER.matcher(key).matches();
-    }
-
-    /**
-     * Returns whether two keys cannot be spellings of one number, whatever surrounds or separates its digits. So {@code
-     * 412} differs from {@code 1412}, but not from {@code 412 (IC)}, {@code 412/413}, a name or the empty key.
-     */
-    public static boolean areDifferent(String firstKey, String secondKey) {
-        if (firstKey.equals(secondKey) || firstKey.isEmpty() || secondKey.isEmpty()) {
-            return false;
-        }
-        if (isPlain(firstKey) && isPlain(secondKey)) {
-            return true;
-        }
-        List<String> firstGroups = listDigitGroups(firstKey);
-        List<String> secondGroups = listDigitGroups(secondKey);
-        if (firstGroups.isEmpty() && secondGroups.isEmpty()) {
-            return !firstKey.contains(secondKey) && !secondKey.contains(firstKey);
-        }
-        return !firstGroups.containsAll(secondGroups)
-                && !secondGroups.containsAll(firstGroups)
-                && !NON_DIGIT
-                        .matcher(firstKey)
-                        .replaceAll("")
-                        .equals(NON_DIGIT.matcher(secondKey).replaceAll(""));
+    /** Returns whether {@code number} has only digits. Two plain numbers are either equal or evidently different. */
+    public static boolean isPlain(String number) {
+        return PLAIN_NUMBER.matcher(number).matches();
     }
 
     /** Returns whether the letters of one key contain the other's, and both have digits or neither has. */
@@ -91,11 +64,7 @@ public final class TrainNumbers {
         return PLAIN_NUMBER.matcher(key).find();
     }
 
-    private static List<String> listDigitGroups(String key) {
-        return PLAIN_NUMBER.matcher(key).results().map(MatchResult::group).toList();
-    }
-
-    private static String normalize(String text) {
+    static String normalize(String text) {
         String number = NON_ASCII_DIGIT
                 .matcher(Normalizer.normalize(text, Normalizer.Form.NFKC))
                 .replaceAll(

@@ -137,12 +137,7 @@ final class OverlappingTrips {
             return false;
         }
         Alignment alignment = new Alignment(first.getItinerary(), second.getItinerary());
-        boolean hasSameLine =
-                (first.getNumberKey().isEmpty() || second.getNumberKey().isEmpty())
-                        ? first.getRun().routeId().equals(second.getRun().routeId())
-                        : first.getNumberKey().equals(second.getNumberKey());
-        return alignment.isSimultaneous()
-                || (hasSameLine && PossibleDuplicates.areTooClose(alignment, hasOneTrainNumber));
+        return alignment.isSimultaneous() || PossibleDuplicates.areTooClose(alignment, hasOneTrainNumber);
     }
 
     /** Trains of different numbers that run coupled have coaches of their own. */
@@ -197,7 +192,7 @@ final class OverlappingTrips {
     private void requireNoAmbiguity() {
         if (!ambiguities.isEmpty()) {
             throw new InputException("""
-                    %d pairs of trips run together on a section, follow each other with one number or with a number on only one, or have one assigned name, but differ in their route, times or train category, so each pair may be one train or two:
+                    %d pairs of trips run together on a section without evidently different numbers, follow each other with one number or with a number on only one, or have one assigned name, but differ in their route, times or train category, so each pair may be one train or two:
                     %s
                     List both trips in --train-names: with two names if each has its own coaches, with one if they are one train on one route""".formatted(
                             ambiguities.size(),

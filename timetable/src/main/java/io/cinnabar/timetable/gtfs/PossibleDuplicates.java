@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 
 /** Finds the pairs among the merged trains of a feed that are not evidently two trains. */
 final class PossibleDuplicates {
-    /** Two trains of one number or route that are closer than this are more likely one train, rounded differently. */
+    /** Two trains without evidently different numbers that are closer than this are more likely one train, rounded differently. */
     static final int MIN_HEADWAY_SECONDS = 90;
 
     /** The same for a number that names one train, and not a line. */
@@ -24,8 +24,8 @@ final class PossibleDuplicates {
         boolean hasNumbers =
                 trains.stream().anyMatch(train -> !train.getNumberKey().isEmpty());
         List<Train> suspects = trains.stream()
-                .filter(train -> !train.getItinerary().hasAllTimes()
-                        || (hasNumbers && !TrainNumbers.isPlain(train.getNumberKey())))
+                .filter(train ->
+                        !train.getItinerary().hasAllTimes() || (hasNumbers && !TrainNumbers.isPlain(train.getNumber())))
                 .toList();
         if (suspects.isEmpty()) {
             return;
@@ -45,35 +45,45 @@ final class PossibleDuplicates {
     private static boolean mayBeOneTrain(Train first, Train second, Predicate<Train> hasTrainNumber) {
         if (first.getTripId().equals(second.getTripId())
                 || (first.getAssignedName() != null && second.getAssignedName() != null)
-                || TrainNumbers.areDifferent(first.getNumberKey(), second.getNumberKey())) {
+                || first.getDigits().isEvidentlyDifferent(second.getDigits())) {
             return false;
         }
+        Alignment alignment = new Alignment(first.getItinerary(), second.getItinerary());
+        // Only two lines, such as S1 and RE1, may run together without evidently different numbers.
+        return alignment.mayBeSimultaneous()
+                || (alignment.hasCommonLeg()
+                        && alignment.mayBeCloserThan(MIN_HEADWAY_SECONDS)
+                        && (hasTrainNumber.test(first) || hasTrainNumber.test(second)))
+                || mayBeShiftedListing(first, second, alignment, hasTrainNumber);
+    }
+
+    /** Returns whether the numbers or routes are so similar that a larger difference in time is no evidence either. */
+    private static boolean mayBeShiftedListing(
+            Train first, Train second, Alignment alignment, Predicate<Train> hasTrainNumber) {
         // The shorter number is the one without a category, or none.
         boolean isFirstShorter =
                 first.getNumberKey().length() <= second.getNumberKey().length();
         Train shorter = isFirstShorter ? first : second;
         Train longer = isFirstShorter ? second : first;
         String key = shorter.getNumberKey();
-        Alignment alignment = new Alignment(shorter.getItinerary(), longer.getItinerary());
+        boolean sharesNumber = first.getDigits().sharesWholeNumber(second.getDigits());
         // An unnumbered trip of another route usually is another train.
         boolean hasSameLine = key.isEmpty()
                 ? shorter.getRun().routeId().equals(longer.getRun().routeId())
-                : TrainNumbers.mayHaveOneCategory(key, longer.getNumberKey());
+                : TrainNumbers.mayHaveOneCategory(key, longer.getNumberKey())
+                        && (sharesNumber || !TrainNumbers.hasDigits(key));
         boolean isLine = !hasTrainNumber.test(longer);
         boolean isContained = key.isEmpty()
                 && alignment.countCommonCalls()
                         == shorter.getItinerary().calls().size();
         // A train may change its category, as from RJ 412 to EC 412, but the lines S1 and RE1 are unrelated.
-        boolean mayHaveChangedCategory = TrainNumbers.hasDigits(key)
-                && TrainNumbers.hasDigits(longer.getNumberKey())
-                && (!isLine || hasTrainNumber.test(shorter));
-        return alignment.mayBeSimultaneous()
-                || (mayHaveChangedCategory && areTooClose(alignment, !isLine && hasTrainNumber.test(shorter)))
+        boolean mayHaveChangedCategory = sharesNumber && (!isLine || hasTrainNumber.test(shorter));
+        return (mayHaveChangedCategory && areTooClose(alignment, !isLine && hasTrainNumber.test(shorter)))
                 || (isContained && !isLine && alignment.isCloserThan(Alignment.MIN_MAIN_LINE_HEADWAY_SECONDS))
                 || (hasSameLine && areTooClose(alignment, !isLine));
     }
 
-    /** Compares two trips of one number or route. A line may have branches, but a train has only one route. */
+    /** Compares two trips of one number, or without one. A line may have branches, but a train has only one route. */
     static boolean areTooClose(Alignment alignment, boolean hasOneTrainNumber) {
         return hasOneTrainNumber
                 ? alignment.hasCommonSection() && alignment.mayBeCloserThan(MIN_NUMBER_REUSE_SECONDS)

@@ -1,6 +1,7 @@
 package io.cinnabar.timetable.gtfs;
 
 import io.cinnabar.timetable.csv.Location;
+import io.cinnabar.timetable.csv.NumberDigits;
 import io.cinnabar.timetable.itinerary.Call;
 import java.util.BitSet;
 import java.util.List;
@@ -19,6 +20,7 @@ record Run(
         String routeId,
         String number,
         String numberKey,
+        NumberDigits digits,
         BitSet days,
         List<Call> calls,
         int shiftSeconds,

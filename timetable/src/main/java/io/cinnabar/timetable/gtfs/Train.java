@@ -1,6 +1,7 @@
 package io.cinnabar.timetable.gtfs;
 
 import io.cinnabar.timetable.csv.InputException;
+import io.cinnabar.timetable.csv.NumberDigits;
 import io.cinnabar.timetable.csv.TrainNumbers;
 import io.cinnabar.timetable.itinerary.Itinerary;
 import java.time.LocalDate;
@@ -42,6 +43,10 @@ public final class Train {
     /** Returns the {@linkplain TrainNumbers#toKey key} of the number. */
     public String getNumberKey() {
         return run.numberKey();
+    }
+
+    public NumberDigits getDigits() {
+        return run.digits();
     }
 
     /** Returns the name from the operator's {@link AssignedNames}, which overrides all other evidence. */

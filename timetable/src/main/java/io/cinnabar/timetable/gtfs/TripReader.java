@@ -6,6 +6,7 @@ import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.timetable.csv.CsvRow;
 import io.cinnabar.timetable.csv.InputException;
 import io.cinnabar.timetable.csv.Location;
+import io.cinnabar.timetable.csv.NumberDigits;
 import io.cinnabar.timetable.csv.TrainNumbers;
 import io.cinnabar.timetable.itinerary.Call;
 import java.util.ArrayList;
@@ -248,6 +249,7 @@ final class TripReader {
                     trip.routeId(),
                     trip.number(),
                     TrainNumbers.toKey(trip.number()),
+                    new NumberDigits(trip.number()),
                     trip.days(),
                     calls,
                     startTime - firstDeparture,

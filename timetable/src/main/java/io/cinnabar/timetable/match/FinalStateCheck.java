@@ -168,7 +168,7 @@ final class FinalStateCheck {
         if (departure.getTripHash() == ImportRecord.hashTripId(train.getTripId())) {
             return Matching.MAX_SHIFT_SECONDS;
         }
-        boolean hasOtherNumber = departure.hasOtherNumber(train.getNumberKey());
+        boolean hasOtherNumber = departure.hasOtherNumber(train);
         if (!departure.belongsToOtherFeed(feedName)) {
             return hasOtherNumber ? Candidate.NEAR_SECONDS : Matching.MAX_SHIFT_SECONDS;
         }

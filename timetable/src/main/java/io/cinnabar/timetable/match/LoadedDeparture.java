@@ -4,7 +4,9 @@ import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.DepartureSummary;
+import io.cinnabar.timetable.csv.NumberDigits;
 import io.cinnabar.timetable.csv.TrainNumbers;
+import io.cinnabar.timetable.gtfs.Train;
 import io.cinnabar.timetable.itinerary.Itinerary;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -19,7 +21,8 @@ public final class LoadedDeparture {
     private final List<Integer> partHashes;
     private final @Nullable ImportRecord record;
     private final Set<ImportRecord.Input> inputs;
-    private final List<String> numberKeys = new ArrayList<>(1);
+    private final List<String> numbers = new ArrayList<>(1);
+    private final List<String> numberKeys;
 
     /** {@code itinerary} is that of {@code definition}; the caller shares its calls between departures. */
     public LoadedDeparture(
@@ -36,11 +39,12 @@ public final class LoadedDeparture {
             // The name is a number or a trip id, which may have a suffix.
             String name = getId().getTrain();
             for (int end = name.length(); end > 0; end = name.lastIndexOf('-', end - 1)) {
-                numberKeys.add(TrainNumbers.toKey(name.substring(0, end)));
+                numbers.add(name.substring(0, end));
             }
         } else if (!record.number().isEmpty()) {
-            numberKeys.add(TrainNumbers.toKey(record.number()));
+            numbers.add(record.number());
         }
+        numberKeys = numbers.stream().map(TrainNumbers::toKey).toList();
     }
 
     public DepartureId getId() {
@@ -149,9 +153,10 @@ public final class LoadedDeparture {
         return numberKeys;
     }
 
-    /** Returns whether it has a number of which {@code numberKey} cannot be a spelling. */
-    boolean hasOtherNumber(String numberKey) {
-        return !numberKeys.isEmpty() && numberKeys.stream().allMatch(key -> TrainNumbers.areDifferent(key, numberKey));
+    /** Returns whether it has a number that is evidently different from that of {@code train}. */
+    boolean hasOtherNumber(Train train) {
+        return !numbers.isEmpty()
+                && numbers.stream().map(NumberDigits::new).allMatch(train.getDigits()::isEvidentlyDifferent);
     }
 
     long getTripHash() {

@@ -320,11 +320,7 @@ public final class TrainMatcher {
                 || (candidate.hasSameDate()
                         && (candidate.hasSameName()
                                 || (candidate.hasCommonSection()
-                                        && (!candidate
-                                                        .departure()
-                                                        .hasOtherNumber(candidate
-                                                                .train()
-                                                                .getNumberKey())
+                                        && (!candidate.departure().hasOtherNumber(candidate.train())
                                                 || candidate.hasSameTripId()))));
     }
 

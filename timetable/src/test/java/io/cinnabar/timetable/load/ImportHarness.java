@@ -127,6 +127,7 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
         return new DepartureLister(this).listAll(DepartureFilter.ALL).join();
     }
 
+    /** A tilde in a train number stands for a space. */
     Timetable readTimetable(String... trips) {
         StringBuilder tripRows = new StringBuilder("route_id,service_id,trip_id,trip_short_name,run_code\n");
         StringBuilder stopTimes = new StringBuilder("trip_id,stop_sequence,stop_id,arrival_time\n");
@@ -136,7 +137,7 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
                     .formatted(
                             fields[0].equals(secondRouteTripId) ? "q" : "r",
                             fields[0],
-                            fields[1].equals("-") ? "" : fields[1],
+                            fields[1].equals("-") ? "" : fields[1].replace('~', ' '),
                             fields[0]));
             for (int index = 2; index < fields.length; index++) {
                 stopTimes.append(
