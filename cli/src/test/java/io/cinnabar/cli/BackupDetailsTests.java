@@ -3,6 +3,7 @@ package io.cinnabar.cli;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.admin.ClusterAdministrator;
@@ -19,6 +20,7 @@ import io.cinnabar.server.backup.BackupProgress;
 import io.cinnabar.server.backup.BackupReader;
 import io.cinnabar.server.backup.OnlineBackup;
 import io.cinnabar.server.config.ClusterFormatter;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -127,6 +129,35 @@ class BackupDetailsTests {
                             .details())
                     .asString(ISO_8859_1)
                     .isEqualTo("later name");
+        }
+    }
+
+    @Test
+    void storedBackupNeedsALogButNoCheckpoint(@TempDir Path root) throws IOException, InterruptedException {
+        Path directory = root.resolve("source");
+        Path file = root.resolve("stored.backup");
+        UUID clusterId = ClusterFormatter.format(directory, EmbeddedCluster.findFreeAddresses(1), false)
+                .clusterId();
+        OnlineBackup backup = new OnlineBackup(clusterId, true, 1, directory.resolve("replica-1/data"));
+        assertThatThrownBy(() -> backup.copyStoredCheckpoint(file, NO_PROGRESS))
+                .hasMessageContaining("neither a checkpoint nor a log");
+        try (EmbeddedCluster cluster = new EmbeddedCluster(directory, InventoryStateMachine::create).startAll();
+                CinnabarClient client = cluster.connect()) {
+            SoldSeats.sell(client, 0, BOOKING_COUNT);
+            assertThat(backup.dataDirectory().resolve(CheckpointStore.MANIFEST_NAME))
+                    .doesNotExist();
+            backup.copyStoredCheckpoint(file, NO_PROGRESS);
+        }
+
+        Path restored = root.resolve("restored");
+        ClusterFormatter.format(
+                restored,
+                EmbeddedCluster.findFreeAddresses(1),
+                false,
+                (replicaId, dataDirectory) -> BackupReader.restore(file, dataDirectory, NO_PROGRESS));
+        try (EmbeddedCluster cluster = new EmbeddedCluster(restored, InventoryStateMachine::create).startAll();
+                CinnabarClient client = cluster.connect()) {
+            SoldSeats.assertSoldExactly(client, BOOKING_COUNT);
         }
     }
 

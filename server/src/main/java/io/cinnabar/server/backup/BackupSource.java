@@ -1,6 +1,7 @@
 package io.cinnabar.server.backup;
 
 import io.cinnabar.engine.CommandBatch;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.SweepEntry;
 import io.cinnabar.engine.SynchronousEngine;
 import io.cinnabar.engine.checkpoint.CheckpointLoader;
@@ -17,6 +18,7 @@ import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.DetailsRun;
 import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.storage.file.StorageException;
 import io.cinnabar.storage.log.OpenedLog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -117,19 +119,27 @@ final class BackupSource implements AutoCloseable {
         byte[] payload = entry.payload();
         long position = point.position();
         if (entry.type() == EntryType.COMMANDS) {
+            requireCurrentFormat(CommandBatch.getFormatVersion(payload));
             SynchronousEngine target = loadEngine();
-            target.setFormatVersion(CommandBatch.getFormatVersion(payload));
             CommandBatch.forEachCommand(payload, (array, offset) -> {
                 buffer.truncate(0);
                 target.executeCommand(array, offset, entry.logTime(), buffer);
             });
             position = target.getPosition();
         } else if (entry.type() == EntryType.SWEEP) {
-            SynchronousEngine target = loadEngine();
-            target.setFormatVersion(SweepEntry.getFormatVersion(payload));
-            target.sweep(SweepEntry.getPartitionNumber(payload), entry.logTime());
+            requireCurrentFormat(SweepEntry.getFormatVersion(payload));
+            loadEngine().sweep(SweepEntry.getPartitionNumber(payload), entry.logTime());
         }
         point = new LogPoint(entry.index(), entry.term(), entry.logTime(), position);
+    }
+
+    /** A directory without a checkpoint may have a log of release 0.1, which only the migration replays. */
+    private static void requireCurrentFormat(int formatVersion) {
+        if (formatVersion != FormatVersion.CURRENT) {
+            throw new StorageException(
+                    "the log has formatVersion=%d of release 0.1: back it up with that release, or start the cluster first"
+                            .formatted(formatVersion));
+        }
     }
 
     private SynchronousEngine loadEngine() {

@@ -35,6 +35,10 @@ public record OnlineBackup(UUID clusterId, boolean isUnauthenticated, int replic
             try (Log _ = opened.log()) {
                 source.replayLog(opened);
             }
+            if (source.getPoint().index() == 0) {
+                throw new IOException(
+                        "dataDirectory=%s has neither a checkpoint nor a log from index=1".formatted(dataDirectory));
+            }
             return BackupWriter.write(source, clusterId, isUnauthenticated, file, progress);
         }
     }

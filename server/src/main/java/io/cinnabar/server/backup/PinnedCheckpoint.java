@@ -16,7 +16,7 @@ import java.nio.file.Path;
 
 /**
  * The stored checkpoint of a replica that may be running. The bytes that it lists never change, so holding its files open keeps them for
- * as long as a backup takes, at no cost to the replica's memory or latency.
+ * as long as a backup takes, at no cost to the replica's memory or latency. It is empty before the replica's first checkpoint.
  */
 final class PinnedCheckpoint implements AutoCloseable {
     private static final int MAX_ATTEMPT_COUNT = 3;
@@ -62,10 +62,13 @@ final class PinnedCheckpoint implements AutoCloseable {
     private CheckpointStore openStore(Path dataDirectory) throws IOException {
         for (int attempt = 1; ; attempt++) {
             if (!files.tryPinFile(CheckpointStore.MANIFEST_NAME)) {
-                String reason = InventoryMigration.hasOldCheckpoint(new DiskFileSystem(dataDirectory))
-                        ? "the checkpoint is from release 0.1: back it up with that release, or start the cluster first"
-                        : "the data directory has no checkpoint";
-                throw new NoSuchFileException(dataDirectory.toString(), null, reason);
+                if (InventoryMigration.hasOldCheckpoint(new DiskFileSystem(dataDirectory))) {
+                    throw new NoSuchFileException(
+                            dataDirectory.toString(),
+                            null,
+                            "the checkpoint is from release 0.1: back it up with that release, or start the cluster first");
+                }
+                return CheckpointStore.open(files, StoreSettings.DEFAULT, Runnable::run);
             }
             new DiskFileSystem(dataDirectory)
                     .listFiles().stream().filter(CheckpointStore::isDataFile).forEach(files::tryPinFile);
