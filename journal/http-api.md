@@ -69,6 +69,27 @@ Small availability reads, on 256 connections to one replica, in three alternatin
 132,000 per second before, and 184,000, 180,000 and 186,000 after, with twice the threads. The replica's processor time
 per read was 42, 41 and 31 µs before, and 39 µs in each run after.
 
+## Reports and definitions that delayed sales
+
+5,000 simultaneous `GET /metrics` blocked sales for 12 to 14 s: each was rendered on a connection's event loop. Every status
+request was also a task of the core thread, where 500,000 binary ones made a sale fail after 23 s. `SharedCall` now runs
+one call at a time on a report thread, and callers that arrive during it share the next. A cache with a lifetime was
+rejected, because a status must reflect an action that was answered before it. In the same bursts, on an overloaded
+machine, a sale took at most 0.3 s and 0.13 s.
+
+With a 256 MB heap, 5,000 connections that mixed reads with holds on eight maximum-size departures ran out of memory in
+4 of 9 bursts. Receipts were the first suspect, but the 92 MiB of large arrays in a dump were elsewhere:
+
+| Retained by | MiB | Change |
+|---|---|---|
+| Results queued for event loops, and in workers | 35 and 25 | Each hold read its definitions at once, up to 40,000 in all. `DefinitionReadQueue` starts 32 per thread, and a small heap has fewer threads. |
+| Thread-local buffers | 31 | The log's scrub visited every background thread, and left a buffer in each. It now has one. |
+
+Receipts are nevertheless reserved before their command is submitted. The queue alone ended the crashes, but sales still
+timed out after 8 s: Netty polls its sockets only between runs of tasks, and each task decoded 32 definitions. Definitions
+for commands are therefore decoded on their own threads. Large definitions also evicted the small one of a plain sale,
+and then used up the memory to read it again, so eviction is weighted by size and small entries have a higher limit.
+
 ## Dashboard and metrics
 
 The browser could have asked every replica, but that needs CORS and a route from the browser to each. It would also miss

@@ -8,7 +8,7 @@ import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Rejection;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -33,6 +33,9 @@ final class DefinitionCache {
     /** A small cache must not limit the number of concurrent requests. */
     private static final long MIN_HELD_BYTES_LIMIT = 16 * 1024 * 1024;
 
+    /** Entries up to this size, about 1,500 seats, have twice the limit, so that large ones cannot keep them out. */
+    private static final long MAX_SMALL_ENTRY_BYTES = 128 * 1024;
+
     /** One attempt at a request. {@code isCurrent} is true if all definitions were read during this request. */
     interface Attempt<T> {
         CompletableFuture<NamedResult<T>> run(Definitions definitions, boolean isCurrent);
@@ -45,6 +48,7 @@ final class DefinitionCache {
 
     private final OperationSubmitter submitter;
     private final long capacityBytes;
+    private final DefinitionReadScheduler scheduler;
 
     /** The entries that requests in progress use, which stay on the heap even if they are evicted. */
     private final AtomicLong heldBytes = new AtomicLong();
@@ -57,9 +61,10 @@ final class DefinitionCache {
     /** Includes replaced and removed entries until the next eviction. */
     private long usedBytes;
 
-    DefinitionCache(OperationSubmitter submitter, long capacityBytes) {
+    DefinitionCache(OperationSubmitter submitter, long capacityBytes, DefinitionReadScheduler scheduler) {
         this.submitter = submitter;
         this.capacityBytes = capacityBytes;
+        this.scheduler = scheduler;
     }
 
     /** Runs {@code request} with cached definitions, and again with current ones while it finds them replaced. */
@@ -86,9 +91,24 @@ final class DefinitionCache {
      */
     <T> CompletableFuture<T> useDefinitions(
             List<DepartureId> departures, boolean refresh, Function<Definitions, CompletableFuture<T>> action) {
+        Set<DepartureId> distinctDepartures = new LinkedHashSet<>(departures);
+        int missCount = 0;
+        for (DepartureId departure : distinctDepartures) {
+            missCount += refresh || !entries.containsKey(departure) ? 1 : 0;
+        }
+        // A waiting request holds no entry.
         Lease lease = new Lease();
+        CompletableFuture<Void> acquisition = missCount == 0
+                ? acquireEntries(distinctDepartures, refresh, lease)
+                : scheduler.scheduleReads(missCount, () -> acquireEntries(distinctDepartures, refresh, lease));
+        return acquisition
+                .thenCompose(unused -> action.apply(lease.definitions))
+                .whenComplete((value, failure) -> lease.release());
+    }
+
+    private CompletableFuture<Void> acquireEntries(Set<DepartureId> departures, boolean refresh, Lease lease) {
         List<CompletableFuture<Void>> reads = new ArrayList<>();
-        for (DepartureId departure : new LinkedHashSet<>(departures)) {
+        for (DepartureId departure : departures) {
             Entry cached = refresh ? null : entries.get(departure);
             if (cached != null) {
                 lease.add(departure, cached);
@@ -96,9 +116,7 @@ final class DefinitionCache {
                 reads.add(readDefinition(departure, lease));
             }
         }
-        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-                .thenCompose(unused -> action.apply(lease.definitions))
-                .whenComplete((value, failure) -> lease.release());
+        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
     }
 
     /** An exception of the submitter becomes the future's, so that the caller releases {@code lease}. */
@@ -139,7 +157,8 @@ final class DefinitionCache {
             return;
         }
         long otherBytes = heldBytes.get() - lease.getAddedBytes();
-        if (otherBytes > Math.max(capacityBytes, MIN_HELD_BYTES_LIMIT)) {
+        long limitBytes = Math.max(capacityBytes, MIN_HELD_BYTES_LIMIT);
+        if (otherBytes > limitBytes && (otherBytes > 2 * limitBytes || !isSmall(departure))) {
             throw new RejectedExecutionException(
                     "requests in progress hold byteCount=%d of definitions".formatted(otherBytes));
         }
@@ -159,21 +178,37 @@ final class DefinitionCache {
         }
     }
 
-    /** Random eviction needs no shared order of use; a popular departure is soon read again. */
+    private static boolean isSmall(Departure departure) {
+        List<Coach> coaches = departure.definition().coaches();
+        return new NameResolver(departure, coaches).estimateBytes() + NameResolver.estimateBytes(coaches)
+                <= MAX_SMALL_ENTRY_BYTES;
+    }
+
+    /**
+     * Random eviction needs no shared order of use; a popular departure is soon read again. It is weighted by size, so
+     * that a burst on large departures does not evict the small ones.
+     */
     private void evictEntries() {
-        List<Map.Entry<DepartureId, Entry>> shuffled = new ArrayList<>(entries.entrySet());
-        Collections.shuffle(shuffled, ThreadLocalRandom.current());
+        record Candidate(DepartureId departure, Entry entry, double weight) {}
+        List<Candidate> candidates = new ArrayList<>();
+        entries.forEach((departure, entry) -> {
+            long byteCount = entry.footprint().getByteCount()
+                    + entry.composition().footprint().getByteCount();
+            candidates.add(new Candidate(
+                    departure, entry, byteCount * ThreadLocalRandom.current().nextDouble(0.125, 1)));
+        });
+        candidates.sort(Comparator.comparingDouble(Candidate::weight));
         Set<Footprint> keptCompositions = new HashSet<>();
         usedBytes = 0;
-        for (Map.Entry<DepartureId, Entry> mapping : shuffled) {
-            Footprint composition = mapping.getValue().composition().footprint();
-            long byteCount = mapping.getValue().footprint().getByteCount()
+        for (Candidate candidate : candidates) {
+            Footprint composition = candidate.entry().composition().footprint();
+            long byteCount = candidate.entry().footprint().getByteCount()
                     + (keptCompositions.contains(composition) ? 0 : composition.getByteCount());
             if (usedBytes + byteCount <= capacityBytes / 8 * 7) {
                 usedBytes += byteCount;
                 keptCompositions.add(composition);
             } else {
-                entries.remove(mapping.getKey());
+                entries.remove(candidate.departure());
             }
         }
         compositions.values().removeIf(composition -> !keptCompositions.contains(composition.footprint()));

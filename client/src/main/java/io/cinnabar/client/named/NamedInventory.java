@@ -48,8 +48,12 @@ public final class NamedInventory {
      * that, others that must read a definition fail with {@link java.util.concurrent.RejectedExecutionException}.
      */
     public NamedInventory(OperationSubmitter submitter, long cacheCapacityBytes) {
+        this(submitter, cacheCapacityBytes, DefinitionReadScheduler.IMMEDIATE);
+    }
+
+    public NamedInventory(OperationSubmitter submitter, long cacheCapacityBytes, DefinitionReadScheduler scheduler) {
         this.submitter = submitter;
-        this.cache = new DefinitionCache(submitter, cacheCapacityBytes);
+        this.cache = new DefinitionCache(submitter, cacheCapacityBytes, scheduler);
         this.bookings = new BookingFinder(submitter, cache);
         this.commands = new CommandExecutor(submitter, cache, bookings);
     }

@@ -49,6 +49,7 @@ public final class HttpServer implements AutoCloseable {
     private final HttpSettings settings;
     private final EventLoopGroup eventLoops;
     private final ReadThreads readThreads;
+    private final EventLoopGroup definitionLoops;
     private final MemoryBudget requestBudget;
 
     /** Separate, so that clients that read slowly cannot keep a sale with large details out. */
@@ -63,6 +64,7 @@ public final class HttpServer implements AutoCloseable {
         this.settings = settings;
         this.eventLoops = Transport.createEventLoops("http-io", settings.threadCount());
         this.readThreads = new ReadThreads(settings);
+        this.definitionLoops = Transport.createEventLoops("http-definition", settings.threadCount());
         this.requestBudget = new MemoryBudget(settings.maxBufferedBytes());
         this.responseBudget = new MemoryBudget(settings.maxBufferedBytes());
     }
@@ -88,7 +90,7 @@ public final class HttpServer implements AutoCloseable {
 
     /** Returns the event loop that runs the calling handler. */
     public Executor getCurrentEventLoop() {
-        for (EventLoopGroup group : List.of(eventLoops, readThreads.getEventLoops())) {
+        for (EventLoopGroup group : List.of(eventLoops, readThreads.getEventLoops(), definitionLoops)) {
             for (EventExecutor eventLoop : group) {
                 if (eventLoop.inEventLoop()) {
                     return eventLoop;
@@ -96,6 +98,11 @@ public final class HttpServer implements AutoCloseable {
             }
         }
         throw new IllegalStateException("thread=%s is not an HTTP event loop".formatted(Thread.currentThread()));
+    }
+
+    /** Returns the event loops that decode the definitions for commands, which would delay the connections' own. */
+    public Executor getDefinitionLoops() {
+        return definitionLoops;
     }
 
     /** Repeats a short task on an event loop, until the server is closed. */
@@ -116,6 +123,7 @@ public final class HttpServer implements AutoCloseable {
         Transport.stopListening(serverChannel);
         Transport.shutDown(eventLoops);
         Transport.shutDown(readThreads.getEventLoops());
+        Transport.shutDown(definitionLoops);
     }
 
     private void addConnection(Channel channel, Context context) {

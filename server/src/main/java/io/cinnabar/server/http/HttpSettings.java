@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * The resources that HTTP clients may use.
  *
- * @param threadCount for the connections, and separately for the {@link ReadThreads}
+ * @param threadCount for the connections, and separately for the {@link ReadThreads} and for the definitions of commands
  * @param maxBufferedBytes for the large request bodies of all connections, and separately for their unsent responses
  * @param maxWorkingBytes for the {@link WorkingMemory} of all requests
  * @param idleTimeout how long a connection may take to send the header of its next request
@@ -19,11 +19,19 @@ public record HttpSettings(
         long maxWorkingBytes,
         Duration idleTimeout,
         Duration transferTimeout) {
-    public static final HttpSettings DEFAULT = new HttpSettings(
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
-            16 * 1024,
-            32L * 1024 * 1024,
-            Runtime.getRuntime().maxMemory() / 16,
-            Duration.ofSeconds(60),
-            Duration.ofSeconds(10));
+    /** The results of reads that are queued for one thread of each kind take about a tenth of this. */
+    private static final long HEAP_BYTES_PER_THREAD = 240L * 1024 * 1024;
+
+    public static final HttpSettings DEFAULT = createForMachine(
+            Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory());
+
+    static HttpSettings createForMachine(int coreCount, long maxHeapBytes) {
+        return new HttpSettings(
+                Math.clamp(Math.min(coreCount / 4, maxHeapBytes / HEAP_BYTES_PER_THREAD), 1, 4),
+                16 * 1024,
+                Math.min(32L * 1024 * 1024, maxHeapBytes / 16),
+                maxHeapBytes / 16,
+                Duration.ofSeconds(60),
+                Duration.ofSeconds(10));
+    }
 }

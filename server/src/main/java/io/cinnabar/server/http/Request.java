@@ -3,6 +3,7 @@ package io.cinnabar.server.http;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,11 @@ public record Request(
     public <T> T parseBody(Class<T> type) {
         memory.reserve(Json.estimateParsedBytes(body));
         return Json.read(body, type);
+    }
+
+    /** Returns a future with the outcome of {@code future} that completes on {@link #eventLoop}. */
+    public <T> CompletableFuture<T> completeOnEventLoop(CompletableFuture<T> future) {
+        return future.whenCompleteAsync((value, failure) -> {}, eventLoop);
     }
 
     @Override

@@ -7,6 +7,10 @@ import io.cinnabar.server.replica.LatencyHistogram;
 import io.cinnabar.server.replica.MemoryPressure;
 import io.cinnabar.server.replica.RequestBatch;
 import io.cinnabar.server.replica.RequestHandler;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -45,9 +49,14 @@ public final class MeteredRequestHandler implements RequestHandler {
     private final RequestHandler delegate;
     private final Meters commands = new Meters();
     private final Meters reads = new Meters();
+    private final Executor reportExecutor;
 
-    MeteredRequestHandler(RequestHandler delegate) {
+    /** Bounded, because the front ends check a request's argument against the replica count. */
+    private final Map<AdminRequest, SharedCall<ReplicaStatus>> adminCalls = new ConcurrentHashMap<>();
+
+    MeteredRequestHandler(RequestHandler delegate, Executor reportExecutor) {
         this.delegate = delegate;
+        this.reportExecutor = reportExecutor;
     }
 
     @Override
@@ -61,9 +70,19 @@ public final class MeteredRequestHandler implements RequestHandler {
                 new MeteredCallback(meters, batch.callback(), batch.count(), System.nanoTime())));
     }
 
+    /** Equal concurrent requests share one task of the core thread, and {@code callback} does not run on that thread. */
     @Override
     public void administer(AdminRequest request, Consumer<ReplicaStatus> callback) {
-        delegate.administer(request, callback);
+        adminCalls
+                .computeIfAbsent(request, key -> new SharedCall<>(() -> submitAdminRequest(key), reportExecutor))
+                .requestResult()
+                .thenAccept(callback);
+    }
+
+    private CompletableFuture<ReplicaStatus> submitAdminRequest(AdminRequest request) {
+        CompletableFuture<ReplicaStatus> status = new CompletableFuture<>();
+        delegate.administer(request, status::complete);
+        return status;
     }
 
     @Override

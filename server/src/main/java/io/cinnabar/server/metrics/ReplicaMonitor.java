@@ -13,6 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -36,14 +41,31 @@ public final class ReplicaMonitor {
     private final MeteredRequestHandler handler;
     private final Map<Integer, LatencyHistogram> roundTripsByPeerId = new ConcurrentHashMap<>();
     private final ReportCollector collector;
+    private final SharedCall<ReplicaDiagnostics> diagnosticsCall;
+    private final SharedCall<Map<Integer, ReplicaReport>> reportsCall;
+
+    /** Its one thread ends when idle. Only {@link SharedCall}s use it, and each queues at most one task. */
+    private final Executor reportExecutor = new ThreadPoolExecutor(
+            0,
+            1,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("reports").daemon().factory());
 
     public ReplicaMonitor(Replica replica, PeerTransport transport, int replicaId, int replicaCount) {
         this.replica = replica;
         this.transport = transport;
         this.replicaId = replicaId;
         this.replicaCount = replicaCount;
-        this.handler = new MeteredRequestHandler(replica);
+        this.handler = new MeteredRequestHandler(replica, reportExecutor);
+        this.diagnosticsCall = shareCall(() -> {
+            CompletableFuture<ReplicaDiagnostics> diagnostics = new CompletableFuture<>();
+            replica.readDiagnostics(diagnostics::complete);
+            return diagnostics;
+        });
         this.collector = new ReportCollector(replicaCount, this::requestReports);
+        this.reportsCall = shareCall(() -> collector.collectReports(System.nanoTime()));
     }
 
     /** Returns the handler that front ends must use for their requests to be measured. */
@@ -51,16 +73,22 @@ public final class ReplicaMonitor {
         return handler;
     }
 
-    /** The future completes on the core thread, so dependent work belongs on another executor. */
+    /** Concurrent callers share one task of the core thread. */
     public CompletableFuture<ReplicaDiagnostics> readDiagnostics() {
-        CompletableFuture<ReplicaDiagnostics> diagnostics = new CompletableFuture<>();
-        replica.readDiagnostics(diagnostics::complete);
-        return diagnostics;
+        return diagnosticsCall.requestResult();
+    }
+
+    /**
+     * Returns a shared call that starts on the report thread, which carries no commands. The futures of this class and
+     * the handler's admin requests complete on that thread too.
+     */
+    public <T> SharedCall<T> shareCall(Supplier<CompletableFuture<T>> call) {
+        return new SharedCall<>(call, reportExecutor);
     }
 
     /** Returns, by replica id, the reports of the replicas that answer. */
     public CompletableFuture<Map<Integer, ReplicaReport>> collectReports() {
-        return collector.collectReports(System.nanoTime());
+        return reportsCall.requestResult();
     }
 
     /** Returns the verdict that follows from the result of {@link #collectReports}. */

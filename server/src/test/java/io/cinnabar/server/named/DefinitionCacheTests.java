@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.client.named.NamedInventory;
+import io.cinnabar.client.named.NamedLineRequest;
 import io.cinnabar.client.named.NamedRange;
 import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.protocol.Operation;
@@ -58,10 +59,56 @@ class DefinitionCacheTests extends NamedInventoryTestBase {
                 }))
                 .hasCauseInstanceOf(RejectedExecutionException.class);
         assertThat(waitingRequests).hasSizeBetween(30, 40);
+        load("small");
+        buy(stalled, UUID.randomUUID(), new NamedLineRequest("small", DATE, null, null, null, "first", 1))
+                .requireValue();
 
         resumption.complete(null);
         waitingRequests.forEach(CompletableFuture::join);
         ranges.forEach(range -> stalled.getSeatMap(range).join().requireValue());
+    }
+
+    @Test
+    void largeDefinitionsDoNotEvictASmallOneAndOnlyMissesAreScheduled() {
+        List<Integer> scheduledCounts = new ArrayList<>();
+        NamedInventory scheduled = new NamedInventory(this, 2_000_000, (definitionCount, reads) -> {
+            scheduledCounts.add(definitionCount);
+            return reads.get();
+        });
+        load("small");
+        NamedRange small = new NamedRange("small", DATE, null, null);
+        scheduled.getSeatMap(small).join().requireValue();
+
+        for (int index = 0; index < 10; index++) {
+            List<NamedRange> ranges = List.of(small, loadLargeDeparture(2 * index), loadLargeDeparture(2 * index + 1));
+            scheduled.getAvailability(ranges).join().requireValue();
+        }
+        scheduled.getSeatMap(small).join().requireValue();
+
+        assertThat(scheduledCounts).containsExactly(1, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2);
+    }
+
+    @Test
+    void aCommandWhoseDefinitionReadIsRefusedIsNotSubmitted() {
+        List<Operation<?>> submittedOperations = new ArrayList<>();
+        NamedInventory overloaded = new NamedInventory(
+                new OperationSubmitter() {
+                    @Override
+                    public <R> CompletableFuture<R> submit(Operation<R> operation, UUID requestId) {
+                        submittedOperations.add(operation);
+                        return DefinitionCacheTests.this.submit(operation, requestId);
+                    }
+                },
+                2_000_000,
+                (_, _) -> CompletableFuture.failedFuture(new RejectedExecutionException()));
+        load("small");
+
+        assertThatThrownBy(() -> buy(
+                        overloaded,
+                        UUID.randomUUID(),
+                        new NamedLineRequest("small", DATE, null, null, null, "first", 1)))
+                .hasCauseInstanceOf(RejectedExecutionException.class);
+        assertThat(submittedOperations).isEmpty();
     }
 
     private NamedRange loadLargeDeparture(int index) {

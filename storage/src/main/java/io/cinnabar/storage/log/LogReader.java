@@ -4,14 +4,16 @@ import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.StorageException;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Reads ranges of synced entries while files are appended to and recycled. Thread-safe. */
 final class LogReader {
     private static final ThreadLocal<ByteWriter> BUFFERS = ThreadLocal.withInitial(ByteWriter::new);
 
     private final LogFileSet files;
-    private final AtomicLong nextScrubIndex = new AtomicLong();
+    private long nextScrubIndex;
+
+    /** Scrubs run on every background thread in turn, so with {@link #BUFFERS} each thread would retain megabytes. */
+    private final ByteWriter scrubBuffer = new ByteWriter();
 
     LogReader(LogFileSet files) {
         this.files = files;
@@ -19,7 +21,8 @@ final class LogReader {
 
     /** See {@link Log#read}. */
     EncodedEntries read(long fromIndex, long toIndex, int maxBytes) {
-        RangeRead range = new RangeRead(fromIndex, Math.min(toIndex, files.getLastReadableIndex()), maxBytes);
+        RangeRead range =
+                new RangeRead(fromIndex, Math.min(toIndex, files.getLastReadableIndex()), maxBytes, BUFFERS.get());
         range.run();
         return new EncodedEntries(
                 fromIndex,
@@ -27,25 +30,25 @@ final class LogReader {
                 Arrays.copyOfRange(range.buffer.getArray(), range.startOffset, range.endOffset));
     }
 
-    boolean scrub(int maxBytes) {
+    synchronized boolean scrub(int maxBytes) {
         long lastIndex = files.getLastReadableIndex();
-        long index = Math.max(nextScrubIndex.get(), files.getFirstIndex());
+        long index = Math.max(nextScrubIndex, files.getFirstIndex());
         LogFile file = files.findFile(index);
         if (file != null && file.isDamaged()) {
             index = file.getLastIndex() + 1;
         } else if (file != null) {
-            RangeRead range = new RangeRead(index, Math.min(lastIndex, file.getLastIndex()), maxBytes);
+            RangeRead range = new RangeRead(index, Math.min(lastIndex, file.getLastIndex()), maxBytes, scrubBuffer);
             range.readFile(file);
             index = range.nextIndex;
         }
         boolean isPassComplete = index > lastIndex;
-        nextScrubIndex.set(isPassComplete ? 0 : index);
+        nextScrubIndex = isPassComplete ? 0 : index;
         return isPassComplete;
     }
 
     /** One read. The result is the part of {@code buffer} from {@code startOffset} to {@code endOffset}. */
     private final class RangeRead {
-        private final ByteWriter buffer = BUFFERS.get();
+        private final ByteWriter buffer;
         private final long fromIndex;
         private final long toIndex;
         private final int maxBytes;
@@ -54,7 +57,8 @@ final class LogReader {
         private int endOffset;
         private boolean isFinished;
 
-        RangeRead(long fromIndex, long toIndex, int maxBytes) {
+        RangeRead(long fromIndex, long toIndex, int maxBytes, ByteWriter buffer) {
+            this.buffer = buffer;
             this.fromIndex = fromIndex;
             this.toIndex = toIndex;
             this.maxBytes = maxBytes;

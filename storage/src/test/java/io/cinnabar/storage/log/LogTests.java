@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.management.ThreadMXBean;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.file.DiskFileSystem;
@@ -17,6 +18,7 @@ import io.cinnabar.storage.file.FileIdentity;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.storage.file.StorageException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
@@ -38,6 +40,25 @@ class LogTests {
 
     private final LogFixture fixture = new LogFixture(1, new LogSettings(FILE_BYTES, FILE_BYTES, RETENTION_BYTES));
     private final MemoryFileSystem fileSystem = fixture.fileSystem;
+
+    @Test
+    void aScrubOnAnotherThreadReusesTheBuffer() throws Exception {
+        int scrubBytes = 1 << 20;
+        LogFixture large = new LogFixture(1, new LogSettings(4 * scrubBytes, 4 * scrubBytes, 0));
+        large.openAndStart(LogPoint.ORIGIN);
+        large.append(createEntries(1, 1, 1, scrubBytes), 0);
+        large.runTasks();
+        assertThat(large.log.scrub(scrubBytes)).isTrue();
+
+        try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+            ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+            Future<Long> allocatedBytes = thread.submit(() -> {
+                large.log.scrub(scrubBytes);
+                return threads.getCurrentThreadAllocatedBytes();
+            });
+            assertThat(allocatedBytes.get()).isLessThan(scrubBytes);
+        }
+    }
 
     @Test
     void reopenReturnsTheRecordedCommitIndexAndTheTail() {

@@ -30,6 +30,10 @@ final class BookingEndpoints {
     private static final String BOOKING_PATH = BOOKINGS_PATH + "/{reference}";
     private static final byte[] NO_DETAILS = new byte[0];
 
+    // The longest encodings in a receipt: of a line with its two stops, and of a seat with its coach and class.
+    private static final int MAX_LINE_RECEIPT_BYTES = 2 * (Limits.MAX_LABEL_BYTES + Limits.MAX_NAME_BYTES) + 64;
+    private static final int MAX_SEAT_RECEIPT_BYTES = 3 * (1 + Limits.MAX_LABEL_BYTES);
+
     record HoldBody(
             @Nullable String id,
             List<NamedLineRequest> lines,
@@ -147,6 +151,7 @@ final class BookingEndpoints {
 
     private CompletableFuture<Response> holdSeats(Request request, UUID requestId) {
         HoldBody body = request.parseBody(HoldBody.class);
+        request.memory().reserve(estimateReceiptBytes(body.lines(), 1));
         return inventory
                 .hold(getBookingId(body.id(), requestId), body.lines(), getHoldMillis(body.holdMillis()), requestId)
                 .thenApply(BookingEndpoints::toCreatedResponse);
@@ -154,6 +159,7 @@ final class BookingEndpoints {
 
     private CompletableFuture<Response> buySeats(Request request, UUID requestId) {
         BuyBody body = request.parseBody(BuyBody.class);
+        request.memory().reserve(estimateReceiptBytes(body.lines(), 1));
         byte[] details = requireNonNullElse(body.details(), NO_DETAILS);
         return inventory
                 .buy(getBookingId(body.id(), requestId), body.lines(), details, requestId)
@@ -162,6 +168,7 @@ final class BookingEndpoints {
 
     private CompletableFuture<Response> exchangeLines(Request request, UUID requestId) {
         ExchangeBody body = request.parseBody(ExchangeBody.class);
+        request.memory().reserve(estimateReceiptBytes(body.lines(), Limits.MAX_BOOKED_SEATS_PER_DEPARTURE));
         return toResponse(inventory.exchange(
                 parseReference(request),
                 requireVersion(body.expectedVersion()),
@@ -175,6 +182,23 @@ final class BookingEndpoints {
         BookingId id = BookingId.parse(request.pathParameters().getLast());
         return toResponse(
                 readInventory.getBooking(new BookingReference(id, DepartureEndpoints.parseDeparture(request))));
+    }
+
+    /**
+     * Returns an upper estimate of the receipt for {@code lines}, which exists twice on its way to the event loop. It is
+     * reserved beforehand, because the result of a command cannot be dropped like that of a read.
+     */
+    private static int estimateReceiptBytes(List<NamedLineRequest> lines, int defaultSeatCount) {
+        return 2
+                * lines.stream()
+                        .limit(Limits.MAX_LINES_PER_BOOKING)
+                        .mapToInt(line -> line.seats() != null
+                                ? line.seats().size()
+                                : requireNonNullElse(line.seatCount(), defaultSeatCount))
+                        .map(seatCount -> MAX_LINE_RECEIPT_BYTES
+                                + Math.clamp(seatCount, 0, Limits.MAX_BOOKED_SEATS_PER_DEPARTURE)
+                                        * MAX_SEAT_RECEIPT_BYTES)
+                        .sum();
     }
 
     private static Response toCreatedResponse(NamedResult<NamedReceipt> result) {

@@ -9,20 +9,22 @@ import io.cinnabar.protocol.inventory.DepartureLookup;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.config.ReplicaAddress;
-import io.cinnabar.server.http.Request;
 import io.cinnabar.server.http.Response;
 import io.cinnabar.server.http.Route;
 import io.cinnabar.server.metrics.ReplicaMonitor;
 import io.cinnabar.server.metrics.ReplicaReport;
+import io.cinnabar.server.metrics.SharedCall;
 import io.cinnabar.server.replica.LatencyHistogram;
 import io.cinnabar.server.replica.ReplicaDiagnostics;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,8 @@ final class ClusterEndpoint {
 
     record HotTrain(String train, LocalDate date, double share) {}
 
+    private record Report(Response response, Queue<Long> unnamedKeys) {}
+
     private final ClusterConfiguration cluster;
     private final int replicaId;
     private final Supplier<List<ReplicaAddress>> addresses;
@@ -80,22 +84,42 @@ final class ClusterEndpoint {
     }
 
     Route createRoute() {
-        return new Route("GET", "/v1/cluster", Role.READ, this::getCluster);
+        SharedCall<Report> sharedReport = monitor.shareCall(this::renderReport);
+        return new Route(
+                "GET",
+                "/v1/cluster",
+                Role.READ,
+                request -> request.completeOnEventLoop(sharedReport.requestResult())
+                        .thenApply(this::finishRequest));
     }
 
-    private CompletableFuture<Response> getCluster(Request request) {
+    /** Runs on the monitor's report thread. */
+    private CompletableFuture<Report> renderReport() {
         CompletableFuture<ReplicaDiagnostics> diagnostics = monitor.readDiagnostics();
-        return monitor.collectReports()
-                .thenApplyAsync(
-                        reports -> {
-                            List<HotSegment> hotSegments =
-                                    diagnostics.isDone() ? diagnostics.join().hotSegments() : List.of();
-                            return Response.createJson(describeCluster(Map.copyOf(reports), hotSegments));
-                        },
-                        request.eventLoop());
+        return monitor.collectReports().thenApply(reports -> {
+            List<HotSegment> hotSegments =
+                    diagnostics.isDone() ? diagnostics.join().hotSegments() : List.of();
+            Queue<Long> unnamedKeys = new ConcurrentLinkedQueue<>();
+            List<HotTrain> hotTrains = listHotTrains(hotSegments, unnamedKeys);
+            return new Report(Response.createJson(describeCluster(reports, hotTrains)), unnamedKeys);
+        });
     }
 
-    private ClusterBody describeCluster(Map<Integer, ReplicaReport> reports, List<HotSegment> hotSegments) {
+    /** Runs on an event loop, as {@link #submitter} requires. The first request of a report reads the missing names. */
+    private Response finishRequest(Report report) {
+        while (monitor.getHandler().isServing()) {
+            Long key = report.unnamedKeys().poll();
+            if (key == null) {
+                break;
+            }
+            submitter
+                    .submit(new DepartureLookup(key), null)
+                    .thenAccept(found -> found.ifPresent(id -> departuresBySegmentKey.put(key, id)));
+        }
+        return report.response();
+    }
+
+    private ClusterBody describeCluster(Map<Integer, ReplicaReport> reports, List<HotTrain> hotTrains) {
         ClusterHealth health = monitor.evaluateCluster(reports);
         return new ClusterBody(
                 cluster.clusterId(),
@@ -109,7 +133,7 @@ final class ClusterEndpoint {
                 IntStream.rangeClosed(1, cluster.getReplicaCount())
                         .mapToObj(memberId -> describeMember(memberId, reports.get(memberId)))
                         .toList(),
-                listHotTrains(hotSegments),
+                hotTrains,
                 LATENCY_BOUNDS);
     }
 
@@ -127,7 +151,7 @@ final class ClusterEndpoint {
     }
 
     /** A segment is omitted until its name has been read, so that the response never waits for a quorum. */
-    private List<HotTrain> listHotTrains(List<HotSegment> hotSegments) {
+    private List<HotTrain> listHotTrains(List<HotSegment> hotSegments, Queue<Long> unnamedKeys) {
         if (departuresBySegmentKey.size() > MAX_CACHED_NAME_COUNT) {
             departuresBySegmentKey.clear();
         }
@@ -136,10 +160,8 @@ final class ClusterEndpoint {
             DepartureId departure = departuresBySegmentKey.get(segment.key());
             if (departure != null) {
                 hotTrains.add(new HotTrain(departure.getTrain(), departure.getServiceDate(), segment.share()));
-            } else if (monitor.getHandler().isServing()) {
-                submitter
-                        .submit(new DepartureLookup(segment.key()), null)
-                        .thenAccept(found -> found.ifPresent(id -> departuresBySegmentKey.put(segment.key(), id)));
+            } else {
+                unnamedKeys.add(segment.key());
             }
         }
         return hotTrains;

@@ -1,5 +1,6 @@
 package io.cinnabar.server.http.api;
 
+import io.cinnabar.client.named.DefinitionReadScheduler;
 import io.cinnabar.client.named.DepartureLister;
 import io.cinnabar.client.named.NamedInventory;
 import io.cinnabar.client.named.OperationSubmitter;
@@ -48,8 +49,10 @@ public final class HttpApi implements AutoCloseable {
             OperationSubmitter submitter = createSubmitter(monitor.getHandler(), server);
             // Two caches, so that reads neither evict the definitions of commands nor use up their memory.
             long cacheBytes = Runtime.getRuntime().maxMemory() / 16;
-            NamedInventory inventory = new NamedInventory(submitter, cacheBytes);
-            NamedInventory readInventory = new NamedInventory(submitter, cacheBytes);
+            DefinitionReadScheduler scheduler = createScheduler();
+            NamedInventory inventory =
+                    new NamedInventory(submitter, cacheBytes, moveToDefinitionLoops(scheduler, server));
+            NamedInventory readInventory = new NamedInventory(submitter, cacheBytes, scheduler);
             IdempotencyKeys keys = new IdempotencyKeys();
             ReplicaMetrics metrics = new ReplicaMetrics(monitor, cluster.getReplicaCount());
             metrics.registerGauge("http_connections", "Open HTTP connections.", server::getConnectionCount);
@@ -80,6 +83,21 @@ public final class HttpApi implements AutoCloseable {
     @Override
     public void close() {
         server.close();
+    }
+
+    /** Returns a scheduler for use on the event loops, each of which has its own queue. */
+    private static DefinitionReadScheduler createScheduler() {
+        @SuppressWarnings("ThreadLocalUsage") // The threads end with this object.
+        ThreadLocal<DefinitionReadQueue> queues =
+                ThreadLocal.withInitial(() -> new DefinitionReadQueue(System::nanoTime));
+        return (definitionCount, reads) -> queues.get().scheduleReads(definitionCount, reads);
+    }
+
+    /** Returns a scheduler that reads on a definition loop, and completes on the event loop of its caller. */
+    static DefinitionReadScheduler moveToDefinitionLoops(DefinitionReadScheduler scheduler, HttpServer server) {
+        return (definitionCount, reads) -> CompletableFuture.completedFuture(reads)
+                .thenComposeAsync(moved -> scheduler.scheduleReads(definitionCount, moved), server.getDefinitionLoops())
+                .whenCompleteAsync((unused, failure) -> {}, server.getCurrentEventLoop());
     }
 
     /** Returns a submitter for use on the event loops, each of which has its own batches and validator. */

@@ -11,13 +11,15 @@ import io.cinnabar.server.http.Response;
 import io.cinnabar.server.http.Route;
 import io.cinnabar.server.metrics.ReplicaMetrics;
 import io.cinnabar.server.metrics.ReplicaMonitor;
+import io.cinnabar.server.metrics.SharedCall;
 import io.cinnabar.server.replica.ReplicaDiagnostics;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Health, metrics, status and the actions on a replica. None needs a quorum. */
@@ -25,8 +27,6 @@ final class OperatorEndpoints {
     private static final long CORE_TIMEOUT_SECONDS = 5;
 
     record HealthBody(String status, @Nullable SalesState sales) {}
-
-    private record Readiness(ReplicaStatus status, SalesState clusterSales) {}
 
     record EmptyBody() {}
 
@@ -44,20 +44,16 @@ final class OperatorEndpoints {
 
     List<Route> listRoutes() {
         return List.of(
-                new Route("GET", "/livez", null, this::checkLiveness),
-                new Route("GET", "/readyz", null, this::probeReadiness),
-                new Route(
-                        "GET",
-                        "/readyz/sales",
+                createReportRoute(
+                        "/livez",
                         null,
-                        request -> awaitCore(
-                                request, submitAction(AdminRequest.GET_STATUS), OperatorEndpoints::checkSales)),
-                new Route(
-                        "GET",
-                        "/metrics",
-                        Role.READ,
-                        request -> awaitCore(request, monitor.readDiagnostics(), this::formatMetrics)),
-                new Route("GET", "/v1/status", Role.READ, request -> administer(request, AdminRequest.GET_STATUS, 200)),
+                        () -> readStatus().thenApply(_ -> Response.createJson(new HealthBody("ok", null)))),
+                createReportRoute("/readyz", null, this::probeReadiness),
+                createReportRoute("/readyz/sales", null, () -> readStatus().thenApply(OperatorEndpoints::checkSales)),
+                createReportRoute(
+                        "/metrics", Role.READ, () -> monitor.readDiagnostics().thenApply(this::formatMetrics)),
+                createReportRoute(
+                        "/v1/status", Role.READ, () -> readStatus().thenApply(status -> formatStatus(200, status))),
                 new Route(
                         "POST",
                         "/v1/admin/checkpoint",
@@ -71,22 +67,20 @@ final class OperatorEndpoints {
                 new Route("POST", "/v1/admin/transfer-leadership", Role.ADMIN, this::transferLeadership));
     }
 
-    private CompletableFuture<Response> checkLiveness(Request request) {
-        return awaitCore(
-                request,
-                submitAction(AdminRequest.GET_STATUS),
-                status -> Response.createJson(new HealthBody("ok", null)));
+    /** Concurrent requests share one result of {@code report}, which is rendered on the monitor's report thread. */
+    private Route createReportRoute(String path, @Nullable Role role, Supplier<CompletableFuture<Response>> report) {
+        SharedCall<Response> sharedReport = monitor.shareCall(() -> limitDuration(report.get()));
+        return new Route("GET", path, role, request -> awaitCore(request, sharedReport.requestResult()));
     }
 
-    private CompletableFuture<Response> probeReadiness(Request request) {
-        CompletableFuture<Readiness> readiness = submitAction(AdminRequest.GET_STATUS)
+    private CompletableFuture<Response> probeReadiness() {
+        return readStatus()
                 .thenCompose(status -> status.health().sales() == SalesState.DISK_FULL
                         ? monitor.collectReports()
-                                .thenApply(reports -> new Readiness(
+                                .thenApply(reports -> checkReadiness(
                                         status, monitor.evaluateCluster(reports).sales()))
                         : CompletableFuture.completedFuture(
-                                new Readiness(status, status.health().sales())));
-        return awaitCore(request, readiness, answer -> checkReadiness(answer.status(), answer.clusterSales()));
+                                checkReadiness(status, status.health().sales())));
     }
 
     /**
@@ -119,7 +113,7 @@ final class OperatorEndpoints {
 
     private CompletableFuture<Response> startAction(Request request, AdminRequest action) {
         request.parseBody(EmptyBody.class);
-        return administer(request, action, 202);
+        return administer(request, action);
     }
 
     private CompletableFuture<Response> transferLeadership(Request request) {
@@ -128,12 +122,19 @@ final class OperatorEndpoints {
         if (targetId < 0 || targetId > replicaCount) {
             throw new IllegalArgumentException("replica_id=%d is outside 0..%d".formatted(targetId, replicaCount));
         }
-        return administer(request, new AdminRequest(AdminRequest.Action.TRANSFER_LEADERSHIP, targetId), 202);
+        return administer(request, new AdminRequest(AdminRequest.Action.TRANSFER_LEADERSHIP, targetId));
     }
 
-    private CompletableFuture<Response> administer(Request request, AdminRequest action, int httpStatus) {
-        return awaitCore(
-                request, submitAction(action), status -> Response.createJson(httpStatus, StatusBody.from(status)));
+    private CompletableFuture<Response> administer(Request request, AdminRequest action) {
+        return awaitCore(request, submitAction(action).thenApply(status -> formatStatus(202, status)));
+    }
+
+    private static Response formatStatus(int httpStatus, ReplicaStatus status) {
+        return Response.createJson(httpStatus, StatusBody.from(status));
+    }
+
+    private CompletableFuture<ReplicaStatus> readStatus() {
+        return submitAction(AdminRequest.GET_STATUS);
     }
 
     private CompletableFuture<ReplicaStatus> submitAction(AdminRequest action) {
@@ -142,17 +143,16 @@ final class OperatorEndpoints {
         return status;
     }
 
-    /** Formats the core thread's answer on the request's event loop, which keeps that work off the core thread. */
-    private static <T> CompletableFuture<Response> awaitCore(
-            Request request, CompletableFuture<T> answer, Function<T, Response> formatter) {
-        return answer.orTimeout(CORE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .handleAsync(
-                        (value, timeout) -> {
-                            if (timeout != null) {
-                                throw new ProblemException(ProblemType.UNRESPONSIVE);
-                            }
-                            return formatter.apply(value);
-                        },
-                        request.eventLoop());
+    /** Returns a future that completes on the request's event loop, also if the core thread does not answer. */
+    private static CompletableFuture<Response> awaitCore(Request request, CompletableFuture<Response> response) {
+        return request.completeOnEventLoop(limitDuration(response));
+    }
+
+    private static CompletableFuture<Response> limitDuration(CompletableFuture<Response> response) {
+        return response.orTimeout(CORE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        failure instanceof TimeoutException
+                                ? new ProblemException(ProblemType.UNRESPONSIVE)
+                                : failure));
     }
 }

@@ -42,6 +42,7 @@ final class ApiCluster implements AutoCloseable {
     private final Path directory;
     private final boolean useTls;
     private final Set<Integer> fullDiskIds;
+    private final HttpSettings httpSettings;
     private final ClusterConfiguration configuration;
     private final List<Server> servers = new ArrayList<>();
     private final HttpClient httpClient;
@@ -54,6 +55,12 @@ final class ApiCluster implements AutoCloseable {
     /** The replicas in {@code fullDiskIds} require more free space than any disk has. */
     ApiCluster(Path directory, int replicaCount, boolean useTls, Set<Integer> fullDiskIds)
             throws IOException, GeneralSecurityException {
+        this(directory, replicaCount, useTls, fullDiskIds, HttpSettings.DEFAULT);
+    }
+
+    ApiCluster(Path directory, int replicaCount, boolean useTls, Set<Integer> fullDiskIds, HttpSettings httpSettings)
+            throws IOException, GeneralSecurityException {
+        this.httpSettings = httpSettings;
         this.fullDiskIds = fullDiskIds;
         this.directory = directory;
         this.useTls = useTls;
@@ -64,8 +71,7 @@ final class ApiCluster implements AutoCloseable {
         for (int replicaId = 1; replicaId <= replicaCount; replicaId++) {
             servers.add(startServer(replicaId));
         }
-        servers.forEach(
-                server -> routes = server.startHttp(HttpSettings.DEFAULT).join().getRoutes());
+        servers.forEach(server -> routes = server.startHttp(httpSettings).join().getRoutes());
         await().atMost(Duration.ofMinutes(1))
                 .until(() ->
                         servers.stream().allMatch(server -> server.getReplica().isServing()));
@@ -94,7 +100,7 @@ final class ApiCluster implements AutoCloseable {
         getServer(replicaId).close();
         Server server = startServer(replicaId);
         servers.set(replicaId - 1, server);
-        server.startHttp(HttpSettings.DEFAULT).join();
+        server.startHttp(httpSettings).join();
         await().atMost(Duration.ofMinutes(1)).until(server.getReplica()::isServing);
     }
 
