@@ -20,6 +20,10 @@ final class FollowerProgress {
     private boolean isVoting;
     private boolean isCatchingUp;
     private boolean hasGap;
+
+    /** It has reported a log that ends before the tail, and does not pull. It needs what arrives until it has skipped. */
+    private boolean isAboutToSkip;
+
     private long matchIndex;
     /** The highest match index of a response that was both voting and without a gap. */
     private long gapFreeMatchIndex;
@@ -85,6 +89,9 @@ final class FollowerProgress {
         responseMillis = context.getNowMillis();
         isCatchingUp = response.isCatchingUp();
         hasGap = response.hasGap();
+        isAboutToSkip = !isCatchingUp
+                && response.resumeIndex() != AppendResponse.NOT_REJECTED
+                && response.resumeIndex() < log.getBaseIndex();
         matchIndex = Math.max(matchIndex, response.matchIndex());
         sentIndex = Math.max(sentIndex, matchIndex);
         if (response.votingState().isVoting()) {
@@ -168,12 +175,9 @@ final class FollowerProgress {
         return isVoting && isActive() && isReplicating();
     }
 
-    /**
-     * Returns the index through which this follower does not need the leader's tail. One that is behind it and does not
-     * pull is about to skip, and needs the entries that arrive until its log has been reset.
-     */
+    /** Returns the index through which this follower does not need the leader's tail. */
     long getUnneededIndex() {
-        if (!isActive() || (isCatchingUp && sentIndex < log.getBaseIndex() && !isApproachingTail())) {
+        if (!isActive() || (sentIndex < log.getBaseIndex() && !isApproachingTail() && !isAboutToSkip)) {
             return Long.MAX_VALUE;
         }
         return isCatchingUp ? sentIndex : matchIndex;

@@ -80,9 +80,7 @@ class SkipTests {
     void leaderKeepsItsTailForAFollowerThatIsAboutToSkip() {
         cluster.kill(first);
         commitBeyondTail(leader);
-        commitBeyondTail(leader);
-        commitBeyondTail(leader);
-        first.isSkipEnabled = false;
+        first.isSkipDelayed = true;
         cluster.restart(first);
         cluster.runUntil(() -> first.raft.canSkip());
         cluster.run(2 * SMALL_TAIL.heartbeatMillis());

@@ -230,7 +230,7 @@ final class TestCluster {
     /** Stands in for the recovery module: fetches committed entries or a snapshot from any reachable peer. */
     private void pullIfBehind(TestReplica replica) {
         Raft raft = replica.raft;
-        raft.setCatchingUp(replica.isCatchingUp || raft.isBehindLeaderTail());
+        raft.setCatchingUp(replica.isCatchingUp || (raft.isBehindLeaderTail() && !replica.isSkipDelayed));
         if (!raft.isBehindLeaderTail() || !replica.isPullEnabled || random.nextInt(4) != 0) {
             return;
         }

@@ -29,6 +29,10 @@ final class TestReplica implements RaftOutput {
     boolean isCatchingUp;
     boolean isPullEnabled = true;
     boolean isSkipEnabled;
+
+    /** Neither skips nor reports that it pulls, like a replica that still waits for its peers' statuses. */
+    boolean isSkipDelayed;
+
     boolean isLogStalled;
 
     private final TestCluster cluster;
@@ -88,7 +92,7 @@ final class TestReplica implements RaftOutput {
     }
 
     void flushAndApply() {
-        if (isSkipEnabled && raft.trySkip()) {
+        if (isSkipEnabled && !isSkipDelayed && raft.trySkip()) {
             cluster.history.recordSkip(this, cluster.replicas);
             appliedIndex = raft.getGapIndex();
         }

@@ -238,6 +238,14 @@ class RecoveryTests {
         assertThat(subject.recovery.getStatus().changedBytes()).isLessThan(stateBytes);
     }
 
+    @Test
+    void detailsReleasedDuringTheOutageCountAsGarbage() {
+        missEntries(9, RouteChoice.TRANSFER, 3000);
+        subject.start();
+        cluster.verifyConvergence();
+        assertThat(subject.getDetails().getLiveBytes()).isEqualTo(cluster.countLiveDetailsBytes());
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"REPLAY", "TRANSFER"})
     void powerLossAfterEachFileOperationIsSurvived(RouteChoice route) {

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.engine.SynchronousEngine;
+import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.Set;
@@ -99,6 +102,18 @@ final class TestCluster implements AutoCloseable {
                 .limit(lastEntryCount)
                 .mapToLong(LogEntry::getEncodedLength)
                 .sum();
+    }
+
+    /** Counts details with several references once. */
+    long countLiveDetailsBytes() {
+        AppendingStateMachine stateMachine = new AppendingStateMachine();
+        Map<Long, Integer> lengthsById = new HashMap<>();
+        for (int number = 0; number < Partition.COUNT; number++) {
+            oracle.getState()
+                    .getPartition(number)
+                    .forEachSegment(segment -> stateMachine.listDetails(segment, lengthsById::put));
+        }
+        return lengthsById.values().stream().mapToLong(Integer::longValue).sum();
     }
 
     private void commitCommand(long[] keys, int rootBytes, int detailsLength) {
