@@ -243,6 +243,8 @@ class RecoveryTests {
         missEntries(9, RouteChoice.TRANSFER, 3000);
         subject.start();
         cluster.verifyConvergence();
+        cluster.takeCheckpoint();
+        cluster.runFor(50);
         assertThat(subject.getDetails().getLiveBytes()).isEqualTo(cluster.countLiveDetailsBytes());
     }
 
@@ -333,6 +335,25 @@ class RecoveryTests {
         cluster.verifyConvergence();
         assertThat(subject.getCheckpointIndex()).isGreaterThan(pausedIndex);
         assertThat(cluster.get(2).recovery.getRetainIndex()).isGreaterThan(pausedIndex);
+    }
+
+    @Test
+    void transferAfterAPauseRecountsTheGarbageAgain() {
+        missEntries(9, RouteChoice.TRANSFER, 0);
+        subject.start();
+        cluster.verifyConvergence();
+        cluster.takeCheckpoint();
+        int installCount = subject.installCount;
+
+        subject.isPaused = true;
+        cluster.commitCommands(3000);
+        subject.isPaused = false;
+        cluster.verifyConvergence();
+        cluster.takeCheckpoint();
+        cluster.runFor(50);
+
+        assertThat(subject.installCount).isGreaterThan(installCount);
+        assertThat(subject.getDetails().getLiveBytes()).isEqualTo(cluster.countLiveDetailsBytes());
     }
 
     @Test

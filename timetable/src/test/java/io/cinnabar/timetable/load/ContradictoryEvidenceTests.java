@@ -177,6 +177,12 @@ class ContradictoryEvidenceTests extends ImportTestBase {
         assertThat(report.createdCount()).isEqualTo(8);
     }
 
+    @Test
+    void refusesTwoSingleTripsThatShareTheirDigits() {
+        assertThatThrownBy(() -> load("e S1 E=8:00 F=9:00", "f RE1 E=8:03 F=9:03"))
+                .hasMessageContainingAll("'e'", "'f'");
+    }
+
     private static LoadOptions createFeedOptions(String feedName) {
         return new LoadOptions(feedName, Policy.APPLY_FEED, Policy.STOP, false);
     }
