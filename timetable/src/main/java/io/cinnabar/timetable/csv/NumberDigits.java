@@ -64,6 +64,14 @@ public final class NumberDigits {
                         || number.equals(other.allDigits));
     }
 
+    /** Returns the numbers that may be the train's own, which excludes a line that accompanies one. */
+    public List<String> listTrainNumbers() {
+        return candidates.stream()
+                .filter(number -> !isAccompaniedLine(number))
+                .sorted()
+                .toList();
+    }
+
     private boolean isAccompaniedLine(String number) {
         return hasTrainNumber && lineNumbers.contains(number);
     }

@@ -1,7 +1,6 @@
 package io.cinnabar.timetable.gtfs;
 
 import static io.cinnabar.timetable.gtfs.PossibleDuplicates.MIN_HEADWAY_SECONDS;
-import static io.cinnabar.timetable.gtfs.PossibleDuplicates.MIN_NUMBER_REUSE_SECONDS;
 
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.timetable.csv.InputException;
@@ -11,7 +10,6 @@ import io.cinnabar.timetable.itinerary.ItineraryIndex;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges the trips that describe one physical train, whose seats would otherwise be sold once for each trip. */
 final class OverlappingTrips {
-    /** A number names a line if this many of its trips leave one station on one date, over at least the time of a number's reuse. */
-    private static final int MIN_LINE_TRIP_COUNT = 3;
-
     private static final int MAX_REPORTED_PAIRS = 20;
 
     private final DateRange dates;
@@ -106,30 +101,10 @@ final class OverlappingTrips {
 
     /** Omits the trips that have no number, or that of a line. */
     private static Map<NumberOnDate, List<Train>> groupByTrainNumber(List<Train> trips) {
-        Map<NumberOnDate, List<Train>> groups = trips.stream()
-                .filter(trip -> !trip.getNumberKey().isEmpty())
-                .collect(Collectors.groupingBy(
-                        trip -> new NumberOnDate(trip.getNumberKey(), trip.getDate()),
-                        HashMap::new,
-                        Collectors.toList()));
-        Set<String> lineKeys = groups.values().stream()
-                .filter(OverlappingTrips::isLine)
-                .map(group -> group.getFirst().getNumberKey())
-                .collect(Collectors.toSet());
-        groups.keySet().removeIf(key -> lineKeys.contains(key.numberKey()));
-        return groups;
-    }
-
-    private static boolean isLine(List<Train> trips) {
+        Set<String> lineKeys = LineNumbers.findKeys(trips);
         return trips.stream()
-                .map(Train::getItinerary)
-                .collect(Collectors.groupingBy(
-                        itinerary -> itinerary.calls().getFirst().station(),
-                        Collectors.summarizingLong(Itinerary::getStartSeconds)))
-                .values()
-                .stream()
-                .anyMatch(starts -> starts.getCount() >= MIN_LINE_TRIP_COUNT
-                        && starts.getMax() - starts.getMin() >= MIN_NUMBER_REUSE_SECONDS);
+                .filter(trip -> !trip.getNumberKey().isEmpty() && !lineKeys.contains(trip.getNumberKey()))
+                .collect(Collectors.groupingBy(trip -> new NumberOnDate(trip.getNumberKey(), trip.getDate())));
     }
 
     private static boolean mayBeOneTrain(Train first, Train second, boolean hasOneTrainNumber) {
@@ -137,7 +112,9 @@ final class OverlappingTrips {
             return false;
         }
         Alignment alignment = new Alignment(first.getItinerary(), second.getItinerary());
-        return alignment.isSimultaneous() || PossibleDuplicates.areTooClose(alignment, hasOneTrainNumber);
+        return alignment.isSimultaneous()
+                || PossibleDuplicates.areTooClose(alignment, hasOneTrainNumber)
+                || (hasOneTrainNumber && alignment.overlapsInTime());
     }
 
     /** Trains of different numbers that run coupled have coaches of their own. */

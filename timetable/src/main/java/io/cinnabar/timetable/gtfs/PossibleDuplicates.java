@@ -4,6 +4,7 @@ import io.cinnabar.timetable.csv.TrainNumbers;
 import io.cinnabar.timetable.itinerary.Alignment;
 import io.cinnabar.timetable.itinerary.Itinerary;
 import io.cinnabar.timetable.itinerary.ItineraryIndex;
+import io.cinnabar.timetable.itinerary.OverlapIndex;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -32,9 +33,21 @@ final class PossibleDuplicates {
         }
         ItineraryIndex<Train> index =
                 new ItineraryIndex<>(trains, train -> train.getItinerary().withTimeBounds());
+        OverlapIndex<Train> overlapIndex = new OverlapIndex<>(
+                trains.stream().filter(hasTrainNumber).toList(),
+                train -> train.getDigits().listTrainNumbers(),
+                Train::getItinerary);
         for (Train suspect : suspects) {
+            if (hasTrainNumber.test(suspect)) {
+                for (Train train :
+                        overlapIndex.findOverlapping(suspect.getDigits().listTrainNumbers(), suspect.getItinerary())) {
+                    if (!areDistinguished(suspect, train) && suspect.getDigits().sharesWholeNumber(train.getDigits())) {
+                        consumer.accept(train, suspect);
+                    }
+                }
+            }
             Itinerary itinerary = suspect.getItinerary().withTimeBounds();
-            for (Train train : index.findAlong(itinerary, MIN_NUMBER_REUSE_SECONDS)) {
+            for (Train train : index.findNear(itinerary, MIN_NUMBER_REUSE_SECONDS)) {
                 if (mayBeOneTrain(suspect, train, hasTrainNumber)) {
                     consumer.accept(train, suspect);
                 }
@@ -42,10 +55,14 @@ final class PossibleDuplicates {
         }
     }
 
-    private static boolean mayBeOneTrain(Train first, Train second, Predicate<Train> hasTrainNumber) {
-        if (first.getTripId().equals(second.getTripId())
+    private static boolean areDistinguished(Train first, Train second) {
+        return first.getTripId().equals(second.getTripId())
                 || (first.getAssignedName() != null && second.getAssignedName() != null)
-                || first.getDigits().isEvidentlyDifferent(second.getDigits())) {
+                || first.getDigits().isEvidentlyDifferent(second.getDigits());
+    }
+
+    private static boolean mayBeOneTrain(Train first, Train second, Predicate<Train> hasTrainNumber) {
+        if (areDistinguished(first, second)) {
             return false;
         }
         Alignment alignment = new Alignment(first.getItinerary(), second.getItinerary());
@@ -79,7 +96,7 @@ final class PossibleDuplicates {
         // A train may change its category, as from RJ 412 to EC 412, but the lines S1 and RE1 are unrelated.
         boolean mayHaveChangedCategory = sharesNumber && (!isLine || hasTrainNumber.test(shorter));
         return (mayHaveChangedCategory && areTooClose(alignment, !isLine && hasTrainNumber.test(shorter)))
-                || (isContained && !isLine && alignment.isCloserThan(Alignment.MIN_MAIN_LINE_HEADWAY_SECONDS))
+                || (isContained && !isLine && alignment.mayBeCloserThan(Alignment.MIN_MAIN_LINE_HEADWAY_SECONDS))
                 || (hasSameLine && areTooClose(alignment, !isLine));
     }
 
@@ -87,6 +104,8 @@ final class PossibleDuplicates {
     static boolean areTooClose(Alignment alignment, boolean hasOneTrainNumber) {
         return hasOneTrainNumber
                 ? alignment.hasCommonSection() && alignment.mayBeCloserThan(MIN_NUMBER_REUSE_SECONDS)
-                : alignment.hasCommonLeg() && alignment.isCloserThan(MIN_HEADWAY_SECONDS);
+                : alignment.hasCommonLeg()
+                        && (alignment.isCloserThan(MIN_HEADWAY_SECONDS)
+                                || alignment.getMinHeadwaySeconds() < MIN_HEADWAY_SECONDS);
     }
 }

@@ -3,6 +3,8 @@ package io.cinnabar.timetable.itinerary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
+import java.util.stream.LongStream;
 
 /** The calls that two itineraries have in common: the longest common subsequence of their stations. */
 public final class Alignment {
@@ -11,6 +13,9 @@ public final class Alignment {
 
     /** Two main-line trains do not follow each other more closely. */
     public static final int MIN_MAIN_LINE_HEADWAY_SECONDS = 3 * 60;
+
+    /** Trips that are this far apart at every call are different days' runs, even if both are en route at one time. */
+    public static final int MAX_OVERLAP_SHIFT_SECONDS = 12 * 3600;
 
     private record Pair(int firstIndex, int secondIndex) {}
 
@@ -22,6 +27,7 @@ public final class Alignment {
     private boolean isSimultaneous;
     private long totalShiftSeconds;
     private long minSectionShiftSeconds = UNRELATED;
+    private long minHeadwaySeconds = UNRELATED;
 
     public Alignment(Itinerary first, Itinerary second) {
         this.first = first;
@@ -33,7 +39,14 @@ public final class Alignment {
         for (Pair pair : pairs) {
             boolean hasOwnRoutes =
                     pair.firstIndex() > previous.firstIndex() + 1 && pair.secondIndex() > previous.secondIndex() + 1;
-            hasCommonLeg |= previous.firstIndex() >= 0 && !hasOwnRoutes;
+            if (previous.firstIndex() >= 0 && !hasOwnRoutes) {
+                hasCommonLeg = true;
+                minHeadwaySeconds = Math.min(
+                        minHeadwaySeconds,
+                        Math.min(
+                                computeHeadway(previous, Call::departureSeconds),
+                                computeHeadway(pair, Call::arrivalSeconds)));
+            }
             hasLeftTogether &= !hasOwnRoutes;
             long shift = computeShift(pair.firstIndex(), pair.secondIndex());
             if (shift != UNRELATED) {
@@ -90,12 +103,38 @@ public final class Alignment {
         if (timedPairCount >= 2 || !hasCommonSection()) {
             return minSectionShiftSeconds;
         }
-        Itinerary firstBounded = first.withTimeBounds();
-        Itinerary secondBounded = second.withTimeBounds();
-        return pairs.stream()
-                .mapToLong(pair -> computeShift(firstBounded, pair.firstIndex(), secondBounded, pair.secondIndex()))
-                .max()
-                .orElseThrow();
+        return streamCallShifts().max().orElseThrow();
+    }
+
+    /**
+     * As {@link #getMinShiftSeconds}, but at any one call of a common section. Two listings of one train may agree at only
+     * one call, because each has either the arrival or the departure of a long dwell.
+     */
+    public long getMinCallShiftSeconds() {
+        return hasCommonSection() ? streamCallShifts().min().orElseThrow() : UNRELATED;
+    }
+
+    /**
+     * Returns the smallest difference between their departures onto a common leg or their arrivals from one, or {@link
+     * #UNRELATED}. Unlike the shift, it is not 0 where one train overtakes the other at a station.
+     */
+    public long getMinHeadwaySeconds() {
+        return minHeadwaySeconds;
+    }
+
+    /** Returns whether both are between their first and last common call at one time, within {@link #MAX_OVERLAP_SHIFT_SECONDS}, and neither is a repetition of the other. */
+    public boolean overlapsInTime() {
+        if (getMinCallShiftSeconds() >= MAX_OVERLAP_SHIFT_SECONDS || isRepetition()) {
+            return false;
+        }
+        Itinerary firstSection = first.withTimeBounds()
+                .getSection(pairs.getFirst().firstIndex(), pairs.getLast().firstIndex());
+        Itinerary secondSection = second.withTimeBounds()
+                .getSection(pairs.getFirst().secondIndex(), pairs.getLast().secondIndex());
+        return firstSection.hasAllTimes()
+                && secondSection.hasAllTimes()
+                && firstSection.getStartSeconds() < secondSection.getEndSeconds()
+                && secondSection.getStartSeconds() < firstSection.getEndSeconds();
     }
 
     /** Returns whether they are simultaneous, or missing times allow that. */
@@ -103,9 +142,9 @@ public final class Alignment {
         return isSimultaneous || (timedPairCount < 2 && hasCommonLeg && getMinShiftSeconds() == 0);
     }
 
-    /** As {@link #isCloserThan}, but also true if missing times allow it. */
+    /** As {@link #isCloserThan}, but also true if it holds at one call of a common section, or missing times allow it. */
     public boolean mayBeCloserThan(long seconds) {
-        return isCloserThan(seconds) || getMinShiftSeconds() < seconds;
+        return isCloserThan(seconds) || getMinCallShiftSeconds() < seconds;
     }
 
     /** Returns the index in the first itinerary of the second's call {@code secondIndex}, or -1. */
@@ -185,6 +224,30 @@ public final class Alignment {
                 pairs.add(new Pair(row++, column++));
             }
         }
+    }
+
+    /** Returns whether both have the same stations and duration, as the successive trips of a line do. */
+    private boolean isRepetition() {
+        return hasSameStations()
+                && first.getEndSeconds() - first.getStartSeconds() == second.getEndSeconds() - second.getStartSeconds();
+    }
+
+    private LongStream streamCallShifts() {
+        Itinerary firstTimes = timedPairCount < 2 ? first.withTimeBounds() : first;
+        Itinerary secondTimes = timedPairCount < 2 ? second.withTimeBounds() : second;
+        return pairs.stream()
+                .mapToLong(pair -> computeShift(firstTimes, pair.firstIndex(), secondTimes, pair.secondIndex()));
+    }
+
+    private long computeHeadway(Pair pair, ToIntFunction<Call> getSeconds) {
+        Call firstCall = first.calls().get(pair.firstIndex());
+        Call secondCall = second.calls().get(pair.secondIndex());
+        return firstCall.hasTime() && secondCall.hasTime()
+                ? Math.abs(first.originSeconds()
+                        + getSeconds.applyAsInt(firstCall)
+                        - second.originSeconds()
+                        - getSeconds.applyAsInt(secondCall))
+                : UNRELATED;
     }
 
     private long computeShift(int firstIndex, int secondIndex) {

@@ -218,7 +218,7 @@ public final class TimetableLoader {
                 Match match = load.match();
                 Optional<LoadedDeparture> blocker =
                         index
-                                .findAlong(match.train().getItinerary().withTimeBounds(), Matching.MAX_SHIFT_SECONDS)
+                                .findNear(match.train().getItinerary().withTimeBounds(), Matching.MAX_SHIFT_SECONDS)
                                 .stream()
                                 .filter(match::takesOverSection)
                                 .findFirst();

@@ -1,16 +1,19 @@
 package io.cinnabar.timetable.match;
 
+import io.cinnabar.timetable.gtfs.LineNumbers;
 import io.cinnabar.timetable.gtfs.Timetable;
 import io.cinnabar.timetable.gtfs.Train;
 import io.cinnabar.timetable.itinerary.Alignment;
 import io.cinnabar.timetable.itinerary.Itinerary;
 import io.cinnabar.timetable.itinerary.ItineraryIndex;
+import io.cinnabar.timetable.itinerary.OverlapIndex;
 import io.cinnabar.timetable.match.Matching.Contradiction;
 import io.cinnabar.timetable.match.Matching.Match;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -76,15 +79,26 @@ final class FinalStateCheck {
         }
         ItineraryIndex<LoadedDeparture> index = new ItineraryIndex<>(
                 retained, departure -> departure.getItinerary().withTimeBounds());
+        OverlapIndex<LoadedDeparture> overlapIndex =
+                new OverlapIndex<>(retained, LoadedDeparture::listTrainNumbers, LoadedDeparture::getItinerary);
+        Set<String> lineKeys = LineNumbers.findKeys(timetable.trains());
         List<Contradiction> violations = new ArrayList<>();
         for (Match match : matching.matches()) {
             if (!match.isIn(timetable.settings().dates())) {
                 continue;
             }
-            Itinerary itinerary = match.train().getItinerary().withTimeBounds();
-            for (LoadedDeparture departure : index.findAlong(itinerary, Matching.MAX_SHIFT_SECONDS)) {
+            Train train = match.train();
+            List<LoadedDeparture> overlapping = lineKeys.contains(train.getNumberKey())
+                    ? List.of()
+                    : overlapIndex.findOverlapping(train.getDigits().listTrainNumbers(), train.getItinerary());
+            Set<LoadedDeparture> nearby = new LinkedHashSet<>(
+                    index.findNear(train.getItinerary().withTimeBounds(), Matching.MAX_SHIFT_SECONDS));
+            nearby.addAll(overlapping);
+            for (LoadedDeparture departure : nearby) {
+                boolean isOverlapping = overlapping.contains(departure) && departure.sharesWholeNumber(train);
                 Match departureMatch = matchesByDeparture.get(departure);
-                if (!departure.equals(match.loaded()) && !areEvidentlyDifferent(match, departure, departureMatch)) {
+                if (!departure.equals(match.loaded())
+                        && !areEvidentlyDifferent(match, departure, departureMatch, isOverlapping)) {
                     violations.add(new Contradiction(
                             departure,
                             departureMatch == null ? null : departureMatch.train(),
@@ -128,11 +142,18 @@ final class FinalStateCheck {
                 && alignment.getShiftSeconds() <= Candidate.NEAR_SECONDS;
     }
 
-    /** {@code departureMatch} gives {@code departure} its own train, if the feed has one. */
-    private boolean areEvidentlyDifferent(Match match, LoadedDeparture departure, @Nullable Match departureMatch) {
+    /** {@code departureMatch} gives {@code departure} its own train, if the feed has one. {@code isOverlapping} means that both are on their common section at one time, with one train number. */
+    private boolean areEvidentlyDifferent(
+            Match match, LoadedDeparture departure, @Nullable Match departureMatch, boolean isOverlapping) {
         Train train = match.train();
         Alignment alignment = new Alignment(train.getItinerary(), departure.getItinerary());
-        if (alignment.getMinShiftSeconds() > getMaxShiftSeconds(train, departure, alignment)) {
+        if (!alignment.hasCommonSection()) {
+            return true;
+        }
+        // Trains of different numbers often meet at one station.
+        long shiftSeconds =
+                departure.hasOtherNumber(train) ? alignment.getMinShiftSeconds() : alignment.getMinCallShiftSeconds();
+        if (!isOverlapping && shiftSeconds > getMaxShiftSeconds(train, departure, alignment)) {
             return true;
         }
         // The cluster has had both side by side, or the feed has both.
@@ -155,7 +176,7 @@ final class FinalStateCheck {
                     && !departure.belongsToOtherFeed(feedName)
                     && departure.getTripHash() == ImportRecord.hashTripId(train.getTripId())
                     && departure.getId().getServiceDate().equals(train.getDate())
-                    && alignment.getMinShiftSeconds() <= Candidate.NEAR_SECONDS;
+                    && shiftSeconds <= Candidate.NEAR_SECONDS;
             return departureMatch != null
                     || !(isSameTrip
                             || train.getAssignedName().equals(departure.getId().getTrain()));
@@ -200,7 +221,7 @@ final class FinalStateCheck {
     private boolean hasCounterpart(Train train, LoadedDeparture departure, Alignment alignment) {
         long dayCount = ChronoUnit.DAYS.between(departure.getId().getServiceDate(), train.getDate());
         long shiftSeconds = alignment.getMinShiftSeconds();
-        boolean mayBeSection = shiftSeconds <= Candidate.NEAR_SECONDS
+        boolean mayBeSection = alignment.getMinCallShiftSeconds() <= Candidate.NEAR_SECONDS
                 && !alignment.hasSameStations()
                 && departure.getNumberKeys().contains(train.getNumberKey());
         return dayCount != 0

@@ -159,6 +159,17 @@ public final class LoadedDeparture {
                 && numbers.stream().map(NumberDigits::new).allMatch(train.getDigits()::isEvidentlyDifferent);
     }
 
+    List<String> listTrainNumbers() {
+        return numbers.stream()
+                .flatMap(number -> new NumberDigits(number).listTrainNumbers().stream())
+                .distinct()
+                .toList();
+    }
+
+    boolean sharesWholeNumber(Train train) {
+        return numbers.stream().map(NumberDigits::new).anyMatch(train.getDigits()::sharesWholeNumber);
+    }
+
     long getTripHash() {
         return record != null ? record.tripHash() : ImportRecord.hashTripId(getId().getTrain());
     }

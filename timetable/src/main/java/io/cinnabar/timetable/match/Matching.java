@@ -36,8 +36,8 @@ public record Matching(List<Match> matches, List<LoadedDeparture> unmatched, Lis
         /** Returns whether loading the train would start to sell a section of {@code other} at about its times. */
         public boolean takesOverSection(LoadedDeparture other) {
             Alignment alignment = new Alignment(train.getItinerary(), other.getItinerary());
-            if (alignment.getMinShiftSeconds() > MAX_SHIFT_SECONDS || loaded == null) {
-                return alignment.getMinShiftSeconds() <= MAX_SHIFT_SECONDS;
+            if (alignment.getMinCallShiftSeconds() > MAX_SHIFT_SECONDS || loaded == null) {
+                return alignment.getMinCallShiftSeconds() <= MAX_SHIFT_SECONDS;
             }
             Alignment before = new Alignment(loaded.getItinerary(), other.getItinerary());
             return alignment.countCommonCalls() > before.countCommonCalls()

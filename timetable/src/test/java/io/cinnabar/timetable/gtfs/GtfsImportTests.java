@@ -262,9 +262,9 @@ class GtfsImportTests {
         feed.putTrips(firstRow, secondRow)
                 .putStopTimes(
                         "t1,%s:00:00,,%s,1".formatted(firstHour, firstStop),
-                        "t1,12:00:00,,c,2",
+                        "t1,%d:00:00,,c,2".formatted(Integer.parseInt(firstHour) + 4),
                         "t2,%s:00:00,,%s,1".formatted(secondHour, secondStop),
-                        "t2,12:00:00,,c,2");
+                        "t2,%d:00:00,,c,2".formatted(Integer.parseInt(secondHour) + 4));
     }
 
     private void assertError(FeedBuilder invalidFeed, String expectedMessage) {

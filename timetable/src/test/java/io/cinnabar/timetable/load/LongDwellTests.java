@@ -1,0 +1,82 @@
+package io.cinnabar.timetable.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinnabar.timetable.load.Difference.Kind;
+import io.cinnabar.timetable.load.LoadOptions.Policy;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Two listings of one train with one time per stop differ by the dwell time, so they agree at one call or at none. */
+class LongDwellTests extends ImportTestBase {
+    private static final LoadOptions FIRST_FEED = new LoadOptions("first", Policy.APPLY_FEED, Policy.STOP, false);
+    private static final LoadOptions OTHER_FEED = new LoadOptions("other", Policy.APPLY_FEED, Policy.STOP, false);
+
+    @ParameterizedTest
+    @MethodSource("streamListings")
+    void refusesBothListingsInOneFeed(String first, String second) {
+        harness.secondRouteTripId = "u";
+        assertThatThrownBy(() -> load(first, second)).hasMessageContainingAll("'t'", "'u'", "--train-names");
+    }
+
+    @ParameterizedTest
+    @MethodSource("streamListings")
+    void refusesTheSecondListingInAnotherFeed(String first, String second) {
+        load(FIRST_FEED, first);
+        assertRefused(OTHER_FEED, Kind.AMBIGUOUS, second);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"412, 414", "RE1~4012, RE1~4014"})
+    void loadsDifferentNumbersThatLeaveTogether(String first, String second) {
+        assertThat(load("t " + first + " A=8:00 B=8:30 C=9:00", "u " + second + " B=8:30 C=9:35 D=10:30")
+                        .createdCount())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void loadsLinesThatOverlapAndMeetAtOneCall() {
+        String[] trips = {
+            "s1 S1 A=8:00 B=9:00", "s2 S1 A=8:20 B=9:20", "s3 S1 A=8:40 B=9:40",
+            "r1 RE1 A=8:00 B=8:45", "r2 RE1 A=8:30 B=9:15", "r3 RE1 A=9:00 B=9:45"
+        };
+        assertThat(load(trips).createdCount()).isEqualTo(6);
+        assertThat(load(trips).createdCount()).isZero();
+    }
+
+    @Test
+    void loadsSuccessiveRunsOfATrainThatTakesTwoDays() {
+        for (int dayCount = 0; dayCount < 2; dayCount++) {
+            selectEdition(dayCount);
+            assertThat(load("t" + dayCount + " EN~412 A=8:00 B=30:00 C=52:00").createdCount())
+                    .isEqualTo(1);
+        }
+    }
+
+    private static Stream<Arguments> streamListings() {
+        String[][] nearCalls = {
+            {"A=8:00 B=8:30 C=9:00", "B=8:30 C=9:35 D=10:30"},
+            {"A=7:00 B=7:55 C=9:00", "B=8:30 C=9:00 D=10:30"},
+            {"A=8:00 B=8:30 C=9:00", "B=8:30 C=13:00 D=14:00"}
+        };
+        String[][] overlappingCalls = {
+            {"A=7:00 B=7:55 C=9:00", "B=8:30 C=9:35 D=10:30"},
+            {"A=1:00 B=2:00 C=12:00", "B=6:00 C=7:00 D=8:00"}
+        };
+        return Stream.concat(
+                combineListings(
+                        new String[][] {{"412", "412"}, {"EN~412", "412"}, {"NJ~412", "EN~412"}, {"RE1~4012", "4012"}},
+                        Stream.concat(Stream.of(nearCalls), Stream.of(overlappingCalls))),
+                combineListings(new String[][] {{"412", "-"}, {"-", "-"}, {"412", "Ocean"}}, Stream.of(nearCalls)));
+    }
+
+    private static Stream<Arguments> combineListings(String[][] numberPairs, Stream<String[]> callPairs) {
+        return callPairs.flatMap(calls -> Stream.of(numberPairs)
+                .map(numbers -> Arguments.of("t " + numbers[0] + " " + calls[0], "u " + numbers[1] + " " + calls[1])));
+    }
+}
