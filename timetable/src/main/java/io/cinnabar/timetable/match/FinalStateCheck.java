@@ -160,7 +160,12 @@ final class FinalStateCheck {
         LoadedDeparture loaded = match.loaded();
         if (loaded != null
                 && (loaded.isOnSale() || loaded.isProtected() || !departure.isOnSale())
-                && isCloserVersion(loaded.getItinerary(), train.getItinerary(), departure.getItinerary(), alignment)) {
+                && isCloserVersion(
+                        loaded.getItinerary(),
+                        train.getItinerary(),
+                        departure.getItinerary(),
+                        alignment,
+                        shiftSeconds)) {
             return true;
         }
         if (departureMatch != null
@@ -168,7 +173,8 @@ final class FinalStateCheck {
                         departureMatch.train().getItinerary(),
                         departure.getItinerary(),
                         train.getItinerary(),
-                        alignment)) {
+                        alignment,
+                        shiftSeconds)) {
             return true;
         }
         if (train.getAssignedName() != null) {
@@ -207,13 +213,12 @@ final class FinalStateCheck {
      * {@code rival} is not much closer to {@code itinerary}.
      *
      * @param rivalAlignment of {@code itinerary} and {@code rival}
+     * @param rivalShiftSeconds how close those two are
      */
     private static boolean isCloserVersion(
-            Itinerary version, Itinerary itinerary, Itinerary rival, Alignment rivalAlignment) {
+            Itinerary version, Itinerary itinerary, Itinerary rival, Alignment rivalAlignment, long rivalShiftSeconds) {
         long shiftSeconds = new Alignment(version, itinerary).getShiftSeconds();
-        return shiftSeconds
-                        <= Math.max(
-                                ContradictoryEvidence.MAX_MINOR_SHIFT_SECONDS, 2 * rivalAlignment.getMinShiftSeconds())
+        return shiftSeconds <= Math.max(ContradictoryEvidence.MAX_MINOR_SHIFT_SECONDS, 2 * rivalShiftSeconds)
                 && new Alignment(version, rival).countCommonCalls() >= rivalAlignment.countCommonCalls();
     }
 

@@ -31,6 +31,13 @@ class LongDwellTests extends ImportTestBase {
         assertRefused(OTHER_FEED, Kind.AMBIGUOUS, second);
     }
 
+    @Test
+    void refusesAnEditionThatMovesToTheOtherListingAtOneCall() {
+        load(FIRST_FEED, "t 473 A=7:00 B=8:30 C=9:00");
+        load(OTHER_FEED, "u EN~473 B=9:30 C=10:35 D=12:00");
+        assertRefused(OTHER_FEED, Kind.AMBIGUOUS, "u EN~473 B=8:30 C=9:35 D=11:00");
+    }
+
     @ParameterizedTest
     @CsvSource({"412, 414", "RE1~4012, RE1~4014"})
     void loadsDifferentNumbersThatLeaveTogether(String first, String second) {
