@@ -168,14 +168,10 @@ final class Rejoin {
 
     /** Call it once no effect is pending, so that no request is for entries that have just been supplied. */
     void sendFetchRequests() {
-        if (!(phase instanceof Transferring(Transfer transfer))) {
-            scheduler.sendRequests(List.of(logCatchUp.getPuller(), statePuller));
-        } else if (logCatchUp.getMode() == Mode.PULLING) {
-            // The replica does not vote meanwhile, so the log must not queue behind the transfer.
-            scheduler.sendRequests(List.of(transfer::pollUrgentFetch, logCatchUp.getPuller(), statePuller));
-        } else {
-            scheduler.sendRequests(List.of(transfer::pollUrgentFetch, logCatchUp.getPuller(), statePuller, transfer));
-        }
+        scheduler.sendRequests(
+                phase instanceof Transferring(Transfer transfer)
+                        ? List.of(transfer::pollUrgentFetch, logCatchUp.getPuller(), statePuller, transfer)
+                        : List.of(logCatchUp.getPuller(), statePuller));
     }
 
     /** Ends a rejoin that a repair replaces. A transfer that is committing may still store its checkpoint. */
