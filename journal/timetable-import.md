@@ -231,3 +231,10 @@ definition, about 1,900 for 408 seats. Alternating runs, 72,000 new departures e
 | By size | 10.0, 6.3, 6.5 |
 
 The gain is smaller than the 8 s that the first comparison suggested. The command uses 12 to 14 s of CPU either way.
+
+## Listings that agree at one call
+
+A feed with one time for each stop may give the arrival or the departure of a long dwell, so two listings of one train can agree at only one
+call. Every rule had required two, and such a pair sold a seat twice. Trips whose numbers are not evidently different are now compared at any one
+call, and by the overlap of their times. The exemption for two departures that were already side by side still used the old measure, so an
+edition could move one onto the other unnoticed; it now gets the same shift as the rule that it exempts from.
