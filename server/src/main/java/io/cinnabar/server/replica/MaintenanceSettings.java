@@ -20,7 +20,7 @@ public record MaintenanceSettings(
         long purgeMillis,
         long minFreeBytes) {
     public static final MaintenanceSettings DEFAULT = new MaintenanceSettings(
-            /* checkpointLogBytes= */ 80L << 20,
+            /* checkpointLogBytes= */ 320L << 20,
             /* minCheckpointMillis= */ 4_000,
             /* maxCheckpointMillis= */ 60_000,
             /* sweepMillis= */ 30_000,

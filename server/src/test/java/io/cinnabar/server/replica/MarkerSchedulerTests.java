@@ -22,8 +22,8 @@ class MarkerSchedulerTests {
         "32, 100, false, 4000",
         "32, 20, true, 25600",
         "32, 2, true, 60000",
-        "  , 2, false, 40000",
-        "  , 20, false, 4000",
+        "  , 2, false, 60000",
+        "  , 20, false, 16000",
         "  , 100, false, 4000",
         "  , 20, true, 25600",
     })
