@@ -1,4 +1,4 @@
-# Checkpoints every 4 s, without a stall
+# The interval between checkpoints, and their stall
 
 ## Problem
 
@@ -62,3 +62,18 @@ The disks' counters showed another cost. At its retention the log of tickets del
 extended each to four times the size that the rule expected. Recycling them cut the discards from 133 to 92 MB/s, and the writes from 210 to 190.
 
 The ratio of whole images to deltas stayed at 1; [its effects](checkpoint-chains.md#interval-and-ratio) were not measured again.
+
+## Back to 16 s
+
+On an otherwise idle machine, five replicas on one disk still could not afford 4 s. Standard rejoins, seeds 1 to 3, each interval on its own machine:
+
+| Interval | Survivors' worst second, % | p99 before the kill, ms | Rejoin, s |
+|---|---|---|---|
+| 4 s, with pauses | 78, 85, 88 | 19, 234, 96 | 5.0, 2.8, 3.3 |
+| **16 s, with pauses** | 99, 94, 98 | 8.5, 7.4, 8.6 | 3.4, 3.3, 3.3 |
+
+78% breaks the promise of 80%, so the trigger is 320 MiB again. The shorter interval had also bought less than expected: with it, a rejoin after an
+outage of 3 s still took 9.2 s on separate machines.
+
+Leaving out a checkpoint that is due had one side effect. A source pauses its checkpoint while it serves a transfer, and nothing ended that pause any more,
+so a requested checkpoint waited up to 15 s. The next request now ends the pause, but not the pacing.

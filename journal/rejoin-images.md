@@ -121,7 +121,22 @@ A second skip then cost a further checkpoint, 2.4 to 3.3 s, so a replica that al
 for the lag itself failed: a queue of 15 ms instead of 80 for the transfer's requests, a lower priority for the background threads, and
 pausing the transfer while the log lags. The first runs of each looked good, and the repetitions did not. The lag ended with two
 other changes, which were not told apart: [a smaller AOT cache](rejoin-startup.md#the-cached-profiles-did-harm), and
-[relaying only around a slow path](uneven-links.md). Nine rejoins after them had none.
+[relaying only around a slow path](uneven-links.md). Nine rejoins after them had none, but on slower machines, after an outage of 121 s,
+all three rejoins skipped a second time, and took 13.3 to 13.8 s.
+
+| Next attempt, on those machines | Skips | Complete, s |
+|---|---|---|
+| The leader keeps its tail for a follower that is about to skip, and the transfer pauses while the log is pulled (`ebffd20`) | 2, 4 | 19.6, 18.6 |
+| The tail alone | 3 | 16.0 |
+
+The pause was removed. The tail stayed, because one log showed a follower behind it 47 ms after its skip, but it has no measured gain, and the last
+run's machines were slower again. Its first version also kept 64 MiB for a paused follower, which a test caught. Why the follower
+cannot keep up is still open.
+
+**The probes' p99 settled late** in three of five standard rejoins on separate machines, 7 to 21 s after completeness. The first suspect was the recount
+in the replica's first checkpoints, which took 10 s each in the worst run. But a profiled run had the same recount, at one core, and settled at once.
+The whole cluster's p99 had risen in all three, once from a minute before the restart. No run of 0.1.2 showed it. All five stored a checkpoint
+every 4 s, and they were not repeated with 16 s. This is open too.
 
 ## Limits
 
