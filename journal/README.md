@@ -20,7 +20,7 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [Checkpoints as chains of lines](checkpoint-chains.md)
 - [Details in files](details-store.md)
 - [A bound on disk use](disk-bound.md)
-- [Checkpoints every 4 s, without a stall](checkpoint-interval.md)
+- [The interval between checkpoints, and their stall](checkpoint-interval.md)
 - [The stall at the end of a checkpoint](checkpoint-stalls.md)
 - [Stalls and the tail on one machine](tail-latency.md)
 - [What limits throughput on one machine](shared-disk.md)
