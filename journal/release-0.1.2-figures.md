@@ -23,7 +23,7 @@ The roofline of a transfer is 0.5 s until the first byte, and writing the receiv
 No peer sent over 34% of the bytes (target 40%).
 
 - **The survivors' worst second** meets the target of 95% in the standard case, and misses it in the runs where the table is lower. One run with
-  an empty disk, and the large state, also miss the [promise](guarantees.md) of 80%. With large details the disk's slow periods
+  an empty disk, and the large state, also miss the [promise](../docs/guarantees.md) of 80%. With large details the disk's slow periods
   leave less than the logs alone need, and commands are refused. Do not let replicas share a disk in production.
 - **Their p99** is about 10 ms over the outage and the rejoin, but up to 5.6 times the normal during the recovery, which misses the
   target of two. Their log syncs queue behind the transfer's writes.
@@ -131,7 +131,7 @@ combines the results. Rows are single runs unless they list several, and most ho
 
 A checkpoint takes 7 to 8 s, and 23 to 42 s at 23.6 GB. The gap comes at its start, when workers copy heads. The last run has one
 generator thread, and lagged by up to a second with 28 cores idle, so it may measure that thread. Its replica had 31 GB resident.
-[Checkpoints](checkpoints.md#bounds) states the bounds on disk use and write amplification.
+[Checkpoints](../docs/checkpoints.md#bounds) states the bounds on disk use and write amplification.
 
 ## Execution
 ### Operations in the engine
