@@ -75,5 +75,9 @@ On an otherwise idle machine, five replicas on one disk still could not afford 4
 78% breaks the promise of 80%, so the trigger is 320 MiB again. The shorter interval had also bought less than expected: with it, a rejoin after an
 outage of 3 s still took 9.2 s on separate machines.
 
+16 s does not guarantee the promise on a shared disk. Earlier builds with that interval and without the pauses had one rejoin at 49%, under a
+profiler, and one at 79.8%; the other standard transfers had 94 to 99%. Neither was explained. With tickets, five replicas on one disk had seconds
+without any sale in both runs, which rejoined in 6.7 and 24 s: they write 950 MB/s, and the disk fell to 400 to 530.
+
 Leaving out a checkpoint that is due had one side effect. A source pauses its checkpoint while it serves a transfer, and nothing ended that pause any more,
 so a requested checkpoint waited up to 15 s. The next request now ends the pause, but not the pacing.
