@@ -25,7 +25,10 @@ public record BackupHeader(
     private static final long MAGIC = 0x50554B4341424E43L;
 
     /** From version 3, the upper half of its four bytes holds flags. */
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
+
+    /** Version 4 has the same layout, but its images may follow rules that an earlier release does not know. */
+    private static final int FIRST_IMAGE_VERSION = 3;
 
     private static final int UNAUTHENTICATED_FLAG = 1;
 
@@ -55,7 +58,7 @@ public record BackupHeader(
 
     /** Returns whether a valid header is followed by the format of release 0.1. */
     static boolean hasOldVersion(byte[] bytes) {
-        return Bytes.getUnsignedShort(bytes, Long.BYTES) < VERSION;
+        return Bytes.getUnsignedShort(bytes, Long.BYTES) < FIRST_IMAGE_VERSION;
     }
 
     byte[] encode() {

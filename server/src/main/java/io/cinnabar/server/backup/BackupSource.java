@@ -119,27 +119,29 @@ final class BackupSource implements AutoCloseable {
         byte[] payload = entry.payload();
         long position = point.position();
         if (entry.type() == EntryType.COMMANDS) {
-            requireCurrentFormat(CommandBatch.getFormatVersion(payload));
-            SynchronousEngine target = loadEngine();
+            SynchronousEngine target = prepareEngine(CommandBatch.getFormatVersion(payload));
             CommandBatch.forEachCommand(payload, (array, offset) -> {
                 buffer.truncate(0);
                 target.executeCommand(array, offset, entry.logTime(), buffer);
             });
             position = target.getPosition();
         } else if (entry.type() == EntryType.SWEEP) {
-            requireCurrentFormat(SweepEntry.getFormatVersion(payload));
-            loadEngine().sweep(SweepEntry.getPartitionNumber(payload), entry.logTime());
+            prepareEngine(SweepEntry.getFormatVersion(payload))
+                    .sweep(SweepEntry.getPartitionNumber(payload), entry.logTime());
         }
         point = new LogPoint(entry.index(), entry.term(), entry.logTime(), position);
     }
 
     /** A directory without a checkpoint may have a log of release 0.1, which only the migration replays. */
-    private static void requireCurrentFormat(int formatVersion) {
-        if (formatVersion != FormatVersion.CURRENT) {
+    private SynchronousEngine prepareEngine(int formatVersion) {
+        if (FormatVersion.needsConversion(formatVersion)) {
             throw new StorageException(
                     "the log has formatVersion=%d of release 0.1: back it up with that release, or start the cluster first"
                             .formatted(formatVersion));
         }
+        SynchronousEngine loaded = loadEngine();
+        loaded.setFormatVersion(formatVersion);
+        return loaded;
     }
 
     private SynchronousEngine loadEngine() {

@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Feeds a {@link Migration} the entries before the first of the current format version, in place of the engine, and then
+ * Feeds a {@link Migration} the entries before the first that needs no conversion, in place of the engine, and then
  * has it store the checkpoint from which the engine starts. Confined to the core thread; one background task runs at a
  * time.
  */
@@ -55,7 +55,7 @@ final class MigrationRunner implements AutoCloseable {
 
     static boolean hasOldFormat(LogEntry entry) {
         int version = findFormatVersion(entry);
-        return version >= FormatVersion.FIRST && version < FormatVersion.CURRENT;
+        return version >= FormatVersion.FIRST && FormatVersion.needsConversion(version);
     }
 
     /** Starts the next step if none is running. */
@@ -66,7 +66,7 @@ final class MigrationRunner implements AutoCloseable {
         List<LogEntry> entries = new ArrayList<>();
         LogEntry next = feed.peekEntry();
         for (int byteCount = 0;
-                next != null && findFormatVersion(next) != FormatVersion.CURRENT && byteCount < MAX_BATCH_BYTES;
+                next != null && FormatVersion.needsConversion(findFormatVersion(next)) && byteCount < MAX_BATCH_BYTES;
                 next = feed.peekEntry()) {
             entries.add(feed.pollEntry());
             byteCount += next.getEncodedLength();

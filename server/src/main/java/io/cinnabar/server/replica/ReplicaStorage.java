@@ -41,7 +41,7 @@ public record ReplicaStorage(
     /** Lets a stopped replica vote whatever its disk has lost; see {@link RaftMetadata#forceVoting}. */
     public static void forceVoting(FileSystem fileSystem, DirectoryIdentity identity) {
         try (DataDirectory directory = DataDirectory.open(fileSystem, identity)) {
-            if (directory.isOutdated()) {
+            if (directory.needsConversion()) {
                 throw new StorageException(
                         "directory=%s is from an earlier release: start the replica once to upgrade it, and stop it again"
                                 .formatted(fileSystem.getDirectoryPath()));
@@ -99,7 +99,7 @@ public record ReplicaStorage(
                 CheckpointStore.markSuspect(fileSystem);
             }
             Migration migration = migrationFactory.apply(fileSystem);
-            if (!directory.isOutdated() && migration.getPoint().index() == 0) {
+            if (!directory.needsConversion() && migration.getPoint().index() == 0) {
                 SpaceRecovery.freeSpaceIfFull(fileSystem, settings, stateMachines);
             }
             CheckpointStore checkpoints = CheckpointStore.open(fileSystem, settings.store(), background);
@@ -129,14 +129,16 @@ public record ReplicaStorage(
     }
 
     private static void upgradeDirectory(DataDirectory directory, Migration migration, OpenedLog log) {
-        LOGGER.info("checking the log of an earlier release");
         try {
-            migration.checkLog(log);
+            if (directory.needsConversion()) {
+                LOGGER.info("checking the log of an earlier release");
+                migration.checkLog(log);
+            }
+            directory.raiseVersion();
         } catch (RuntimeException e) {
             log.log().close();
             throw e;
         }
-        directory.raiseVersion();
     }
 
     private static RestartState examineFiles(

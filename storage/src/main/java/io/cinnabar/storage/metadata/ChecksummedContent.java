@@ -59,13 +59,13 @@ record ChecksummedContent(int magic, int version) {
         return reader;
     }
 
-    /** Returns whether an intact file has an earlier version. */
-    boolean isOutdated(FileSystem fileSystem, String name) {
+    /** Returns the version of an intact file. */
+    static int readVersion(FileSystem fileSystem, String name) {
         byte[] header = new byte[HEADER_BYTES];
         try (FileHandle file = fileSystem.open(name)) {
             file.readFully(0, header, 0, HEADER_BYTES);
         }
-        return Bytes.getInt(header, Integer.BYTES) < version;
+        return Bytes.getInt(header, Integer.BYTES);
     }
 
     private static int computeChecksum(byte[] content, int length) {

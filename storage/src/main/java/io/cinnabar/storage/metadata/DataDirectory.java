@@ -33,7 +33,9 @@ public final class DataDirectory implements AutoCloseable {
     private static final ChecksummedContent MEMBERS_FORMAT = new ChecksummedContent(0x424d_454d, 1);
 
     /** Its version is that of the whole directory. It equals the latest state format that may be stored. */
-    private static final ChecksummedContent FORMAT = new ChecksummedContent(0x4e4e_4943, 3);
+    private static final ChecksummedContent FORMAT = new ChecksummedContent(0x4e4e_4943, 4);
+
+    private static final int FIRST_IMAGE_VERSION = 3;
 
     private static final int IDENTITY_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
 
@@ -125,7 +127,12 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Returns whether an earlier release wrote the directory, and would still open it. */
     public boolean isOutdated() {
-        return hasIdentityFile && FORMAT.isOutdated(fileSystem, IDENTITY_NAME);
+        return hasIdentityFile && ChecksummedContent.readVersion(fileSystem, IDENTITY_NAME) < FORMAT.version();
+    }
+
+    /** Returns whether release 0.1 wrote the directory, so that only the migration can read its state. */
+    public boolean needsConversion() {
+        return hasIdentityFile && ChecksummedContent.readVersion(fileSystem, IDENTITY_NAME) < FIRST_IMAGE_VERSION;
     }
 
     /** Durably makes earlier releases refuse an {@linkplain #isOutdated outdated} directory. It precedes any write. */

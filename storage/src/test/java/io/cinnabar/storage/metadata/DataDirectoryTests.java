@@ -22,6 +22,8 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DataDirectoryTests {
     private static final DirectoryIdentity IDENTITY = new DirectoryIdentity(new UUID(1, 2), 2, 5);
@@ -166,18 +168,19 @@ class DataDirectoryTests {
 
     @Test
     void unknownVersionIsRefusedUnmodified() {
-        ChecksummedContent futureFormat = new ChecksummedContent(0x4e4e_4943, 4);
+        ChecksummedContent futureFormat = new ChecksummedContent(0x4e4e_4943, 5);
         fileSystem.replaceFile("identity", futureFormat.finish(futureFormat.begin()));
 
         assertThatThrownBy(() -> DataDirectory.open(fileSystem, IDENTITY))
-                .hasMessageContainingAll("/data/identity", "expected version=3", "actual version=4");
+                .hasMessageContainingAll("/data/identity", "expected version=4", "actual version=5");
         assertThat(fileSystem.listFiles()).containsExactly("identity");
     }
 
-    @Test
-    void raisingTheVersionMakesAnEarlierReleaseRefuseTheDirectory() {
+    @ParameterizedTest
+    @CsvSource({"2, true", "3, false"})
+    void raisingTheVersionMakesAnEarlierReleaseRefuseTheDirectory(int version, boolean needsConversion) {
         DataDirectory.format(fileSystem, IDENTITY);
-        ChecksummedContent oldFormat = new ChecksummedContent(0x4e4e_4943, 2);
+        ChecksummedContent oldFormat = new ChecksummedContent(0x4e4e_4943, version);
         fileSystem.replaceFile(
                 "identity",
                 oldFormat.finish(
@@ -185,12 +188,13 @@ class DataDirectoryTests {
 
         try (DataDirectory directory = DataDirectory.open(fileSystem, IDENTITY)) {
             assertThat(directory.isOutdated()).isTrue();
+            assertThat(directory.needsConversion()).isEqualTo(needsConversion);
             directory.raiseVersion();
             assertThat(directory.isOutdated()).isFalse();
         }
         fileSystem.losePower();
         assertThat(readCondition(fileSystem)).isEqualTo(Condition.INTACT);
-        assertThatThrownBy(() -> oldFormat.read(fileSystem, "identity")).hasMessageContaining("actual version=3");
+        assertThatThrownBy(() -> oldFormat.read(fileSystem, "identity")).hasMessageContaining("actual version=4");
     }
 
     @Test

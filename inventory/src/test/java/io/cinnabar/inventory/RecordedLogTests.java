@@ -1,0 +1,109 @@
+package io.cinnabar.inventory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.engine.FormatVersion;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.Query;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * A stored log must replay to the replies and digests of the release that wrote it. A fixture is never changed: a release
+ * with a new {@link FormatVersion} adds one with {@code -Dfixture.output=src/test/fixtures/VERSION.log.gz}.
+ */
+class RecordedLogTests {
+    private static final int COMMAND_COUNT = 8000;
+    private static final int SWEEP_INTERVAL = 100;
+    private static final int RESTART_INTERVAL = 1900;
+    private static final int COMMANDS_PER_PAUSE = 1000;
+
+    /** They outlast the retention of retired departures, of their ids, and of forwards. */
+    private static final List<Duration> PAUSES =
+            List.of(Duration.ofDays(31), Duration.ofDays(91), Duration.ofDays(6 * 365));
+
+    static List<Path> listFixtures() throws IOException {
+        try (Stream<Path> files = Files.list(Path.of("src/test/fixtures"))) {
+            return files.sorted().toList();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFixtures")
+    void releasedLogReplays(Path fixture) throws IOException {
+        assertReplays(fixture);
+    }
+
+    @Test
+    void currentLogReplays(@TempDir Path directory) throws IOException {
+        Path fixture = Path.of(System.getProperty(
+                "fixture.output", directory.resolve("current.log.gz").toString()));
+        try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(fixture))) {
+            output.write(recordLog());
+        }
+        assertReplays(fixture);
+    }
+
+    private static void assertReplays(Path fixture) throws IOException {
+        try (InputStream input = new GZIPInputStream(Files.newInputStream(fixture));
+                InventoryHarness harness = new InventoryHarness()) {
+            ByteReader log = new ByteReader(input.readAllBytes());
+            harness.engine.setFormatVersion(log.readInt());
+            for (int index = 1; index <= COMMAND_COUNT; index++) {
+                harness.now = log.readLong();
+                assertThat(harness.executeEncoded(log.readSizedBytes(), true))
+                        .as("the reply at index=%d", index)
+                        .isEqualTo(log.readSizedBytes());
+                if (index % SWEEP_INTERVAL == 0) {
+                    harness.engine.sweepAll(harness.now);
+                    assertThat(harness.engine.computeDigest())
+                            .as("the digest at index=%d", index)
+                            .isEqualTo(log.readLong());
+                }
+                if (index % RESTART_INTERVAL == 0) {
+                    harness.reloadImages();
+                }
+            }
+            log.requireEnd();
+        }
+    }
+
+    private static byte[] recordLog() {
+        RandomTraffic traffic = new RandomTraffic(1);
+        ByteWriter log = new ByteWriter().writeInt(FormatVersion.CURRENT);
+        try (InventoryHarness harness = new InventoryHarness()) {
+            for (int index = 1; index <= COMMAND_COUNT; index++) {
+                harness.now += index % COMMANDS_PER_PAUSE == 0
+                        ? PAUSES.get(index / COMMANDS_PER_PAUSE % PAUSES.size()).toMillis()
+                        : 3;
+                Command<?> command = traffic.createCommand(harness.now);
+                byte[] request = harness.encode(command);
+                byte[] reply = harness.executeEncoded(request, true);
+                traffic.recordResult(InventoryHarness.decode(command, reply));
+                log.writeLong(harness.now).writeSizedBytes(request).writeSizedBytes(reply);
+                if (traffic.createQuery() instanceof Query.ListDepartures list) {
+                    traffic.recordResult(harness.execute(list));
+                }
+                if (index % SWEEP_INTERVAL == 0) {
+                    harness.engine.sweepAll(harness.now);
+                    log.writeLong(harness.engine.computeDigest());
+                }
+            }
+        }
+        return log.finish();
+    }
+}
