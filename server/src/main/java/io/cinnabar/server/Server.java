@@ -26,8 +26,10 @@ import io.cinnabar.server.runtime.SpaceReclaimer;
 import io.cinnabar.server.runtime.StatePrefaulter;
 import io.cinnabar.server.security.ServerSecurity;
 import io.cinnabar.server.security.TlsMarker;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.file.GuardedFileSystem;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.RuntimeMXBean;
@@ -74,7 +76,9 @@ public final class Server implements AutoCloseable {
             Executor background = threads.getBackground();
             background.execute(Transport::preload);
             SpaceReclaimer reclaimer = new SpaceReclaimer();
-            FileSystem fileSystem = new DiskFileSystem(configuration.dataDirectory(), reclaimer::tryReclaim);
+            FileSystem fileSystem = new GuardedFileSystem(
+                    new DiskFileSystem(configuration.dataDirectory(), reclaimer::tryReclaim),
+                    CheckpointStore::isDataFile);
             // The disk and the network stack each take about a tenth of a second to start, so they start together.
             CompletableFuture<ReplicaStorage> openingStorage = CompletableFuture.supplyAsync(
                     () -> ReplicaStorage.open(

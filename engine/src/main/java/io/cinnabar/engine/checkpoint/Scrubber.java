@@ -121,6 +121,10 @@ public final class Scrubber {
         private final ByteWriter buffer = new ByteWriter();
         private int nextPartitionNumber;
         private long lastVerifiedId;
+
+        /** The last id when the pass began. Later details may arrive faster than it reads, so they wait for the next. */
+        private long endId = -1;
+
         private boolean isCheckingDetails;
         private boolean isFinished;
 
@@ -130,6 +134,10 @@ public final class Scrubber {
 
         /** Verifies one image or run, and returns its bytes. */
         long runStep(Checkpoint checkpoint) {
+            if (endId < 0) {
+                List<DetailsRun> runs = checkpoint.getDetailsRuns();
+                endId = runs.isEmpty() ? 0 : runs.getLast().getLastId();
+            }
             while (nextPartitionNumber < Partition.COUNT) {
                 StoredImage image = checkpoint.getImage(nextPartitionNumber++);
                 if (image.length() > 0) {
@@ -139,7 +147,7 @@ public final class Scrubber {
             }
             isCheckingDetails = true;
             for (DetailsRun run : checkpoint.getDetailsRuns()) {
-                if (run.getLastId() > lastVerifiedId) {
+                if (run.getLastId() > lastVerifiedId && run.getFirstId() <= endId) {
                     lastVerifiedId = run.getLastId();
                     run.getExtent().read(buffer);
                     return buffer.getLength();

@@ -2,6 +2,7 @@ package io.cinnabar.server.replica;
 
 import io.cinnabar.engine.checkpoint.Scrubber;
 import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.storage.file.StorageException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -14,6 +15,7 @@ import org.slf4j.LoggerFactory;
 final class DiskMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(DiskMonitor.class);
     private static final long INTERVAL_NANOS = 250_000_000;
+    private static final int STEPS_PER_RESTORE_ERROR = 40;
     private static final int LOG_SCRUB_BYTES = 1024 * 1024;
 
     private final ReplicaEnvironment environment;
@@ -26,6 +28,10 @@ final class DiskMonitor {
     private boolean isStepRunning;
     private long freeBytes = Long.MAX_VALUE;
     private int damageCount;
+    private volatile int restoredFileCount;
+
+    /** Confined to the running step. */
+    private int restoreFailureCount;
 
     /** Called on core. */
     @FunctionalInterface
@@ -78,10 +84,24 @@ final class DiskMonitor {
     }
 
     int getDamageCount() {
-        return damageCount;
+        return damageCount + restoredFileCount;
+    }
+
+    private void restoreLostFiles() {
+        try {
+            restoredFileCount = environment.fileSystem().restoreLostFiles(_ -> true);
+            restoreFailureCount = 0;
+        } catch (StorageException e) {
+            // Stopping would close the descriptor, which may be the last reference to the data.
+            if (restoreFailureCount++ % STEPS_PER_RESTORE_ERROR == 0) {
+                LOGGER.error("the data directory may be incomplete: {}", e.getMessage());
+                core.execute(() -> damageCount++);
+            }
+        }
     }
 
     private void examineDisk(boolean mayScrub) {
+        restoreLostFiles();
         try {
             if (mayScrub) {
                 storage.log().scrub(LOG_SCRUB_BYTES);

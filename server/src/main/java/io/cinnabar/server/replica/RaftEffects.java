@@ -143,8 +143,9 @@ final class RaftEffects implements RaftOutput {
     @Override
     public void saveMetadata(long sequence, byte[] metadata) {
         pendingMetadataSequence = sequence;
+        long storedCommitIndex = raft.getStoredCommitIndex();
         environment.executors().metadata().execute(() -> {
-            storage.directory().writeMetadata(metadata);
+            storage.directory().writeMetadata(metadata, storedCommitIndex);
             core.execute(() -> {
                 pendingMetadataSequence = 0;
                 raft.onMetadataSynced(sequence);

@@ -146,7 +146,11 @@ public record ReplicaStorage(
             LogPoint checkpoint,
             @Nullable DamagedFileException checkpointDamage,
             OpenedLog log) {
-        List<String> damages = Stream.of(directory.getDamage(), checkpointDamage, log.damage())
+        List<String> damages = Stream.of(
+                        directory.getDamage(),
+                        checkpointDamage,
+                        log.damage(),
+                        directory.findOutdatedLog(log.getLastIndex()))
                 .filter(Objects::nonNull)
                 .map(damage -> damage instanceof Exception exception ? exception.getMessage() : damage.toString())
                 .toList();

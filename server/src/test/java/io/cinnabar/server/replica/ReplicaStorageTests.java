@@ -84,6 +84,25 @@ class ReplicaStorageTests {
         assertThat(restart().isDamaged()).isTrue();
     }
 
+    @Test
+    void logThatIsOlderThanTheMetadataIsDamage() {
+        MemoryFileSystem.Image oldLog = fileSystem.copy();
+        writeLog(log -> log.append(1, List.of(new LogEntry(1, 1, 0, EntryType.TIME, new byte[0])), 0));
+        try (ReplicaStorage storage = openStorage()) {
+            storage.directory().writeMetadata(storage.directory().getMetadata(), 1);
+        }
+        assertThat(restart().isDamaged()).isFalse();
+
+        Log.listFileNames(fileSystem).forEach(fileSystem::delete);
+        oldLog.files().forEach((name, file) -> {
+            if (name.startsWith("log-")) {
+                fileSystem.replaceFile(name, file.content());
+            }
+        });
+
+        assertThat(restart().isDamaged()).isTrue();
+    }
+
     private void writeLog(Consumer<Log> operation) {
         try (ReplicaStorage storage = openStorage()) {
             operation.accept(storage.log());

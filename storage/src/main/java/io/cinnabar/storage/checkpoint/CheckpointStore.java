@@ -7,7 +7,9 @@ import io.cinnabar.storage.file.FileHandle;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.StorageException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -211,6 +213,11 @@ public final class CheckpointStore implements AutoCloseable {
 
     /** Adds a reference to {@code checkpoint}, unless it throws before the disk may refer to it. */
     private void replaceManifest(String name, Checkpoint checkpoint) {
+        Set<String> listedNames = new HashSet<>();
+        checkpoint
+                .getManifest()
+                .forEachExtent(extent -> listedNames.add(extent.file().getName()));
+        fileSystem.restoreLostFiles(listedNames::contains);
         try (FileHandle file = fileSystem.create(TEMPORARY_NAME)) {
             checkpoint.getManifest().write(file);
             file.sync();

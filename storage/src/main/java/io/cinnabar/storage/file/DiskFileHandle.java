@@ -28,7 +28,7 @@ final class DiskFileHandle implements FileHandle {
     /** More large writes in flight add no throughput, and a log's sync on the same disk waits behind all of them. */
     private static final Semaphore STAGED_WRITE_PERMITS = new Semaphore(3);
 
-    private final Path path;
+    private volatile Path path;
     private final FileChannel bufferedChannel;
 
     /** The same as {@link #bufferedChannel} on a file system without direct I/O. */
@@ -56,6 +56,12 @@ final class DiskFileHandle implements FileHandle {
         }
         FileChannel channel = openDirect(path, mode == Mode.READ_ONLY ? READ : WRITE);
         directChannel = channel == null ? bufferedChannel : channel;
+    }
+
+    /** Makes later errors name the file as it is called after a rename. */
+    void setName(String name) {
+        Path renamedPath = path.resolveSibling(name);
+        path = renamedPath;
     }
 
     /** Takes a shared lock until {@link #close}, and returns false if the file is locked exclusively. */

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** A real directory. What it creates is accessible only to its owner, since the files hold passengers' details. */
 public final class DiskFileSystem implements FileSystem {
@@ -64,12 +66,20 @@ public final class DiskFileSystem implements FileSystem {
 
     @Override
     public FileHandle create(String name) {
+        return createHandle(name);
+    }
+
+    DiskFileHandle createHandle(String name) {
         delete(name);
         return new DiskFileHandle(directory.resolve(name), DiskFileHandle.Mode.CREATE);
     }
 
     @Override
     public FileHandle open(String name) {
+        return openHandle(name);
+    }
+
+    DiskFileHandle openHandle(String name) {
         return new DiskFileHandle(directory.resolve(name), DiskFileHandle.Mode.READ_WRITE);
     }
 
@@ -168,8 +178,40 @@ public final class DiskFileSystem implements FileSystem {
         }
     }
 
+    /** Returns the device and inode to which {@code name} leads, or null if it is absent. */
+    @Nullable
+    Object findFileKey(String name) {
+        try {
+            return Files.readAttributes(directory.resolve(name), BasicFileAttributes.class)
+                    .fileKey();
+        } catch (NoSuchFileException absent) {
+            return null;
+        } catch (IOException e) {
+            throw createFailure("stat", directory.resolve(name), e);
+        }
+    }
+
     @Override
     public DirectoryLock lock(String name) {
+        DirectoryLock directoryLock = DirectoryFlock.tryLock(directory);
+        if (directoryLock == null) {
+            throw createLockedError();
+        }
+        try {
+            DirectoryLock fileLock = lockFile(name);
+            return () -> {
+                try (directoryLock) {
+                    fileLock.close();
+                }
+            };
+        } catch (StorageException e) {
+            directoryLock.close();
+            throw e;
+        }
+    }
+
+    /** Excludes earlier releases, and any process where directories cannot be locked. */
+    private DirectoryLock lockFile(String name) {
         try {
             Path path = directory.toRealPath().resolve(name);
             if (LOCKED_PATHS.add(path)) {
@@ -191,7 +233,11 @@ public final class DiskFileSystem implements FileSystem {
         } catch (IOException e) {
             throw createFailure("lock", directory.resolve(name), e);
         }
-        throw new StorageException("directory=%s is locked by another process".formatted(directory));
+        throw createLockedError();
+    }
+
+    private StorageException createLockedError() {
+        return new StorageException("directory=%s is locked by another process".formatted(directory));
     }
 
     /** Where the file system has no birth times, the JDK reports the modification time, which is no identity. */

@@ -1,6 +1,7 @@
 package io.cinnabar.storage.file;
 
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The files of one data directory, which has no subdirectories. Thread-safe.
@@ -60,6 +61,14 @@ public interface FileSystem {
      * @throws StorageException if the lock is held
      */
     DirectoryLock lock(String name);
+
+    /**
+     * Writes again each selected file in use that another program has deleted or replaced, and returns the count of all
+     * so far. Only a {@link GuardedFileSystem} knows which files are in use.
+     */
+    default int restoreLostFiles(Predicate<String> nameFilter) {
+        return 0;
+    }
 
     /** Returns the content of a small file. */
     default byte[] readFile(String name) {

@@ -12,6 +12,9 @@ final class LogReader {
     private final LogFileSet files;
     private long nextScrubIndex;
 
+    /** The last index when the scrub pass began. The log may grow faster than a pass reads it. */
+    private long scrubEndIndex;
+
     /** Scrubs run on every background thread in turn, so with {@link #BUFFERS} each thread would retain megabytes. */
     private final ByteWriter scrubBuffer = new ByteWriter();
 
@@ -31,7 +34,10 @@ final class LogReader {
     }
 
     synchronized boolean scrub(int maxBytes) {
-        long lastIndex = files.getLastReadableIndex();
+        if (nextScrubIndex == 0) {
+            scrubEndIndex = files.getLastReadableIndex();
+        }
+        long lastIndex = Math.min(scrubEndIndex, files.getLastReadableIndex());
         long index = Math.max(nextScrubIndex, files.getFirstIndex());
         LogFile file = files.findFile(index);
         if (file != null && file.isDamaged()) {

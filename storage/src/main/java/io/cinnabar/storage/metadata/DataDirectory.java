@@ -44,6 +44,7 @@ public final class DataDirectory implements AutoCloseable {
     private final DirectoryLock lock;
     private final MetadataFile metadataFile;
     private final byte[] metadata;
+    private final long commitIndex;
     private final Condition condition;
     private final @Nullable String damage;
     private final byte[] members;
@@ -58,6 +59,7 @@ public final class DataDirectory implements AutoCloseable {
         metadataFile = new MetadataFile(fileSystem);
         StoredMetadata stored = metadataFile.read();
         metadata = stored.content();
+        commitIndex = stored.commitIndex();
         ByteReader membersReader = fileSystem.exists(MEMBERS_NAME)
                 ? MEMBERS_FORMAT.read(fileSystem, MEMBERS_NAME)
                 : new ByteReader(new byte[0]);
@@ -145,9 +147,22 @@ public final class DataDirectory implements AutoCloseable {
         return metadata;
     }
 
+    /** Describes the damage if a log that ends at {@code lastIndex} is older than the metadata, which would vouch for it. */
+    public @Nullable String findOutdatedLog(long lastIndex) {
+        return lastIndex >= commitIndex
+                ? null
+                : "the log ends at index=%d, but file=%s was written when it held index=%d"
+                        .formatted(lastIndex, fileSystem.getPath(MetadataFile.NAME), commitIndex);
+    }
+
+    /** Is {@link #writeMetadata(byte[], long)} without a claim about the log. */
+    public void writeMetadata(byte[] content) {
+        writeMetadata(content, 0);
+    }
+
     /** Durably replaces the metadata. Other damaged files are repaired only afterwards, as they are the evidence. */
-    public synchronized void writeMetadata(byte[] content) {
-        metadataFile.write(content);
+    public synchronized void writeMetadata(byte[] content, long storedCommitIndex) {
+        metadataFile.write(content, storedCommitIndex);
         if (!hasIdentityFile) {
             writeIdentity(fileSystem, identity);
             hasIdentityFile = true;

@@ -21,7 +21,7 @@ public final class MetadataFile {
 
     private static final String TEMPORARY_NAME = "metadata.tmp";
     private static final String SEAL_PREFIX = "metadata.seal-";
-    private static final ChecksummedContent FORMAT = new ChecksummedContent(0x4154_454d, 1);
+    private static final ChecksummedContent FORMAT = new ChecksummedContent(0x4154_454d, 2);
     private static final int IDENTITY_BYTES = 2 * Long.BYTES;
 
     private final FileSystem fileSystem;
@@ -33,28 +33,35 @@ public final class MetadataFile {
 
     public StoredMetadata read() {
         if (!fileSystem.exists(NAME)) {
-            return new StoredMetadata(Condition.ABSENT, new byte[0]);
+            return new StoredMetadata(Condition.ABSENT, new byte[0], 0);
         }
         ByteReader reader = FORMAT.read(fileSystem, NAME);
         if (reader == null || reader.getRemaining() < IDENTITY_BYTES) {
-            return new StoredMetadata(Condition.DAMAGED, new byte[0]);
+            return new StoredMetadata(Condition.DAMAGED, new byte[0], 0);
         }
         long inode = reader.readLong();
         long birthTimeNanos = reader.readLong();
+        long commitIndex = ChecksummedContent.readVersion(fileSystem, NAME) == 1 ? 0 : reader.readLong();
         FileIdentity identity = fileSystem.getIdentity(NAME);
         boolean isOriginal =
                 identity.inode() == inode && identity.birthTimeNanos() == birthTimeNanos && !isSealBroken(identity);
         return new StoredMetadata(
-                isOriginal ? Condition.INTACT : Condition.COPY, reader.readBytes(reader.getRemaining()));
+                isOriginal ? Condition.INTACT : Condition.COPY, reader.readBytes(reader.getRemaining()), commitIndex);
     }
 
     /** Returns when {@code content} is durable. A crash leaves the old or the new content. */
     public void write(byte[] content) {
+        write(content, 0);
+    }
+
+    /** Also records {@link StoredMetadata#commitIndex}. */
+    public void write(byte[] content, long commitIndex) {
         try (FileHandle file = fileSystem.create(TEMPORARY_NAME)) {
             FileIdentity identity = fileSystem.getIdentity(TEMPORARY_NAME);
             ByteWriter writer = FORMAT.begin()
                     .writeLong(identity.inode())
                     .writeLong(identity.birthTimeNanos())
+                    .writeLong(commitIndex)
                     .writeBytes(content);
             byte[] bytes = FORMAT.finish(writer);
             file.write(0, bytes, 0, bytes.length);

@@ -1,0 +1,274 @@
+package io.cinnabar.storage.file;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The directory of a running replica, guarded against other programs that change what its names lead to. While it is
+ * locked, every file in use stays open, so that one that is deleted or replaced can be rewritten from its descriptor. If
+ * the path of the directory itself leads elsewhere, every operation on a name fails.
+ */
+public final class GuardedFileSystem implements FileSystem {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GuardedFileSystem.class);
+    private static final String COPY_NAME = "restored.tmp";
+    private static final String DIRECTORY_NAME = ".";
+
+    private final DiskFileSystem disk;
+    private final Predicate<String> isOpenedLazily;
+
+    /** Changed only under the monitor of this, which orders a change of name with a restore. */
+    private final Map<String, GuardedFile> files = new ConcurrentHashMap<>();
+
+    /** Taken before the lock of a file, which is taken before the monitor of this. */
+    private final Object restoreLock = new Object();
+
+    /** Null while the directory is not locked. */
+    private volatile @Nullable Object directoryKey;
+
+    private final AtomicInteger restoredCount = new AtomicInteger();
+
+    /** @param isOpenedLazily selects the files that are needed although they may not be opened for a long time */
+    public GuardedFileSystem(DiskFileSystem disk, Predicate<String> isOpenedLazily) {
+        this.disk = disk;
+        this.isOpenedLazily = isOpenedLazily;
+    }
+
+    @Override
+    public DirectoryLock lock(String name) {
+        Object key = disk.findFileKey(DIRECTORY_NAME);
+        DirectoryLock lock = disk.lock(name);
+        directoryKey = key;
+        try {
+            requireSameDirectory();
+            disk.delete(COPY_NAME);
+            disk.listFiles().stream().filter(isOpenedLazily).forEach(this::tryGuardFile);
+        } catch (StorageException e) {
+            releaseFiles(lock);
+            throw e;
+        }
+        return () -> releaseFiles(lock);
+    }
+
+    @Override
+    public int restoreLostFiles(Predicate<String> nameFilter) {
+        StorageException failure = null;
+        for (Map.Entry<String, GuardedFile> entry : files.entrySet()) {
+            try {
+                if (nameFilter.test(entry.getKey())) {
+                    restoreIfLost(entry.getKey(), entry.getValue());
+                }
+            } catch (StorageException e) {
+                failure = e;
+            }
+        }
+        if (failure != null) {
+            throw failure;
+        }
+        return restoredCount.get();
+    }
+
+    @Override
+    public FileHandle create(String name) {
+        releaseName(name);
+        DiskFileHandle inode = disk.createHandle(name);
+        synchronized (this) {
+            return addFile(name, inode).openHandle();
+        }
+    }
+
+    @Override
+    public synchronized FileHandle open(String name) {
+        return guardFile(name).openHandle();
+    }
+
+    @Override
+    public void rename(String sourceName, String targetName) {
+        GuardedFile source = files.get(sourceName);
+        if (source != null) {
+            restoreIfLost(sourceName, source);
+        }
+        GuardedFile replaced;
+        synchronized (this) {
+            requireSameDirectory();
+            disk.rename(sourceName, targetName);
+            replaced = files.remove(targetName);
+            GuardedFile renamed = files.remove(sourceName);
+            if (renamed != null) {
+                renamed.getInode().setName(targetName);
+                files.put(targetName, renamed);
+            }
+        }
+        if (replaced != null) {
+            replaced.release();
+        }
+    }
+
+    @Override
+    public void delete(String name) {
+        releaseName(name);
+        disk.delete(name);
+    }
+
+    @Override
+    public void deleteUnused(String name) {
+        releaseName(name);
+        disk.deleteUnused(name);
+    }
+
+    @Override
+    public void syncDirectory() {
+        requireSameDirectory();
+        disk.syncDirectory();
+    }
+
+    @Override
+    public String getDirectoryPath() {
+        return disk.getDirectoryPath();
+    }
+
+    @Override
+    public boolean exists(String name) {
+        return files.containsKey(name) || disk.exists(name);
+    }
+
+    @Override
+    public List<String> listFiles() {
+        requireSameDirectory();
+        return disk.listFiles();
+    }
+
+    @Override
+    public long getFreeBytes() {
+        return disk.getFreeBytes();
+    }
+
+    @Override
+    public FileIdentity getIdentity(String name) {
+        requireSameDirectory();
+        return disk.getIdentity(name);
+    }
+
+    /** Metadata that was written to another directory would vouch for a log that lacks the acknowledged entries. */
+    private void requireSameDirectory() {
+        Object expectedKey = directoryKey;
+        if (expectedKey != null && !expectedKey.equals(disk.findFileKey(DIRECTORY_NAME))) {
+            throw new StorageException("directory=%s was moved, deleted or mounted over while the replica ran"
+                    .formatted(getDirectoryPath()));
+        }
+    }
+
+    private void tryGuardFile(String name) {
+        try {
+            guardFile(name);
+        } catch (StorageException e) {
+            LOGGER.debug("the first read of file={} will open it", name, e);
+        }
+    }
+
+    private synchronized GuardedFile guardFile(String name) {
+        GuardedFile file = files.get(name);
+        if (file == null) {
+            requireSameDirectory();
+            file = addFile(name, disk.openHandle(name));
+        }
+        return file;
+    }
+
+    private synchronized GuardedFile addFile(String name, DiskFileHandle inode) {
+        try {
+            GuardedFile file = new GuardedFile(inode, disk.findFileKey(name));
+            requireSameDirectory();
+            files.put(name, file);
+            return file;
+        } catch (StorageException e) {
+            inode.close();
+            throw e;
+        }
+    }
+
+    private void releaseName(String name) {
+        requireSameDirectory();
+        GuardedFile file;
+        synchronized (this) {
+            file = files.remove(name);
+        }
+        if (file != null) {
+            file.release();
+        }
+    }
+
+    private synchronized void releaseFiles(DirectoryLock lock) {
+        try (lock) {
+            directoryKey = null;
+            files.values().forEach(GuardedFile::release);
+            files.clear();
+        }
+    }
+
+    private void restoreIfLost(String name, GuardedFile file) {
+        if (file.hasFileKey(disk.findFileKey(name))) {
+            return;
+        }
+        synchronized (restoreLock) {
+            try (FileHandle source = openIfLost(name, file)) {
+                if (source != null) {
+                    file.runExclusively(() -> restoreFile(name, file, source));
+                }
+            }
+        }
+    }
+
+    private synchronized @Nullable FileHandle openIfLost(String name, GuardedFile file) {
+        requireSameDirectory();
+        return files.get(name) == file && !file.hasFileKey(disk.findFileKey(name)) ? file.openHandle() : null;
+    }
+
+    private void restoreFile(String name, GuardedFile file, FileHandle source) {
+        DiskFileHandle unusedInode = disk.createHandle(COPY_NAME);
+        try {
+            Object copyKey = disk.findFileKey(COPY_NAME);
+            copyContent(source, unusedInode);
+            synchronized (this) {
+                requireSameDirectory();
+                if (files.get(name) != file) {
+                    return;
+                }
+                disk.rename(COPY_NAME, name);
+                unusedInode.setName(name);
+                unusedInode = file.replaceInode(unusedInode, copyKey);
+                restoredCount.incrementAndGet();
+            }
+            disk.syncDirectory();
+            LOGGER.error("another program deleted or replaced file={}, so it was written again", getPath(name));
+        } catch (StorageException e) {
+            throw new StorageException(
+                    "another program deleted or replaced file=%s, and it cannot be written again: %s"
+                            .formatted(getPath(name), e.getMessage()),
+                    e);
+        } finally {
+            unusedInode.close();
+            disk.delete(COPY_NAME);
+        }
+    }
+
+    private void copyContent(FileHandle source, FileHandle target) {
+        long size = source.getSize();
+        // Filling the disk would fail a write of the log, which stops the process and so closes the only descriptor.
+        if (disk.getFreeBytes() < 2 * size) {
+            throw new StorageException("freeBytes=%d is below twice its size=%d".formatted(disk.getFreeBytes(), size));
+        }
+        ByteBuffer buffer = ByteBuffer.allocate(BACKGROUND_WRITE_BYTES);
+        for (long position = 0; position < size; position += buffer.capacity()) {
+            source.readFully(position, buffer.clear().limit((int) Math.min(buffer.capacity(), size - position)));
+            target.write(position, buffer.flip());
+        }
+        target.sync();
+    }
+}

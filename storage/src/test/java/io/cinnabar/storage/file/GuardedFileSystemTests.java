@@ -1,0 +1,105 @@
+package io.cinnabar.storage.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinnabar.storage.file.FileSystem.DirectoryLock;
+import io.cinnabar.storage.metadata.MetadataFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class GuardedFileSystemTests {
+    private final Path directory;
+    private final FileSystem fileSystem;
+    private final DirectoryLock lock;
+    private final byte[] content = new byte[2 * FileSystem.BACKGROUND_WRITE_BYTES + 7];
+
+    GuardedFileSystemTests(@TempDir Path parent) throws IOException {
+        new SplittableRandom(1).nextBytes(content);
+        directory = Files.createDirectory(parent.resolve("data"));
+        Files.write(directory.resolve("unread"), content);
+        Files.write(directory.resolve("foreign"), content);
+        fileSystem = new GuardedFileSystem(new DiskFileSystem(directory), "unread"::equals);
+        lock = fileSystem.lock("lock");
+    }
+
+    @AfterEach
+    void unlockDirectory() {
+        lock.close();
+    }
+
+    @Test
+    void directoryStaysLockedWithoutItsLockFile() throws IOException {
+        Files.delete(directory.resolve("lock"));
+        // This process knows its locks by path, and another process does not.
+        Path movedDirectory = Files.move(directory, directory.resolveSibling("moved"));
+
+        assertThatThrownBy(() -> new DiskFileSystem(movedDirectory).lock("lock"))
+                .hasMessageContaining("is locked by another process");
+        assertThat(movedDirectory.resolve("lock")).doesNotExist();
+    }
+
+    @Test
+    void metadataIsNotWrittenToAnotherDirectoryAtThePath() throws IOException {
+        MetadataFile metadata = new MetadataFile(fileSystem);
+        metadata.write(new byte[1]);
+        Files.move(directory, directory.resolveSibling("moved"));
+        assertThatThrownBy(() -> metadata.write(new byte[1])).hasMessageContaining("was moved");
+
+        Files.createDirectory(directory);
+
+        assertThatThrownBy(() -> metadata.write(new byte[1])).hasMessageContaining("was moved");
+        assertThatThrownBy(() -> fileSystem.restoreLostFiles(_ -> true)).hasMessageContaining("was moved");
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void deletedAndReplacedFilesAreWrittenAgain() throws IOException {
+        fileSystem.replaceFile("closed", content);
+        Files.delete(directory.resolve("unread"));
+        Files.move(directory.resolve("foreign"), directory.resolve("closed"), StandardCopyOption.REPLACE_EXISTING);
+        Files.write(directory.resolve("closed"), new byte[1]);
+
+        assertThat(fileSystem.restoreLostFiles(_ -> true)).isEqualTo(2);
+
+        assertThat(fileSystem.listFiles()).containsExactly("closed", "lock", "unread");
+        assertThat(directory.resolve("closed")).hasBinaryContent(content);
+        assertThat(directory.resolve("unread")).hasBinaryContent(content);
+    }
+
+    @Test
+    void ownDeletionsAndRenamesAreNotUndone() throws IOException {
+        fileSystem.replaceFile("first", content);
+        Files.delete(directory.resolve("first"));
+        fileSystem.rename("first", "second");
+        fileSystem.deleteUnused("unread");
+        fileSystem.restoreLostFiles(_ -> true);
+
+        assertThat(fileSystem.listFiles()).containsExactly("foreign", "lock", "second");
+        assertThat(directory.resolve("second")).hasBinaryContent(content);
+    }
+
+    @Test
+    void noWriteIsLostWhileItsFileIsRestored() throws IOException {
+        try (FileHandle file = fileSystem.create("log")) {
+            CompletableFuture<Void> writing = CompletableFuture.runAsync(() -> {
+                for (int offset = 0; offset < content.length; offset += 100) {
+                    file.write(offset, content, offset, Math.min(100, content.length - offset));
+                }
+            });
+            do {
+                Files.delete(directory.resolve("log"));
+                fileSystem.restoreLostFiles(_ -> true);
+            } while (!writing.isDone());
+            writing.join();
+        }
+        assertThat(directory.resolve("log")).hasBinaryContent(content);
+    }
+}
