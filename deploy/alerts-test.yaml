@@ -38,6 +38,20 @@ tests:
           - exp_labels: {severity: page, instance: a}
             exp_annotations: {summary: 'A sync hangs on a, so it does not vote.'}
 
+  - name: a clock offset counts only while the replica sells
+    interval: 1m
+    input_series:
+      - {series: 'cinnabar_clock_offset_seconds{instance="a"}', values: -60 -60}
+      - {series: 'cinnabar_clock_offset_seconds{instance="b"}', values: 60 60}
+      - {series: 'cinnabar_sales_state{instance="a", state="running"}', values: 1 1}
+      - {series: 'cinnabar_sales_state{instance="b", state="running"}', values: 0 0}
+    alert_rule_test:
+      - alertname: CinnabarClockOffset
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations: {summary: 'The wall clock of a differs from log time by over 10 s.'}
+
   - name: certificates that expire in 1 day, in 31 days and never
     interval: 1m
     input_series:

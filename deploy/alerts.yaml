@@ -30,6 +30,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: 'A sync hangs on {{ $labels.instance }}, so it does not vote.'}
 
+      - alert: CinnabarClockOffset
+        expr: abs(cinnabar_clock_offset_seconds) > 10 and on (instance) cinnabar_sales_state{state="running"} == 1
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: 'The wall clock of {{ $labels.instance }} differs from log time by over 10 s.'}
+
       - alert: CinnabarStateRepaired
         expr: increase(cinnabar_repairs_total[1h]) > 0
         labels: {severity: ticket}

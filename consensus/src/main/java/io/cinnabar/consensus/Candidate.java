@@ -97,10 +97,16 @@ final class Candidate extends Campaigner {
         for (int peerId : context.peerIds) {
             VoteResponse response = getResponse(peerId);
             if (response != null) {
-                clock.observeWallClock(peerId, response.wallMillis());
+                observeWallClock(clock, peerId, response.wallMillis());
             }
         }
+        observeWallClock(clock, context.replicaId, context.getWallMillis());
         clock.start();
         context.becomeLeader(clock);
+    }
+
+    /** A clock counts as ahead only if it was in both phases, so all that count were ahead at the same time. */
+    private void observeWallClock(LogClock clock, int replicaId, long wallMillis) {
+        clock.observeWallClock(replicaId, Math.min(wallMillis, preVote.extrapolateWallMillis(replicaId)), 0);
     }
 }

@@ -17,8 +17,13 @@ final class Leader implements RoleState {
     private static final int MAX_UNCONFIRMED_READS = 16_384;
     private static final byte[] EMPTY_PAYLOAD = {};
 
-    /** A request that the first round started after its arrival, or any later round, confirms. */
-    private record UnconfirmedRead(int from, ReadIndexRequest request, long round) {}
+    /**
+     * A request that the first round started after its arrival, or any later round, confirms.
+     *
+     * @param minLogTime the log time that the commit index must reach. Rounds also succeed while nothing commits, and a
+     *     read must not miss an old command that can still commit, nor a past expiry.
+     */
+    private record UnconfirmedRead(int from, ReadIndexRequest request, long round, long minLogTime) {}
 
     private final RaftContext context;
     private final LogTail log;
@@ -97,13 +102,14 @@ final class Leader implements RoleState {
         if (follower.update(response, round + 1)) {
             round++;
         }
-        clock.observeWallClock(from, response.wallMillis());
+        clock.observeWallClock(from, response.wallMillis(), response.round());
     }
 
     /** Queues a read (Raft dissertation section 6.4). A dropped request is retried by its sender. */
     void handleReadIndexRequest(int from, ReadIndexRequest request) {
         if (unconfirmedReads.size() < MAX_UNCONFIRMED_READS) {
-            unconfirmedReads.add(new UnconfirmedRead(from, request, round + 1));
+            long minLogTime = clock.getLogTime() - context.settings.getMaxReadLagMillis();
+            unconfirmedReads.add(new UnconfirmedRead(from, request, round + 1, minLogTime));
             isBroadcastDue = true;
         }
     }
@@ -126,8 +132,12 @@ final class Leader implements RoleState {
 
     @Override
     public void tick() {
-        clock.tick();
         RaftSettings settings = context.settings;
+        long previousLogTime = clock.getLogTime();
+        clock.tick(round + 1);
+        if (clock.getLogTime() - previousLogTime > settings.getMaxReadLagMillis()) {
+            unconfirmedReads.clear(); // After a pause, their minLogTime may precede their arrival by any amount.
+        }
         long nowMillis = context.getNowMillis();
         long quorumResponseMillis = getQuorumValue(nowMillis, FollowerProgress::getVotingResponseMillis);
         if (nowMillis - quorumResponseMillis >= 2L * settings.electionTimeoutMillis()
@@ -219,7 +229,10 @@ final class Leader implements RoleState {
             return;
         }
         long confirmedRound = getQuorumValue(round, FollowerProgress::getVotingRound);
-        while (!unconfirmedReads.isEmpty() && unconfirmedReads.getFirst().round() <= confirmedRound) {
+        long commitLogTime = log.getLogTime(log.getCommitIndex());
+        while (!unconfirmedReads.isEmpty()
+                && unconfirmedReads.getFirst().round() <= confirmedRound
+                && unconfirmedReads.getFirst().minLogTime() <= commitLogTime) {
             UnconfirmedRead read = unconfirmedReads.removeFirst();
             ReadIndexResponse response = new ReadIndexResponse(
                     context.metadata.getTerm(),

@@ -1,17 +1,33 @@
 package io.cinnabar.consensus;
 
+import java.util.Arrays;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The leader's log time. It advances with the monotonic clock and is corrected toward the time that a majority of wall
  * clocks has reached: by at most 1% of the elapsed time, or by a forward step, as after an outage of the whole cluster.
  * A minority of wrong clocks can therefore neither expire holds early nor stop their expiry.
  */
 final class LogClock {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogClock.class);
     private static final double MAX_SLEW_RATE = 0.01;
     private static final long STEP_THRESHOLD_MILLIS = 1_000;
 
+    /** A wall clock that is this far behind the last entry is wrong, not merely imprecise. */
+    private static final long IMPLAUSIBLE_LAG_MILLIS = 60_000;
+
     private final RaftContext context;
-    /** The last reading of each replica, by id - 1. Readings are not extrapolated, so they are lower bounds. */
+    /** The last reading of each replica, by id - 1, or 0. Readings are not extrapolated. */
     private final long[] wallReadings;
+
+    /** The round that each reading answered, so it was taken after that round had started. */
+    private final long[] readingRounds;
+
+    private final boolean[] isAhead;
+
+    /** The first round that started after all clocks in {@link #isAhead} had been seen ahead. */
+    private long confirmationRound;
 
     private double timeMillis;
     private long lastNanos;
@@ -19,35 +35,90 @@ final class LogClock {
     LogClock(RaftContext context) {
         this.context = context;
         wallReadings = new long[context.replicaCount];
+        readingRounds = new long[context.replicaCount];
+        isAhead = new boolean[context.replicaCount];
     }
 
-    void observeWallClock(int replicaId, long wallMillis) {
-        wallReadings[replicaId - 1] = wallMillis;
+    /** @param round 0 for a reading from the election */
+    void observeWallClock(int replicaId, long wallMillis, long round) {
+        if (round >= readingRounds[replicaId - 1]) {
+            wallReadings[replicaId - 1] = wallMillis;
+            readingRounds[replicaId - 1] = round;
+        }
     }
 
-    /** Continues from the log, once the voters' clocks have been observed. */
+    /** Continues from the log, once the clocks of this replica and of its voters have been observed. */
     void start() {
-        timeMillis = (double) Math.max(context.log.getLastLogTime(), getMajorityWallMillis());
+        timeMillis = (double) Math.max(context.getExtrapolatedLogTime(), selectStartReading());
         lastNanos = context.getMonotonicNanos();
+        if (Arrays.stream(wallReadings).anyMatch(this::isFarFromLogTime)) {
+            LOGGER.warn(
+                    "wall clocks differ from logTime={}: wallMillis={} by replica id, 0 if unknown",
+                    getLogTime(),
+                    Arrays.toString(wallReadings));
+        }
     }
 
-    void tick() {
+    private boolean isFarFromLogTime(long reading) {
+        return reading != 0 && Math.abs(reading - timeMillis) > 10 * STEP_THRESHOLD_MILLIS;
+    }
+
+    /**
+     * Only wall clocks measure an outage that preceded this process. Those far behind the log are among the wrong
+     * minority, so the other voters include a right clock even if they are no majority. The lowest of them is not ahead.
+     */
+    private long selectStartReading() {
+        long minReading = context.log.getLastLogTime() - IMPLAUSIBLE_LAG_MILLIS;
+        long[] plausibleReadings = Arrays.stream(wallReadings)
+                .filter(reading -> reading != 0 && reading >= minReading)
+                .sorted()
+                .toArray();
+        long wrongCount =
+                Arrays.stream(wallReadings).filter(reading -> reading != 0).count() - plausibleReadings.length;
+        boolean isDecidedByLog = !context.hasKnownLeader()
+                && wrongCount < context.quorumSize
+                && plausibleReadings.length > 0
+                && plausibleReadings.length < context.quorumSize;
+        return isDecidedByLog ? plausibleReadings[0] : context.getQuorumValue(wallReadings.clone());
+    }
+
+    /** @param nextRound a round that has not started yet */
+    void tick(long nextRound) {
         double elapsedMillis = Math.max(0, context.getMonotonicNanos() - lastNanos) / 1e6;
         lastNanos = context.getMonotonicNanos();
         timeMillis += elapsedMillis;
-        double errorMillis = getMajorityWallMillis() - timeMillis;
-        double maxSlewMillis = MAX_SLEW_RATE * elapsedMillis;
+        observeWallClock(context.replicaId, context.getWallMillis(), Long.MAX_VALUE);
+        long stepMillis = findConfirmedWallMillis(nextRound) - getLogTime();
         // A single replica has no second clock to tell a jump from a correction.
-        boolean isStep = errorMillis > STEP_THRESHOLD_MILLIS && context.replicaCount > 1;
-        timeMillis += isStep ? errorMillis : Math.clamp(errorMillis, -maxSlewMillis, maxSlewMillis);
+        if (stepMillis > STEP_THRESHOLD_MILLIS && context.replicaCount > 1) {
+            LOGGER.warn("a majority of wall clocks is ahead, so log time advances by stepMillis={}", stepMillis);
+            timeMillis += (double) stepMillis;
+        } else {
+            double errorMillis = context.getQuorumValue(wallReadings.clone()) - timeMillis;
+            double maxSlewMillis = MAX_SLEW_RATE * elapsedMillis;
+            timeMillis += Math.clamp(errorMillis, -maxSlewMillis, maxSlewMillis);
+        }
     }
 
     long getLogTime() {
         return (long) timeMillis;
     }
 
-    private long getMajorityWallMillis() {
-        observeWallClock(context.replicaId, context.getWallMillis());
-        return context.getQuorumValue(wallReadings.clone());
+    /**
+     * Returns the time that a majority had reached at once. Clocks that were ahead one after another do not add up,
+     * however late their readings arrive: each must still be ahead after all of them were seen ahead.
+     */
+    private long findConfirmedWallMillis(long nextRound) {
+        for (int offset = 0; offset < wallReadings.length; offset++) {
+            boolean wasAhead = isAhead[offset];
+            isAhead[offset] = wallReadings[offset] - getLogTime() > STEP_THRESHOLD_MILLIS;
+            if (isAhead[offset] && !wasAhead) {
+                confirmationRound = nextRound;
+            }
+        }
+        long[] confirmedReadings = new long[wallReadings.length];
+        Arrays.setAll(
+                confirmedReadings, offset -> readingRounds[offset] >= confirmationRound ? wallReadings[offset] : 0);
+        return context.getQuorumValue(confirmedReadings);
     }
 }

@@ -91,7 +91,11 @@ final class LogTail {
     }
 
     long getLastLogTime() {
-        return lastIndex == baseIndex ? baseLogTime : getEntry(lastIndex).logTime();
+        return getLogTime(lastIndex);
+    }
+
+    long getLogTime(long index) {
+        return index == baseIndex ? baseLogTime : getEntry(index).logTime();
     }
 
     long getTerm(long index) {

@@ -11,7 +11,7 @@ import java.util.ArrayDeque;
 final class PendingReads {
     private static final int MAX_READS = 65_536;
 
-    private record Read(long id, long firstSequence, long deadlineMillis) {}
+    private record Read(long id, long firstSequence, long startMillis) {}
 
     private final RaftContext context;
     private final RaftOutput output;
@@ -32,8 +32,7 @@ final class PendingReads {
             output.onReadIndexFailed(id);
             return;
         }
-        long deadlineMillis = context.getNowMillis() + 2L * context.settings.electionTimeoutMillis();
-        reads.add(new Read(id, sentSequence + 1, deadlineMillis));
+        reads.add(new Read(id, sentSequence + 1, context.getNowMillis()));
     }
 
     void handleResponse(ReadIndexResponse response) {
@@ -46,7 +45,10 @@ final class PendingReads {
     }
 
     void tick() {
-        while (!reads.isEmpty() && reads.getFirst().deadlineMillis() <= context.getNowMillis()) {
+        // A follower's read takes two round trips or more, so it waits longer while there is a leader.
+        boolean hasLeader = context.getRole().getLeaderId() != Raft.NO_REPLICA;
+        long timeoutMillis = (hasLeader ? 9L : 2L) * context.settings.electionTimeoutMillis();
+        while (!reads.isEmpty() && context.getNowMillis() - reads.getFirst().startMillis() >= timeoutMillis) {
             output.onReadIndexFailed(reads.removeFirst().id());
         }
     }

@@ -2,14 +2,30 @@ package io.cinnabar.consensus;
 
 import io.cinnabar.consensus.RaftMessage.VotePhase;
 import io.cinnabar.consensus.RaftMessage.VoteResponse;
+import java.util.concurrent.TimeUnit;
 
 /** Asks whether an election could succeed, without changing any term, and collects the voters' restart epochs. */
 final class PreCandidate extends Campaigner {
+    private final long startNanos;
+    private final long startWallMillis;
+
     PreCandidate(RaftContext context, boolean isTransfer) {
         super(
                 context,
                 isTransfer ? VotePhase.TRANSFER_PRE_VOTE : VotePhase.PRE_VOTE,
                 context.settings.electionTimeoutMillis());
+        startNanos = context.getMonotonicNanos();
+        startWallMillis = context.getWallMillis();
+    }
+
+    /** Returns the most that the replica's clock shows now unless it has jumped since this pre-vote, or 0 if unknown. */
+    long extrapolateWallMillis(int replicaId) {
+        long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(context.getMonotonicNanos() - startNanos);
+        if (replicaId == context.replicaId) {
+            return startWallMillis + elapsedMillis;
+        }
+        VoteResponse response = getResponse(replicaId);
+        return response == null ? 0 : response.wallMillis() + elapsedMillis;
     }
 
     @Override

@@ -47,6 +47,12 @@ final class RaftContext {
     private long leaderCommitIndex;
     private int leaderlessElectionCount;
     private boolean isCatchingUp;
+    private boolean hasKnownLeader;
+
+    /** The log time of the last entry, and the first tick at which the log ended with that time. */
+    private long lastEntryLogTime;
+
+    private long lastEntryNanos;
 
     RaftContext(
             RaftSettings settings,
@@ -92,6 +98,10 @@ final class RaftContext {
             long maxStepNanos = settings.electionTimeoutMillis() * NANOS_PER_MILLI / 5;
             timerNanos += Math.clamp(nowNanos - monotonicNanos, 0, maxStepNanos);
         }
+        if (!hasTicked || lastEntryLogTime != log.getLastLogTime()) {
+            lastEntryLogTime = log.getLastLogTime();
+            lastEntryNanos = nowNanos;
+        }
         hasTicked = true;
         monotonicNanos = nowNanos;
         wallMillis = newWallMillis;
@@ -108,6 +118,16 @@ final class RaftContext {
 
     long getWallMillis() {
         return wallMillis;
+    }
+
+    /** Returns a log time that has certainly been reached, without any wall clock. */
+    long getExtrapolatedLogTime() {
+        return Math.max(log.getLastLogTime(), lastEntryLogTime + (monotonicNanos - lastEntryNanos) / NANOS_PER_MILLI);
+    }
+
+    /** Returns whether this process has led or followed a leader. */
+    boolean hasKnownLeader() {
+        return hasKnownLeader;
     }
 
     /** Returns an id that no other call returns, in this or any other incarnation. */
@@ -218,6 +238,7 @@ final class RaftContext {
         Follower follower = role instanceof Follower current ? current : new Follower(this, 0);
         role = follower;
         leaderlessElectionCount = 0;
+        hasKnownLeader = true;
         follower.onLeaderContact(leaderId);
         if (getNowMillis() < drainDeadlinesMillis[leaderId]) {
             follower.onPeerDisconnected(leaderId);
@@ -243,6 +264,7 @@ final class RaftContext {
         LOGGER.info(
                 "replicaId={} is the leader, term={} lastIndex={}", replicaId, metadata.getTerm(), log.getLastIndex());
         leaderlessElectionCount = 0;
+        hasKnownLeader = true;
         role = new Leader(this, clock);
     }
 }

@@ -69,4 +69,9 @@ public record RaftSettings(
     int getRetryMillis() {
         return heartbeatMillis / 2;
     }
+
+    /** Returns how far the log time of a read's state may precede its arrival. An idle leader stays well within it. */
+    int getMaxReadLagMillis() {
+        return 2 * timeEntryMillis + heartbeatMillis;
+    }
 }

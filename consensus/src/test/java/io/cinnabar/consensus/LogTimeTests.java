@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LogTimeTests {
     private static final long HOUR_MILLIS = 3_600_000;
@@ -68,6 +69,114 @@ class LogTimeTests {
         cluster.run(300);
 
         assertThat(getErrorMillis(cluster)).isBetween(-200L, 0L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3", "5"})
+    void lastReadingOfAStoppedReplicaStepsNothing(int replicaCount) {
+        TestCluster cluster = new TestCluster(replicaCount);
+        List<TestReplica> followers = cluster.getOthers(List.of(cluster.waitUntilStable()));
+        for (TestReplica stopped : followers.subList(0, replicaCount / 2)) {
+            stopped.wallOffsetMillis = HOUR_MILLIS;
+            cluster.run(200);
+            cluster.kill(stopped);
+            cluster.run(10);
+        }
+
+        followers.getLast().wallOffsetMillis = HOUR_MILLIS;
+        cluster.run(1_000);
+
+        assertThat(getErrorMillis(cluster)).isBetween(-200L, 20L);
+    }
+
+    @Test
+    void clocksThatAreWrongOneAfterAnotherDuringAnElectionStepNothing() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica leader = cluster.waitUntilStable();
+        TestReplica successor = cluster.getOthers(List.of(leader)).getFirst();
+        TestReplica voter = cluster.getOthers(List.of(leader)).getLast();
+        voter.wallOffsetMillis = HOUR_MILLIS;
+        cluster.kill(leader);
+        cluster.runUntil(() -> successor.raft.getRole() == Role.CANDIDATE);
+        cluster.hold(packet -> packet.from() == voter.id && packet.message() instanceof RaftMessage.VoteResponse);
+        cluster.runUntil(() -> cluster.isHeld(_ -> true));
+
+        voter.wallOffsetMillis = 0;
+        successor.wallOffsetMillis = HOUR_MILLIS;
+        cluster.deliverHeld(_ -> true);
+        cluster.run(300);
+
+        assertThat(cluster.getLeader()).isSameAs(successor);
+        assertThat(getErrorMillis(cluster)).isBetween(-200L, 20L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1", "5, 1", "3, 600"})
+    void majorityThatJumpsAheadStepsLogTime(int replicaCount, int delayMillis) {
+        TestCluster cluster = new TestCluster(replicaCount);
+        List<TestReplica> followers = cluster.getOthers(List.of(cluster.waitUntilStable()));
+        cluster.jitterMillis = delayMillis / 2;
+
+        followers.subList(0, replicaCount / 2 + 1).forEach(follower -> follower.wallOffsetMillis = HOUR_MILLIS);
+        cluster.run(300 + 3 * delayMillis);
+
+        assertThat(getErrorMillis(cluster)).isBetween(HOUR_MILLIS - 1_500, HOUR_MILLIS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0, -1", "3, 1, -1", "5, 0, -1", "5, 2, -1", "3, 0, 1", "3, 1, 1", "5, 0, 1"})
+    void bareMajorityWithOneWrongClockIncludesAnOutage(int replicaCount, int wrongIndex, int offsetHours) {
+        TestCluster cluster = restartBareMajority(replicaCount, wrongIndex, offsetHours * HOUR_MILLIS);
+
+        assertThat(getErrorMillis(cluster)).isBetween(-500L, 0L);
+    }
+
+    @Test
+    void fastClockStepsNothingBesideAClockThatIsBehindTheLog() {
+        TestCluster cluster = new TestCluster(5);
+        cluster.commit(cluster.waitUntilStable());
+        cluster.replicas.forEach(cluster::kill);
+        cluster.replicas.get(0).wallOffsetMillis = HOUR_MILLIS;
+        cluster.replicas.get(1).wallOffsetMillis = -HOUR_MILLIS;
+
+        cluster.replicas.subList(0, 3).forEach(cluster::restart);
+        cluster.commit(cluster.waitUntilStable());
+
+        assertThat(getErrorMillis(cluster)).isBetween(-500L, 0L);
+    }
+
+    @Test
+    void slowClockDoesNotHideALeaderlessIntervalFromARunningReplica() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica survivor = cluster.waitUntilStable();
+        List<TestReplica> followers = cluster.getOthers(List.of(survivor));
+        followers.forEach(cluster::kill);
+        cluster.run(20_000);
+
+        followers.getFirst().wallOffsetMillis = -20_000;
+        cluster.restart(followers.getFirst());
+        cluster.commit(cluster.waitUntilStable());
+
+        assertThat(getErrorMillis(cluster)).isBetween(-500L, 0L);
+    }
+
+    /** Two clocks that are 40 s ahead, after an outage of 10 s, would give the leader the same readings and log. */
+    @Test
+    @ExpectedToFail("a slow clock that is not behind the log cannot be told from fast clocks of the other voters")
+    void bareMajorityWithASlowClockThatIsNotBehindTheLogIncludesAnOutage() {
+        assertThat(getErrorMillis(restartBareMajority(5, 0, -40_000))).isBetween(-500L, 0L);
+    }
+
+    /** Returns a cluster that was down for 50 s, and of which only a majority has returned and committed. */
+    private static TestCluster restartBareMajority(int replicaCount, int wrongIndex, long offsetMillis) {
+        TestCluster cluster = new TestCluster(replicaCount);
+        cluster.commit(cluster.waitUntilStable());
+        cluster.replicas.forEach(cluster::kill);
+        cluster.run(50_000);
+        cluster.replicas.get(wrongIndex).wallOffsetMillis = offsetMillis;
+        cluster.replicas.subList(0, replicaCount / 2 + 1).forEach(cluster::restart);
+        cluster.commit(cluster.waitUntilStable());
+        return cluster;
     }
 
     private static long getLogTime(TestCluster cluster) {

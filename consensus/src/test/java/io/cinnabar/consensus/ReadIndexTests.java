@@ -6,6 +6,7 @@ import io.cinnabar.consensus.RaftMessage.AppendResponse;
 import io.cinnabar.consensus.RaftMessage.ReadIndexRequest;
 import io.cinnabar.consensus.RaftMessage.ReadIndexResponse;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -79,5 +80,45 @@ class ReadIndexTests {
 
         assertThat(followers)
                 .allSatisfy(follower -> assertThat(follower.readResults.get(1L)).isGreaterThan(index));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noReadIsAnsweredBeforeAnOldEntryThatCanStillCommit(boolean isReadOnLeader) {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica leader = cluster.waitUntilStable();
+        TestReplica follower = cluster.getOthers(List.of(leader)).getFirst();
+        cluster.kill(cluster.getOthers(List.of(leader)).getLast());
+        follower.isLogStalled = true;
+        long index = cluster.propose(leader);
+        cluster.run(12_000);
+        TestReplica reader = isReadOnLeader ? leader : follower;
+
+        long failedReadId = reader.requestRead();
+        cluster.runUntil(() -> reader.getPendingReadCount() == 0);
+        long readMillis = TestCluster.START_WALL_MILLIS + cluster.nowMillis;
+        long readId = reader.requestRead();
+        cluster.run(100);
+        follower.isLogStalled = false;
+        cluster.runUntil(() -> reader.getPendingReadCount() == 0);
+
+        assertThat(reader.readResults).containsEntry(failedReadId, TestReplica.READ_FAILED);
+        assertThat(reader.readResults.get(readId)).isGreaterThanOrEqualTo(index);
+        assertThat(cluster.history.getEntry(reader.readResults.get(readId)).logTime())
+                .isGreaterThan(readMillis - 300);
+    }
+
+    @Test
+    void followerReadsSucceedAtARoundTripOf700Millis() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica follower =
+                cluster.getOthers(List.of(cluster.waitUntilStable())).getFirst();
+        cluster.delayMillis = 350;
+        cluster.run(3_000);
+
+        long readId = follower.requestRead();
+        cluster.runUntil(() -> follower.getPendingReadCount() == 0);
+
+        assertThat(follower.readResults.get(readId)).isPositive();
     }
 }

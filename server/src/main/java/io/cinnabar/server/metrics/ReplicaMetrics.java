@@ -132,6 +132,10 @@ public final class ReplicaMetrics {
                 createFlag("is_leader", "Whether the replica leads.", status.role() == ReplicaStatus.Role.LEADER),
                 createFlag("is_serving", "Whether the replica accepts requests.", status.isServing()),
                 createFlag("is_voting", "Whether the replica counts towards a majority.", status.isVoting()),
+                createGauge(
+                        "clock_offset_seconds",
+                        "The replica's wall clock minus the log time of its state; NaN without a state.",
+                        status.logTime() == 0 ? Double.NaN : (System.currentTimeMillis() - status.logTime()) / 1e3),
                 createGauge("term", "The current Raft term.", status.term()),
                 createGauge("commit_index", "The last entry known to be committed.", status.commitIndex()),
                 createGauge("applied_index", "The last entry applied.", status.appliedIndex()),
