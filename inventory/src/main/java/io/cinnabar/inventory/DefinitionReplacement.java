@@ -9,6 +9,7 @@ import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Seat;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,7 +22,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * Replaces the definition of a command's departure. Stops are matched by code and seats by label, so indexes may
+ * Replaces the definition of a command's departure. Stops are matched by the command or by code, and seats by label, so indexes may
  * change; live bookings and blocked seats follow. This is rare, and takes time proportional to the bookings.
  */
 final class DefinitionReplacement {
@@ -51,7 +52,11 @@ final class DefinitionReplacement {
                 liveShares.add(share);
             }
         });
-        matchStops();
+        if (workspace.request.opcode == Opcode.REPLACE_DEPARTURE) {
+            System.arraycopy(workspace.request.newStopIndexes, 0, newStops, 0, newStops.length);
+        } else {
+            matchStops();
+        }
         matchSeats();
     }
 
@@ -64,6 +69,13 @@ final class DefinitionReplacement {
                 .min(Comparator.comparing(share -> new BookingId(table.getIdHigh(share), table.getIdLow(share))));
         affectedShare.ifPresent(share -> table.read(share, booking));
         return affectedShare.isPresent();
+    }
+
+    /** Returns whether a blocked seat would vanish, or lose its first or last stop. */
+    boolean dropsBlock() {
+        boolean dropsEnd = newStops[0] == DROPPED || newStops[newStops.length - 1] == DROPPED;
+        return Arrays.stream(departure.getSeats().listBlockedSeats())
+                .anyMatch(seat -> dropsEnd || newSeats[seat] == DROPPED);
     }
 
     void apply(DepartureState state) {

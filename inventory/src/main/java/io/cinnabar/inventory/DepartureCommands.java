@@ -11,6 +11,7 @@ import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.DepartureState.Origin;
 import io.cinnabar.protocol.inventory.DepartureState.Status;
+import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,22 @@ final class DepartureCommands {
     }
 
     @Nullable
+    Cause replaceDeparture(ByteWriter result) {
+        DepartureHeader header = departures.getHeader(0);
+        return !header.exists()
+                        || violatesEmptyCondition(header)
+                        || header.decodeDefinition().stops().size() != request.newStopIndexes.length
+                ? Cause.DEPARTURE_CHANGED
+                : importDeparture(result);
+    }
+
+    @Nullable
+    Cause suspendDeparture(ByteWriter result) {
+        DepartureHeader header = departures.getHeader(0);
+        return header.exists() && violatesEmptyCondition(header) ? Cause.DEPARTURE_CHANGED : withdrawDeparture(result);
+    }
+
+    @Nullable
     Cause withdrawDeparture(ByteWriter result) {
         DepartureHeader header = departures.getHeader(0);
         DepartureState old = header.isListed() ? header.decodeState() : null;
@@ -83,7 +100,7 @@ final class DepartureCommands {
                         old.status() == Status.CLOSED ? Status.CLOSED : Status.WITHDRAWN,
                         old.definitionHash(),
                         old.origin(),
-                        old.importSource(),
+                        request.opcode == Opcode.SUSPEND_DEPARTURE ? request.importSource : old.importSource(),
                         old.importedHash(),
                         true,
                         old.delayMinutes()),
@@ -185,6 +202,9 @@ final class DepartureCommands {
         if (replacement.readAffectedBooking()) {
             return Cause.BOOKED_SEAT_AFFECTED;
         }
+        if (request.opcode == Opcode.REPLACE_DEPARTURE && replacement.dropsBlock()) {
+            return Cause.DEPARTURE_CHANGED;
+        }
         replacement.apply(state);
         return accept(result, Change.UPDATED);
     }
@@ -196,6 +216,11 @@ final class DepartureCommands {
             departures.get(0).setState(state);
         }
         return accept(result, state.status() == old.status() ? Change.UNCHANGED : Change.UPDATED);
+    }
+
+    private boolean violatesEmptyCondition(DepartureHeader header) {
+        return request.flag
+                && (header.hasBlockedSeats() || departures.get(0).getBookings().hasLiveShare());
     }
 
     private int countPurchasedBookings() {

@@ -137,6 +137,8 @@ public final class InventoryStateMachine implements StateMachine {
             case SET_SEATS_BLOCKED -> operate.setSeatsBlocked(result);
             case IMPORT_DEPARTURE -> operate.importDeparture(result);
             case WITHDRAW_DEPARTURE -> operate.withdrawDeparture(result);
+            case REPLACE_DEPARTURE -> operate.replaceDeparture(result);
+            case SUSPEND_DEPARTURE -> operate.suspendDeparture(result);
             case SET_DELAY -> operate.setDelay(result);
             case RETIRE_DEPARTURE, RETIRE_WITH_BOOKINGS -> operate.retireDeparture(result);
             case GET_BOOKING -> queries.readBooking(result);

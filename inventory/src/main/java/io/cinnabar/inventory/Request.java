@@ -63,7 +63,7 @@ final class Request {
     final RequestedLine[] lines = new RequestedLine[Limits.MAX_LINES_PER_BOOKING];
     int lineCount;
 
-    /** Whether sales open, seats are blocked, an exchange has details, or a manifest includes details. */
+    /** Whether sales open, seats are blocked, an exchange has details, a manifest includes details, or a departure must be empty. */
     boolean flag;
 
     boolean hasCursor;
@@ -75,6 +75,10 @@ final class Request {
     DepartureState expectedState;
 
     String importSource = "";
+
+    /** For each stored stop, its index in the definition, or -1. */
+    int[] newStopIndexes = new int[0];
+
     int delayMinutes;
     int confirmedBookingCount;
     DepartureFilter filter = DepartureFilter.ALL;
@@ -126,6 +130,8 @@ final class Request {
                 readTail(reader.getRemaining());
             }
             case WITHDRAW_DEPARTURE -> expectedState = DepartureState.read(reader);
+            case REPLACE_DEPARTURE -> parseReplacement();
+            case SUSPEND_DEPARTURE -> parseImportConditions();
             case SET_DELAY -> delayMinutes = Varints.readInRange(reader, "delayMinutes", 0, Limits.MAX_DELAY_MINUTES);
             case RETIRE_DEPARTURE -> confirmedBookingCount = 0;
             case RETIRE_WITH_BOOKINGS ->
@@ -179,6 +185,19 @@ final class Request {
             throw new MalformedMessageException("%s=%d is outside %d..%d".formatted(name, value, min, max));
         }
         return value;
+    }
+
+    private void parseImportConditions() {
+        importSource = DepartureState.readImportSource(reader);
+        expectedState = DepartureState.read(reader);
+        flag = reader.readBoolean();
+    }
+
+    private void parseReplacement() {
+        parseImportConditions();
+        newStopIndexes = new int[checkRange("stop count", reader.readUnsignedByte(), 2, Limits.MAX_STOPS)];
+        Arrays.setAll(newStopIndexes, _ -> reader.readUnsignedByte() - 1);
+        readTail(reader.getRemaining());
     }
 
     private void parseNewBooking() {

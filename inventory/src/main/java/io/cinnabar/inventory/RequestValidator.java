@@ -29,8 +29,20 @@ final class RequestValidator {
                 requireInOnlyKey(Envelope.ALL_PARTS);
                 validateDefinition();
             }
-            case SET_SALES_OPEN, WITHDRAW_DEPARTURE, SET_DELAY, RETIRE_DEPARTURE, RETIRE_WITH_BOOKINGS ->
+            case REPLACE_DEPARTURE -> {
                 requireInOnlyKey(Envelope.ALL_PARTS);
+                validateDefinition();
+                int stopCount = request.decodeDefinition().stops().size();
+                for (int index : request.newStopIndexes) {
+                    Request.checkRange("new stop index", index, -1, stopCount - 1);
+                }
+            }
+            case SET_SALES_OPEN,
+                    WITHDRAW_DEPARTURE,
+                    SUSPEND_DEPARTURE,
+                    SET_DELAY,
+                    RETIRE_DEPARTURE,
+                    RETIRE_WITH_BOOKINGS -> requireInOnlyKey(Envelope.ALL_PARTS);
             case SET_SEATS_BLOCKED -> {
                 int coachMask = 0;
                 for (int index = 0; index < request.elementCount; index++) {

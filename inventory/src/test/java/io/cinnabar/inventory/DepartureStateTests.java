@@ -20,6 +20,7 @@ import io.cinnabar.protocol.inventory.Rejection.Cause;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +50,21 @@ class DepartureStateTests extends InventoryTestBase {
         assertRejected(new Command.ImportDeparture(IMPORTED, "feed", null), Cause.DEPARTURE_CHANGED);
         assertRejected(new Command.WithdrawDeparture(TRAIN, seen), Cause.DEPARTURE_CHANGED);
         assertThat(readRow().state()).isEqualTo(changed);
+    }
+
+    @Test
+    void commandsThatRequireAnEmptyDepartureAreRejectedAfterAHold() {
+        DepartureState seen = importFirstEdition();
+        List<Integer> indexes = IntStream.range(0, STOPS.size()).boxed().toList();
+        hold(requestBest(TRAIN, 1));
+
+        assertRejected(new Command.ReplaceDeparture(IMPORTED, "next", seen, true, indexes), Cause.DEPARTURE_CHANGED);
+        assertRejected(new Command.SuspendDeparture(TRAIN, "next", seen, true), Cause.DEPARTURE_CHANGED);
+        assertThat(readRow().state()).isEqualTo(seen);
+        accept(new Command.SuspendDeparture(TRAIN, "next", seen, false));
+        assertThat(readRow().state().importSource()).isEqualTo("next");
+        accept(new Command.ReplaceDeparture(IMPORTED, "feed", readRow().state(), false, indexes));
+        assertThat(readRow().state()).isEqualTo(seen);
     }
 
     @Test

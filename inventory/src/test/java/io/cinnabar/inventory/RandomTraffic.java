@@ -83,7 +83,15 @@ final class RandomTraffic {
         }
         DepartureDefinition definition = addArrival(createDefinition(now));
         DepartureState state = states.get(definition.id());
-        return switch (random.nextInt(4)) {
+        return switch (random.nextInt(state == null ? 4 : 6)) {
+            case 4 -> new Command.SuspendDeparture(definition.id(), "suspended", state, random.nextBoolean());
+            case 5 ->
+                new Command.ReplaceDeparture(
+                        definition,
+                        "feed",
+                        state,
+                        random.nextBoolean(),
+                        IntStream.range(0, definition.stops().size()).boxed().toList());
             case 0 -> new Command.SetDelay(definition.id(), random.nextInt(2));
             case 2 -> {
                 lastRetiredDeparture = definition.id();

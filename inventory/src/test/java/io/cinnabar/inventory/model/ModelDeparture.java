@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -215,13 +216,16 @@ final class ModelDeparture {
                 .orElse(inOneCoach.isEmpty() ? freeSeats.subList(0, seatCount) : inOneCoach.getFirst());
     }
 
-    void replaceDefinition(DepartureDefinition replacement, long now) {
+    /** {@code newStopIndexes} is null if stops are matched by code. */
+    void replaceDefinition(DepartureDefinition replacement, List<Integer> newStopIndexes, long now) {
+        IntUnaryOperator mapStop =
+                newStopIndexes == null ? index -> matchStop(index, replacement) : newStopIndexes::get;
         SortedMap<Integer, Integer> usedStops = new TreeMap<>();
         Map<Line, Line> movedLines = new HashMap<>();
         for (ModelBooking booking : listLiveBookings(now)) {
             for (Line line : listLines(booking)) {
-                int fromStop = matchStop(line.fromStop(), replacement);
-                int toStop = matchStop(line.toStop(), replacement);
+                int fromStop = mapStop.applyAsInt(line.fromStop());
+                int toStop = mapStop.applyAsInt(line.toStop());
                 rejectIf(
                         fromStop < 0 || !replacement.stops().get(fromStop).pickupAllowed(), Cause.BOOKED_SEAT_AFFECTED);
                 rejectIf(toStop < 0 || !replacement.stops().get(toStop).dropOffAllowed(), Cause.BOOKED_SEAT_AFFECTED);
@@ -234,7 +238,13 @@ final class ModelDeparture {
             }
         }
         List<Integer> newStops = List.copyOf(usedStops.values());
-        rejectIf(!newStops.equals(newStops.stream().sorted().toList()), Cause.BOOKED_SEAT_AFFECTED);
+        rejectIf(!newStops.equals(newStops.stream().distinct().sorted().toList()), Cause.BOOKED_SEAT_AFFECTED);
+        if (newStopIndexes != null) {
+            for (Seat seat : blockedSeats) {
+                rejectIf(matchSeat(seat, replacement) == null, Cause.DEPARTURE_CHANGED);
+                rejectIf(newStopIndexes.getFirst() < 0 || newStopIndexes.getLast() < 0, Cause.DEPARTURE_CHANGED);
+            }
+        }
         listLiveBookings(now)
                 .forEach(booking -> booking.lines.replaceAll((number, line) -> movedLines.getOrDefault(line, line)));
         blockedSeats = blockedSeats.stream()

@@ -89,10 +89,12 @@ final class ModelInventory {
             when findBooking(erase.reference()) == null && history.hasEndedWithin(erase.reference()) ->
                 new Receipt(erase.reference(), BookingStatus.CANCELLED, 0, 0, List.of());
             case Command.BookingUpdate update -> updateBooking(update);
-            case Command.LoadDeparture load -> loadDeparture(load.definition());
+            case Command.LoadDeparture load -> loadDeparture(load.definition(), null);
             case Command.SetSalesOpen setting -> setSalesOpen(getDeparture(setting.departure()), setting.open());
             case Command.SetSeatsBlocked block -> setSeatsBlocked(getDeparture(block.departure()), block);
-            case Command.ImportDeparture load -> importDeparture(load);
+            case Command.ImportDeparture load -> importDeparture(load, null);
+            case Command.ReplaceDeparture replacement -> replaceDeparture(replacement);
+            case Command.SuspendDeparture suspension -> suspendDeparture(suspension);
             case Command.WithdrawDeparture withdrawal -> withdrawDeparture(withdrawal);
             case Command.SetDelay delay -> setDelay(getDeparture(delay.departure()), delay.delayMinutes());
             case Command.RetireDeparture retire ->
@@ -312,7 +314,7 @@ final class ModelInventory {
         return departure.status == Status.RETIRED ? departure.getState().withDelay(0) : departure.getState();
     }
 
-    private Change loadDeparture(DepartureDefinition definition) {
+    private Change loadDeparture(DepartureDefinition definition, List<Integer> newStopIndexes) {
         ModelDeparture departure = findDeparture(definition.id()).orElse(null);
         if (departure != null && departure.definition.equals(definition)) {
             return Change.UNCHANGED;
@@ -332,18 +334,48 @@ final class ModelInventory {
             }
             departures.put(loaded.getKey(), loaded);
         } else {
-            departure.replaceDefinition(definition, now);
+            departure.replaceDefinition(definition, newStopIndexes, now);
             loaded = departure;
         }
         loaded.origin = loaded.importedHash == definition.computeHash() ? Origin.IMPORT : Origin.OPERATOR;
         return departure == null ? Change.CREATED : Change.UPDATED;
     }
 
-    private Change importDeparture(Command.ImportDeparture command) {
+    private Change replaceDeparture(Command.ReplaceDeparture command) {
+        rejectIf(
+                findDeparture(command.departure())
+                        .filter(departure -> !command.requiresEmpty() || isEmpty(departure))
+                        .filter(departure -> departure.definition.stops().size()
+                                == command.newStopIndexes().size())
+                        .isEmpty(),
+                Cause.DEPARTURE_CHANGED);
+        return importDeparture(
+                new Command.ImportDeparture(command.definition(), command.source(), command.expectedState()),
+                command.newStopIndexes());
+    }
+
+    private Change suspendDeparture(Command.SuspendDeparture command) {
+        rejectIf(
+                command.requiresEmpty()
+                        && !findDeparture(command.departure())
+                                .map(this::isEmpty)
+                                .orElse(true),
+                Cause.DEPARTURE_CHANGED);
+        Change change = withdrawDeparture(new Command.WithdrawDeparture(command.departure(), command.expectedState()));
+        getDeparture(command.departure()).importSource = command.source();
+        return change;
+    }
+
+    private boolean isEmpty(ModelDeparture departure) {
+        return departure.blockedSeats.isEmpty()
+                && departure.listLiveBookings(now).isEmpty();
+    }
+
+    private Change importDeparture(Command.ImportDeparture command, List<Integer> newStopIndexes) {
         rejectIf(
                 !findState(command.departure()).equals(Optional.ofNullable(command.expectedState())),
                 Cause.DEPARTURE_CHANGED);
-        Change change = loadDeparture(command.definition());
+        Change change = loadDeparture(command.definition(), newStopIndexes);
         ModelDeparture departure = getDeparture(command.departure());
         departure.origin = Origin.IMPORT;
         departure.importSource = command.source();

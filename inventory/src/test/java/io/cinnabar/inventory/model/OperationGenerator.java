@@ -123,7 +123,7 @@ final class OperationGenerator {
 
     private Command<?> createDepartureCommand(DepartureId departure) {
         DepartureDefinition definition = getDefinition(departure);
-        return switch (random.nextInt(12)) {
+        return switch (random.nextInt(15)) {
             case 0, 1 -> new Command.SetSalesOpen(departure, isChosen(70));
             case 2 ->
                 new Command.SetSeatsBlocked(
@@ -145,8 +145,35 @@ final class OperationGenerator {
                 new Command.WithdrawDeparture(
                         departure, chooseState(departure).orElse(new DepartureState(DepartureState.Status.OPEN, 1)));
             case 7 -> new Command.SetDelay(departure, random.nextInt(3));
+            case 8, 9 -> createReplacement(definition);
+            case 10 ->
+                new Command.SuspendDeparture(
+                        departure,
+                        "feed " + random.nextInt(3),
+                        chooseState(departure).orElse(new DepartureState(DepartureState.Status.OPEN, 1)),
+                        isChosen(70));
             default -> new Command.LoadDeparture(isChosen(10) ? definition : mutateDefinition(definition));
         };
+    }
+
+    private Command<?> createReplacement(DepartureDefinition definition) {
+        DepartureDefinition replacement = mutateDefinition(definition);
+        List<Integer> newStopIndexes = new ArrayList<>();
+        definition
+                .stops()
+                .forEach(stop -> newStopIndexes.add(
+                        isChosen(90)
+                                ? replacement.findStop(stop.code(), 0)
+                                : random.nextInt(-1, replacement.stops().size())));
+        if (isChosen(5)) {
+            newStopIndexes.subList(2, newStopIndexes.size()).clear();
+        }
+        return new Command.ReplaceDeparture(
+                replacement,
+                "feed " + random.nextInt(2),
+                chooseState(definition.id()).orElse(new DepartureState(DepartureState.Status.OPEN, 1)),
+                isChosen(30),
+                newStopIndexes);
     }
 
     /** Returns the departure's current state, or sometimes an earlier one. */

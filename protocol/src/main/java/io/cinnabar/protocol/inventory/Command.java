@@ -268,6 +268,58 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         }
     }
 
+    /**
+     * Is {@link ImportDeparture} for an existing departure, with the import's assumptions as its conditions. It never
+     * drops a blocked seat, or the first or last stop of a departure that has one.
+     *
+     * @param requiresEmpty whether the departure must have no live booking and no blocked seat
+     * @param newStopIndexes for each current stop, its index in {@code definition}, or -1 if it is removed
+     */
+    record ReplaceDeparture(
+            DepartureDefinition definition,
+            String source,
+            DepartureState expectedState,
+            boolean requiresEmpty,
+            List<Integer> newStopIndexes)
+            implements DepartureCommand {
+        public ReplaceDeparture {
+            Limits.checkText("source", source, 0, Limits.MAX_NAME_BYTES);
+            Limits.checkRange("newStopIndexes size", newStopIndexes.size(), 2, Limits.MAX_STOPS);
+            newStopIndexes = List.copyOf(newStopIndexes);
+            for (int index : newStopIndexes) {
+                Limits.checkRange(
+                        "new stop index", index, -1, definition.stops().size() - 1);
+            }
+        }
+
+        @Override
+        public DepartureId departure() {
+            return definition.id();
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.REPLACE_DEPARTURE;
+        }
+    }
+
+    /**
+     * Is {@link WithdrawDeparture} that also records {@code source}.
+     *
+     * @param requiresEmpty whether the departure must have no live booking and no blocked seat
+     */
+    record SuspendDeparture(DepartureId departure, String source, DepartureState expectedState, boolean requiresEmpty)
+            implements DepartureCommand {
+        public SuspendDeparture {
+            Limits.checkText("source", source, 0, Limits.MAX_NAME_BYTES);
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.SUSPEND_DEPARTURE;
+        }
+    }
+
     /** Sets how late the train runs. Each stop stays on sale, and the departure exists, for that much longer. */
     record SetDelay(DepartureId departure, int delayMinutes) implements DepartureCommand {
         public SetDelay {

@@ -25,7 +25,9 @@ public enum Opcode {
     IMPORT_DEPARTURE(Kind.ADMIN_COMMAND),
     WITHDRAW_DEPARTURE(Kind.ADMIN_COMMAND),
     SET_DELAY(Kind.ADMIN_COMMAND),
-    RETIRE_WITH_BOOKINGS(Kind.ADMIN_COMMAND);
+    RETIRE_WITH_BOOKINGS(Kind.ADMIN_COMMAND),
+    REPLACE_DEPARTURE(Kind.ADMIN_COMMAND),
+    SUSPEND_DEPARTURE(Kind.ADMIN_COMMAND);
 
     private enum Kind {
         SELL_COMMAND,
@@ -52,7 +54,7 @@ public enum Opcode {
     /** Returns whether the command can add a booking, a line, details or a departure. */
     public boolean canGrowState() {
         return switch (this) {
-            case HOLD, BUY, PURCHASE, EXCHANGE, LOAD_DEPARTURE, IMPORT_DEPARTURE -> true;
+            case HOLD, BUY, PURCHASE, EXCHANGE, LOAD_DEPARTURE, IMPORT_DEPARTURE, REPLACE_DEPARTURE -> true;
             default -> false;
         };
     }

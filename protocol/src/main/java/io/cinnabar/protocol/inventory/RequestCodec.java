@@ -26,6 +26,8 @@ import java.util.Set;
  * WITHDRAW_DEPARTURE expected state
  * SET_DELAY          varint delayMinutes
  * RETIRE_WITH_BOOKINGS  varint confirmedBookingCount
+ * REPLACE_DEPARTURE  source, expected state, bool requiresEmpty, u8 count, u8 new stop indexes plus 1, definition
+ * SUSPEND_DEPARTURE  source, expected state, bool requiresEmpty
  *
  * lines    u8 count; each: u8 flags and key index, i32 definitionHash if flagged, u8 fromStop, u8 toStop,
  *          u8 seatCount, then u8 classIndex or u16 seats
@@ -63,6 +65,11 @@ final class RequestCodec {
             case IMPORT_DEPARTURE -> writeImport(writer, (Command.ImportDeparture) command);
             case WITHDRAW_DEPARTURE ->
                 ((Command.WithdrawDeparture) command).expectedState().write(writer);
+            case REPLACE_DEPARTURE -> writeReplacement(writer, (Command.ReplaceDeparture) command);
+            case SUSPEND_DEPARTURE -> {
+                Command.SuspendDeparture suspension = (Command.SuspendDeparture) command;
+                writeConditions(writer, suspension.source(), suspension.expectedState(), suspension.requiresEmpty());
+            }
             case SET_DELAY -> Varints.write(writer, ((Command.SetDelay) command).delayMinutes());
             case RETIRE_WITH_BOOKINGS ->
                 Varints.write(writer, ((Command.RetireDeparture) command).confirmedBookingCount());
@@ -109,6 +116,20 @@ final class RequestCodec {
             expectedState.write(writer);
         }
         writer.writeBytes(DefinitionCodec.encode(command.definition()));
+    }
+
+    private static void writeReplacement(ByteWriter writer, Command.ReplaceDeparture command) {
+        writeConditions(writer, command.source(), command.expectedState(), command.requiresEmpty());
+        writer.writeByte(command.newStopIndexes().size());
+        command.newStopIndexes().forEach(index -> writer.writeByte(index + 1));
+        writer.writeBytes(DefinitionCodec.encode(command.definition()));
+    }
+
+    private static void writeConditions(
+            ByteWriter writer, String source, DepartureState expectedState, boolean requiresEmpty) {
+        DefinitionCodec.writeText(writer, source);
+        expectedState.write(writer);
+        writer.writeBoolean(requiresEmpty);
     }
 
     private static void writeBlockedSeats(ByteWriter writer, Command.SetSeatsBlocked block) {
