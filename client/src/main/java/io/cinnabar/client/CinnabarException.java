@@ -43,12 +43,19 @@ public final class CinnabarException extends RuntimeException {
     private final Reason reason;
     private final boolean isOutcomeUnknown;
     private final @Nullable Refusal lastRefusal;
+    private final String detail;
 
     public CinnabarException(Reason reason, boolean isOutcomeUnknown, @Nullable Refusal lastRefusal, String detail) {
         super(reason + (isOutcomeUnknown ? " (outcome unknown): " : " (not applied): ") + detail, null, false, false);
         this.reason = reason;
         this.isOutcomeUnknown = isOutcomeUnknown;
         this.lastRefusal = lastRefusal;
+        this.detail = detail;
+    }
+
+    /** Returns this failure for a command of which an earlier attempt may have taken effect, or still may. */
+    public CinnabarException withUnknownOutcome() {
+        return new CinnabarException(reason, true, lastRefusal, detail);
     }
 
     public Reason getReason() {

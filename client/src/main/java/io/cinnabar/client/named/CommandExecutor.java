@@ -48,20 +48,19 @@ final class CommandExecutor {
                         .map(departure -> new BookingReference.Key(departure.getSegmentKey(), Parts.ALL_COACHES))
                         .distinct()
                         .toList());
-        return cache.runWithDefinitions(
+        CompletableFuture<NamedResult<DescribedReceipt>> attempts = cache.runWithDefinitions(
                         departures,
                         (definitions, isCurrent) ->
                                 request.execute(commandFactory.apply(definitions.resolveLines(lines))))
                 .thenCompose(result ->
-                        request.isResultStored() ? completedFuture(result) : checkDuplicate(reference, result))
-                .thenCompose(result -> finishBookingRequest(request, result, reference, lines));
+                        request.isResultStored() ? completedFuture(result) : checkDuplicate(reference, result));
+        return finishBookingRequest(request, attempts, reference, lines);
     }
 
     CompletableFuture<NamedResult<NamedReceipt>> updateBooking(Command.BookingUpdate update, @Nullable UUID requestId) {
         PendingRequest<DescribedReceipt> request =
                 beginBookingRequest(Fingerprints.computeForCommand(update), requestId);
-        return executeUpdate(request, update)
-                .thenCompose(result -> finishBookingRequest(request, result, update.reference(), List.of()));
+        return finishBookingRequest(request, executeUpdate(request, update), update.reference(), List.of());
     }
 
     CompletableFuture<NamedResult<NamedReceipt>> exchangeLines(NamedExchange exchange, @Nullable UUID requestId) {
@@ -73,8 +72,7 @@ final class CommandExecutor {
                         .thenCompose(result -> request.isResultStored()
                                 ? completedFuture(result)
                                 : checkBooking(exchange, booking -> completedFuture(result)));
-        return outcome.thenCompose(result ->
-                finishBookingRequest(request, result, exchange.removal().reference(), exchange.lines()));
+        return finishBookingRequest(request, outcome, exchange.removal().reference(), exchange.lines());
     }
 
     CompletableFuture<NamedResult<Change>> operateDeparture(
@@ -83,19 +81,18 @@ final class CommandExecutor {
             return submitter.submit(command, null).thenApply(result -> NamedResult.convert(result, change -> change));
         }
         PendingRequest<Change> request = beginDepartureRequest(Fingerprints.computeForCommand(command), requestId);
-        return request.execute(command).thenCompose(request::finish);
+        return request.finish(request.execute(command));
     }
 
     CompletableFuture<NamedResult<Change>> setSeatsBlocked(
             DepartureId departure, List<NamedSeat> seats, boolean blocked, @Nullable UUID requestId) {
         PendingRequest<Change> request =
                 beginDepartureRequest(Fingerprints.computeForBlock(departure, seats, blocked), requestId);
-        return cache.runWithDefinitions(List.of(departure), (definitions, isCurrent) -> {
-                    NameResolver resolver = definitions.getResolver(departure);
-                    return request.execute(new Command.SetSeatsBlocked(
-                            departure, resolver.resolveSeats(seats), blocked, resolver.getHash()));
-                })
-                .thenCompose(request::finish);
+        return request.finish(cache.runWithDefinitions(List.of(departure), (definitions, isCurrent) -> {
+            NameResolver resolver = definitions.getResolver(departure);
+            return request.execute(
+                    new Command.SetSeatsBlocked(departure, resolver.resolveSeats(seats), blocked, resolver.getHash()));
+        }));
     }
 
     private PendingRequest<DescribedReceipt> beginBookingRequest(int fingerprint, @Nullable UUID requestId) {
@@ -160,10 +157,10 @@ final class CommandExecutor {
 
     private static CompletableFuture<NamedResult<NamedReceipt>> finishBookingRequest(
             PendingRequest<DescribedReceipt> request,
-            NamedResult<DescribedReceipt> result,
+            CompletableFuture<NamedResult<DescribedReceipt>> attempts,
             BookingReference reference,
             List<NamedLineRequest> lines) {
-        return request.finish(result)
+        return request.finish(attempts)
                 .thenApply(stored -> stored.rejection() != null
                         ? NamedResult.reject(stored.rejection())
                         : NamedResult.accept(NamedReceipt.from(stored.requireValue(), reference, lines)));

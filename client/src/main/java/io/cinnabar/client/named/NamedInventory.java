@@ -58,6 +58,13 @@ public final class NamedInventory {
         this.commands = new CommandExecutor(submitter, cache, bookings);
     }
 
+    /** Holds seats under a booking id that equals {@code requestId}, so the call is safe to repeat. */
+    public CompletableFuture<NamedResult<NamedReceipt>> hold(
+            List<NamedLineRequest> lines, int holdMillis, UUID requestId) {
+        return hold(BookingId.from(requestId), lines, holdMillis, requestId);
+    }
+
+    /** A repeat needs the same {@code id} as well as the same {@code requestId}. */
     public CompletableFuture<NamedResult<NamedReceipt>> hold(
             BookingId id, List<NamedLineRequest> lines, int holdMillis, @Nullable UUID requestId) {
         checkCount("line count", lines.size(), Limits.MAX_LINES_PER_BOOKING);
@@ -69,6 +76,13 @@ public final class NamedInventory {
                 requestId);
     }
 
+    /** Buys seats under a booking id that equals {@code requestId}, so the call is safe to repeat. */
+    public CompletableFuture<NamedResult<NamedReceipt>> buy(
+            List<NamedLineRequest> lines, byte[] details, UUID requestId) {
+        return buy(BookingId.from(requestId), lines, details, requestId);
+    }
+
+    /** A repeat needs the same {@code id} as well as the same {@code requestId}. */
     public CompletableFuture<NamedResult<NamedReceipt>> buy(
             BookingId id, List<NamedLineRequest> lines, byte[] details, @Nullable UUID requestId) {
         checkCount("line count", lines.size(), Limits.MAX_LINES_PER_BOOKING);

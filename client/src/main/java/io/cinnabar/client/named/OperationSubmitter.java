@@ -1,16 +1,31 @@
 package io.cinnabar.client.named;
 
 import io.cinnabar.client.CinnabarClient;
+import io.cinnabar.client.CinnabarException;
+import io.cinnabar.client.CinnabarException.Reason;
 import io.cinnabar.protocol.Operation;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /** The path by which operations reach the cluster: a {@link CinnabarClient}, or a replica's own request path. */
 public interface OperationSubmitter {
     /** Executes {@code operation}. A null {@code requestId} marks a read, or a command that no caller repeats. */
     <R> CompletableFuture<R> submit(Operation<R> operation, @Nullable UUID requestId);
+
+    /** Returns what to report for {@code failure} while an earlier attempt of the same call may still take effect. */
+    default Throwable markOutcomeUnknown(Throwable failure) {
+        if (failure instanceof CinnabarException refused) {
+            return refused.withUnknownOutcome();
+        } else if (failure instanceof RejectedExecutionException) {
+            return new CinnabarException(Reason.BACKPRESSURE, true, null, String.valueOf(failure.getMessage()));
+        } else if (failure instanceof IllegalArgumentException) {
+            return new CinnabarException(Reason.MALFORMED, true, null, String.valueOf(failure.getMessage()));
+        }
+        return failure;
+    }
 
     /** Returns a submitter whose commands can be repeated under their request id for {@code retention}. */
     static OperationSubmitter forClient(CinnabarClient client, Duration retention) {

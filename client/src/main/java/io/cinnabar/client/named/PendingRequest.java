@@ -7,6 +7,7 @@ import io.cinnabar.protocol.inventory.KeyedCommand;
 import io.cinnabar.protocol.inventory.Result;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ final class PendingRequest<T> {
     /** Whether the cluster has stored the result of the last attempt. */
     private volatile boolean isResultStored;
 
+    /** A result that is not stored does not stop a delayed copy of its attempt. */
+    private volatile boolean hasUnstoredResult;
+
     PendingRequest(OperationSubmitter submitter, KeyedCommand.Request<T> request, @Nullable UUID requestId) {
         this.submitter = submitter;
         this.request = request;
@@ -31,8 +35,19 @@ final class PendingRequest<T> {
         return submit(request.createExecution(command));
     }
 
-    /** Returns {@code result} if it is stored. Otherwise stores that rejection, unless an earlier call has a result. */
-    CompletableFuture<NamedResult<T>> finish(NamedResult<T> result) {
+    /**
+     * Returns the result of {@code attempts} if it is stored. Otherwise stores that rejection, unless an earlier call has a
+     * result.
+     */
+    CompletableFuture<NamedResult<T>> finish(CompletableFuture<NamedResult<T>> attempts) {
+        return attempts.thenCompose(this::storeRejection).exceptionallyCompose(failure -> {
+            Throwable cause =
+                    failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+            return CompletableFuture.failedFuture(hasUnstoredResult ? submitter.markOutcomeUnknown(cause) : cause);
+        });
+    }
+
+    private CompletableFuture<NamedResult<T>> storeRejection(NamedResult<T> result) {
         NamedRejection rejection = result.rejection();
         return rejection == null || isResultStored
                 ? completedFuture(result)
@@ -48,6 +63,9 @@ final class PendingRequest<T> {
             Result<T> result = outcome.result();
             isResultStored =
                     result.isAccepted() || !result.getRejection().cause().isResolvedByCaller();
+            if (!isResultStored) {
+                hasUnstoredResult = true;
+            }
             return outcome.message().isEmpty()
                     ? NamedResult.convert(result, value -> value)
                     : NamedResult.reject(

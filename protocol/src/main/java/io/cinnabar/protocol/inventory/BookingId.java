@@ -8,7 +8,10 @@ import java.util.UUID;
 /** A client-chosen id, unique among the bookings of each departure. Ordered as an unsigned 128-bit number. */
 public record BookingId(long high, long low) implements Comparable<BookingId> {
     public static BookingId createRandom() {
-        UUID uuid = UUID.randomUUID();
+        return from(UUID.randomUUID());
+    }
+
+    public static BookingId from(UUID uuid) {
         return new BookingId(uuid.getMostSignificantBits(), uuid.getLeastSignificantBits());
     }
 

@@ -63,6 +63,20 @@ public record Problem(
                 type, title, status, detail, path, outcome, lineIndex, currentReference, currentVersion, bookingCount);
     }
 
+    Problem withUnknownOutcome() {
+        return new Problem(
+                type,
+                title,
+                status,
+                detail,
+                instance,
+                Outcome.UNKNOWN,
+                lineIndex,
+                currentReference,
+                currentVersion,
+                bookingCount);
+    }
+
     static int getStatus(Rejection.Cause cause) {
         return switch (cause) {
             case DEPARTURE_NOT_FOUND, BOOKING_NOT_FOUND -> 404;

@@ -1,6 +1,7 @@
 package io.cinnabar.server.http;
 
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Ends a request with a problem. It is an expected outcome, so it has no stack trace. */
 public final class ProblemException extends RuntimeException {
@@ -29,6 +30,23 @@ public final class ProblemException extends RuntimeException {
 
     public Problem getProblem() {
         return problem;
+    }
+
+    /** Returns this problem for a request of which another attempt may have taken effect, or still may. */
+    public ProblemException withUnknownOutcome() {
+        return new ProblemException(problem.withUnknownOutcome(), headers);
+    }
+
+    /** Returns whether the replica is unavailable, and has not looked for the result of an earlier attempt. */
+    boolean precedesLookup() {
+        return Stream.of(
+                        ProblemType.RECOVERING,
+                        ProblemType.NO_LEADER,
+                        ProblemType.OVERLOADED,
+                        ProblemType.DRAINING,
+                        ProblemType.DISK_FULL,
+                        ProblemType.DEADLINE_EXCEEDED)
+                .anyMatch(type -> Problem.formatType(type).equals(problem.type()));
     }
 
     Response toResponse(String path) {

@@ -3,6 +3,7 @@ package io.cinnabar.server.named;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinnabar.client.CinnabarException;
 import io.cinnabar.client.named.NamedInventory;
 import io.cinnabar.client.named.NamedLine;
 import io.cinnabar.client.named.NamedLineRequest;
@@ -10,6 +11,8 @@ import io.cinnabar.client.named.NamedRange;
 import io.cinnabar.client.named.NamedReceipt;
 import io.cinnabar.client.named.NamedResult;
 import io.cinnabar.client.named.NamedSeat;
+import io.cinnabar.client.named.OperationSubmitter;
+import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.Change;
 import io.cinnabar.protocol.inventory.Command;
@@ -18,6 +21,8 @@ import io.cinnabar.protocol.inventory.Rejection.Cause;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -168,6 +173,43 @@ class NamedRetryTests extends NamedInventoryTestBase {
                 .extracting("cause", "currentReference")
                 .containsExactly(Cause.BOOKING_MOVED, moved.reference());
         assertThat(countBookings("1")).isZero();
+    }
+
+    @Test
+    void aSaleWithoutABookingIdIsSafeToRepeat() {
+        List<NamedLineRequest> lines = List.of(createLine("1"));
+        UUID holdKey = UUID.randomUUID();
+        NamedResult<NamedReceipt> sold = first.buy(lines, DETAILS, key).join();
+        NamedResult<NamedReceipt> held = first.hold(lines, 60_000, holdKey).join();
+        assertThat(second.buy(lines, DETAILS, key).join()).isEqualTo(sold);
+        assertThat(second.hold(lines, 60_000, holdKey).join()).isEqualTo(held);
+        advanceTime(Duration.ofDays(31));
+        assertThat(second.buy(lines, DETAILS, key).join().rejection().cause()).isEqualTo(Cause.DUPLICATE_BOOKING);
+        assertThat(countBookings("1")).isOne();
+    }
+
+    @Test
+    void aFailureAfterAnUnstoredResultHasAnUnknownOutcome() {
+        AtomicInteger remainingCount = new AtomicInteger(Integer.MAX_VALUE);
+        OperationSubmitter submitter = new OperationSubmitter() {
+            @Override
+            public <R> CompletableFuture<R> submit(Operation<R> operation, UUID requestId) {
+                return remainingCount.getAndDecrement() > 0
+                        ? NamedRetryTests.this.submit(operation, requestId)
+                        : CompletableFuture.failedFuture(
+                                new CinnabarException(CinnabarException.Reason.TIMEOUT, false, null, "cut off"));
+            }
+        };
+        NamedInventory inventory = new NamedInventory(submitter, NamedInventory.DEFAULT_CACHE_CAPACITY);
+        inventory.getSeatMap(new NamedRange("1", DATE, null, null)).join().requireValue();
+        load("1", "Bern", COACHES.reversed());
+
+        remainingCount.set(0);
+        assertThatThrownBy(() -> buy(inventory, key, createLine("1"))).hasMessageContaining("TIMEOUT (not applied)");
+        // The attempt gets DEFINITION_CHANGED, which does not stop a delayed copy.
+        remainingCount.set(1);
+        assertThatThrownBy(() -> buy(inventory, key, createLine("1")))
+                .hasMessageContaining("TIMEOUT (outcome unknown)");
     }
 
     @Test

@@ -213,9 +213,7 @@ final class BookingEndpoints {
 
     /** The default id follows from the key, so even a retry after the key has expired cannot book twice. */
     private static BookingId getBookingId(@Nullable String id, UUID requestId) {
-        return id == null
-                ? new BookingId(requestId.getMostSignificantBits(), requestId.getLeastSignificantBits())
-                : BookingId.parse(id);
+        return id == null ? BookingId.from(requestId) : BookingId.parse(id);
     }
 
     private static int getHoldMillis(@Nullable Integer holdMillis) {

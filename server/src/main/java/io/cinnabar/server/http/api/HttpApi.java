@@ -10,6 +10,8 @@ import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.config.ReplicaAddress;
 import io.cinnabar.server.http.HttpServer;
 import io.cinnabar.server.http.HttpSettings;
+import io.cinnabar.server.http.ProblemException;
+import io.cinnabar.server.http.ProblemType;
 import io.cinnabar.server.http.Route;
 import io.cinnabar.server.metrics.ReplicaMetrics;
 import io.cinnabar.server.metrics.ReplicaMonitor;
@@ -109,6 +111,13 @@ public final class HttpApi implements AutoCloseable {
             @Override
             public <R> CompletableFuture<R> submit(Operation<R> operation, @Nullable UUID requestId) {
                 return submitters.get().submit(operation, requestId);
+            }
+
+            @Override
+            public Throwable markOutcomeUnknown(Throwable failure) {
+                return failure instanceof ProblemException problem
+                        ? problem.withUnknownOutcome()
+                        : new ProblemException(ProblemType.OUTCOME_UNKNOWN, String.valueOf(failure.getMessage()));
             }
         };
     }
