@@ -3,7 +3,6 @@ package io.cinnabar.client;
 import io.cinnabar.client.CinnabarException.Reason;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
-import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.Refusal;
@@ -23,6 +22,9 @@ final class Batch implements Comparable<Batch> {
     static final int ANY_REPLICA = 0;
 
     private static final Operation<?>[] NO_OPERATIONS = {};
+
+    /** A smaller change in the estimate of log time does not explain a missed deadline. */
+    private static final long MIN_CORRECTION_MILLIS = 100;
 
     final FrameType type;
     final int pinnedReplicaId;
@@ -46,6 +48,10 @@ final class Batch implements Comparable<Batch> {
     private int unresolvedAttemptCount;
 
     private boolean hasAbsoluteDeadlines;
+
+    /** The log time from which the deadlines in {@link #payload} count. */
+    private long startLogTime;
+
     private @Nullable Refusal lastRefusal;
 
     Batch(
@@ -81,15 +87,15 @@ final class Batch implements Comparable<Batch> {
     }
 
     /**
-     * Converts relative deadlines to log time, once. A retry with a later deadline could arrive after the cluster has
-     * dropped the first result, and would be applied again.
+     * Makes the deadlines count from {@code logTime}. No earlier attempt may be unresolved: a retry with a later deadline
+     * could arrive after the cluster has dropped the first result, and would be applied again.
      */
     void setDeadlines(long logTime) {
         hasAbsoluteDeadlines = true;
         for (int offset = 0; offset < payload.length; offset += Envelope.getLength(payload, offset)) {
-            int deadlineOffset = Envelope.getCommandBodyOffset(payload, offset) - Long.BYTES;
-            Bytes.putLong(payload, deadlineOffset, logTime + Envelope.getDeadline(payload, offset));
+            Envelope.setDeadline(payload, offset, Envelope.getDeadline(payload, offset) - startLogTime + logTime);
         }
+        startLogTime = logTime;
     }
 
     void recordAttempt(long nowNanos) {
@@ -104,29 +110,45 @@ final class Batch implements Comparable<Batch> {
         }
     }
 
-    /** Returns the reads whose result is empty: the replica skipped them to bound the size of its response. */
-    BitSet findSkippedReads(ByteReader results) {
-        BitSet skipped = new BitSet(0);
+    /**
+     * Returns the requests to send again: reads that the replica skipped to bound the size of its response, and commands
+     * whose only attempt missed a deadline that counted from another time than {@code correctedStartLogTime}.
+     */
+    BitSet findResentRequests(ByteReader results, long correctedStartLogTime) {
+        long errorMillis = correctedStartLogTime - startLogTime;
+        boolean isRead = type == FrameType.READS;
+        boolean canCorrect =
+                !isPinned() && unresolvedAttemptCount == 1 && Math.abs(errorMillis) >= MIN_CORRECTION_MILLIS;
+        ResultCode correctedCode = errorMillis > 0 ? ResultCode.DEADLINE_EXCEEDED : ResultCode.DEADLINE_TOO_FAR;
+        BitSet resent = new BitSet(0);
         ByteReader reader = new ByteReader(results.getArray(), results.getOffset(), results.getRemaining());
-        for (int index = 0; type == FrameType.READS && index < callbacks.length; index++) {
+        for (int index = 0; (isRead || canCorrect) && index < callbacks.length; index++) {
             int length = reader.readInt();
-            reader.skip(length);
-            skipped.set(index, length == 0);
+            ByteReader result = new ByteReader(reader.getArray(), reader.skip(length), length);
+            resent.set(index, isRead ? length == 0 : ResultCode.read(result) == correctedCode);
         }
-        return skipped;
+        return resent;
     }
 
-    /** Passes each request, except the skipped reads, the result that {@code results} holds for it. */
-    void completeWithResults(ByteReader results) {
+    /** Returns a batch of the requests that {@link #findResentRequests} found. Commands get new deadlines. */
+    Batch selectResentRequests(BitSet indexes) {
+        Batch remainder = selectRequests(indexes);
+        remainder.unresolvedAttemptCount--;
+        remainder.hasAbsoluteDeadlines = false;
+        return remainder;
+    }
+
+    /** Passes each request, except those at {@code resentIndexes}, the result that {@code results} holds for it. */
+    void completeWithResults(ByteReader results, BitSet resentIndexes) {
         ByteReader result = new ByteReader(results.getArray());
         for (int index = 0; index < callbacks.length; index++) {
             Object value;
             try {
                 int length = results.readInt();
-                if (length == 0 && type == FrameType.READS) {
+                result.wrap(results.getArray(), results.skip(length), length);
+                if (resentIndexes.get(index)) {
                     continue;
                 }
-                result.wrap(results.getArray(), results.skip(length), length);
                 ResultCode code = ResultCode.read(result);
                 value = code == ResultCode.EXECUTED ? operations[index].decodeResult(result) : createFailure(code);
             } catch (RuntimeException malformed) {
@@ -172,6 +194,7 @@ final class Batch implements Comparable<Batch> {
         remainder.expiryNanos = expiryNanos;
         remainder.unresolvedAttemptCount = unresolvedAttemptCount;
         remainder.hasAbsoluteDeadlines = hasAbsoluteDeadlines;
+        remainder.startLogTime = startLogTime;
         return remainder;
     }
 

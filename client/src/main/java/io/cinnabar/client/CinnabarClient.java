@@ -1,5 +1,6 @@
 package io.cinnabar.client;
 
+import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.admin.AdminRequest;
@@ -64,19 +65,28 @@ public final class CinnabarClient implements AutoCloseable {
         queue.add(operation, null, requestTimeout.toMillis(), Batch.ANY_REPLICA, callback);
     }
 
-    /** Calls {@link #submit(Operation, UUID, Duration)} with the request timeout as the retention. */
+    /**
+     * Calls {@link #submit(Operation, UUID, Duration)} with a retention of one minute more than the request timeout, so a
+     * call that timed out can be repeated.
+     */
     public <R> CompletableFuture<R> submit(Operation<R> operation, UUID requestId) {
-        return submit(operation, requestId, requestTimeout);
+        Duration retention = requestTimeout.plusMinutes(1);
+        return submit(operation, requestId, retention.compareTo(MAX_RETENTION) < 0 ? retention : MAX_RETENTION);
     }
 
     /**
-     * Executes a command under the caller's id. For {@code retention} after this call, submitting the same command and
-     * id, from any client, returns the first result. After that it would execute again.
+     * Executes a command under the caller's id. For {@code retention} after this call, making the same call, from any
+     * client, returns the first result or fails. Later it may execute again. The command must be equal, so a repeat of a
+     * sale needs the same booking id. It takes effect within the request timeout or {@code retention}, whichever is
+     * shorter, or never.
      */
     public <R> CompletableFuture<R> submit(Operation<R> operation, UUID requestId, Duration retention) {
         ClientSettings.requireInRange("retentionMillis", retention.toMillis(), MAX_RETENTION.toMillis());
         FutureCallback<R> future = new FutureCallback<>();
-        queue.add(operation, requestId, retention.toMillis(), Batch.ANY_REPLICA, future);
+        // A repeat starts within the retention, and can execute for as long again.
+        long relativeDeadline =
+                Deadlines.pack(Math.min(requestTimeout.toMillis(), retention.toMillis()), 2 * retention.toMillis());
+        queue.add(operation, requestId, relativeDeadline, Batch.ANY_REPLICA, future);
         return future;
     }
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param certificateAuthority the cluster's CA certificate in PEM; if null, connections do not use TLS
  * @param token needs {@code certificateAuthority}, so that it never travels in clear text
  * @param discoverMembers whether to also connect to the replicas that {@code addresses} omits
- * @param requestTimeout how long a request is retried, and how long the cluster keeps a command's result
+ * @param requestTimeout how long a request is retried, and for how long a command can take effect
  * @param minAttemptTimeout the least time that a replica gets to answer before another one is tried
  * @param maxBatchCount the most requests in one frame
  */

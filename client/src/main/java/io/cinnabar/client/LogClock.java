@@ -4,22 +4,40 @@ import java.util.concurrent.TimeUnit;
 
 /** Estimates the cluster's log time from its replies and the local monotonic clock; never from the wall clock. */
 final class LogClock {
-    private long observedLogTime = Long.MIN_VALUE;
-    private long observedAtNanos;
+    /** Log time may run 1% fast or slow, so an estimate of this age can be wrong by 1.2 s. */
+    private static final long MAX_AGE_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+    private long anchorLogTime = Long.MIN_VALUE;
+    private long anchorNanos;
 
     boolean isKnown() {
-        return observedLogTime != Long.MIN_VALUE;
+        return anchorLogTime != Long.MIN_VALUE;
     }
 
-    /** Ignores a time that is not newer, since it comes from a replica that lags. */
-    void observe(long logTime, long nowNanos) {
-        if (logTime > observedLogTime) {
-            observedLogTime = logTime;
-            observedAtNanos = nowNanos;
+    boolean isRecent(long nowNanos) {
+        return isKnown() && nowNanos - anchorNanos <= MAX_AGE_NANOS;
+    }
+
+    /** Observes the time of a handshake or a pong. It is only a lower bound: the replica may have been cut off. */
+    void observeLowerBound(long logTime, long nowNanos) {
+        if (!isRecent(nowNanos) || logTime > estimateLogTime(nowNanos)) {
+            setAnchor(logTime, nowNanos);
         }
     }
 
-    long estimateLogTime(long nowNanos) {
-        return observedLogTime + TimeUnit.NANOSECONDS.toMillis(nowNanos - observedAtNanos);
+    /** Observes the time of a result, which was current at some moment between {@code sendNanos} and now. */
+    void observeResult(long logTime, long sendNanos, long nowNanos) {
+        long upperBound = logTime + TimeUnit.NANOSECONDS.toMillis(nowNanos - sendNanos);
+        setAnchor(isKnown() ? Math.max(logTime, Math.min(estimateLogTime(nowNanos), upperBound)) : logTime, nowNanos);
+    }
+
+    /** {@code nanos} may be in the past. */
+    long estimateLogTime(long nanos) {
+        return anchorLogTime + TimeUnit.NANOSECONDS.toMillis(nanos - anchorNanos);
+    }
+
+    private void setAnchor(long logTime, long nowNanos) {
+        anchorLogTime = logTime;
+        anchorNanos = nowNanos;
     }
 }

@@ -52,10 +52,11 @@ final class RequestQueue {
         nextRequestIdLow = firstRequestId.getLeastSignificantBits();
     }
 
+    /** {@code relativeDeadline} is a {@link io.cinnabar.protocol.Deadlines deadline field} that counts from this call. */
     <R> void add(
             Operation<R> operation,
             @Nullable UUID requestId,
-            long retentionMillis,
+            long relativeDeadline,
             int replicaId,
             ResultCallback<R> callback) {
         CinnabarException failure;
@@ -63,7 +64,7 @@ final class RequestQueue {
         synchronized (this) {
             failure = checkAdmission();
             if (failure == null) {
-                failure = append(operation, requestId, retentionMillis, replicaId, callback);
+                failure = append(operation, requestId, relativeDeadline, replicaId, callback);
             }
             needsDrain = failure == null && claimDrain();
         }
@@ -153,7 +154,7 @@ final class RequestQueue {
     private @Nullable CinnabarException append(
             Operation<?> operation,
             @Nullable UUID requestId,
-            long retentionMillis,
+            long relativeDeadline,
             int replicaId,
             ResultCallback<?> callback) {
         OpenBatch batch = operation.isCommand() ? commands : reads;
@@ -166,7 +167,7 @@ final class RequestQueue {
         long idLow = requestId == null ? nextRequestIdLow++ : requestId.getLeastSignificantBits();
         try {
             // The deadline is relative until the batch is first sent, because log time may not be known yet.
-            operation.encode(batch.envelopes, idHigh, idLow, retentionMillis);
+            operation.encode(batch.envelopes, idHigh, idLow, relativeDeadline);
             int end = batch.envelopes.getLength();
             int length = Envelope.validate(batch.envelopes.getArray(), offset, end, operation.isCommand());
             if (offset + length != end) {

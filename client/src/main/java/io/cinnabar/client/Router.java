@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides where each batch goes, and when it is retried or fails. It has no I/O, thread or clock of its own: events
@@ -63,6 +64,12 @@ final class Router {
     }
 
     void submit(Batch batch, long nowNanos) {
+        if (batch.needsDeadlines() && !batch.isPinned() && !logClock.isRecent(nowNanos)) {
+            // The batch waits for the first pong, which has the log time.
+            membership.getEndpoints().stream()
+                    .filter(endpoint -> endpoint.state == State.SERVING)
+                    .forEach(endpoint -> ping(endpoint, nowNanos));
+        }
         int probeCount = batch.isPinned() || !awaitingReplica.isEmpty()
                 ? 0
                 : Math.min(batch.getCount() - 1, selector.countDueProbes(batch, nowNanos));
@@ -196,7 +203,7 @@ final class Router {
 
     private void handleServingState(Endpoint endpoint, ServingState state, long nowNanos) {
         if (state.isServing()) {
-            logClock.observe(state.logTime(), nowNanos);
+            logClock.observeLowerBound(state.logTime(), nowNanos);
             endpoint.enterState(State.SERVING, Endpoint.NEVER);
         } else {
             ping(endpoint, nowNanos);
@@ -230,12 +237,12 @@ final class Router {
             finish(batch);
             batch.completeWithValue(status);
         } else if (type == FrameType.RESULTS && batch.type != FrameType.ADMIN) {
-            logClock.observe(reader.readLong(), nowNanos);
-            BitSet skipped = batch.findSkippedReads(reader);
+            logClock.observeResult(reader.readLong(), attempt.sendNanos(), nowNanos);
+            BitSet resent = batch.findResentRequests(reader, estimateStartLogTime(batch));
             endpoint.removeAttempt(attempt);
             recordResults(endpoint, attempt, nowNanos);
-            finishExcept(batch, skipped, nowNanos);
-            batch.completeWithResults(reader);
+            finishExcept(batch, resent.isEmpty() ? null : batch.selectResentRequests(resent), nowNanos);
+            batch.completeWithResults(reader, resent);
         } else {
             throw new MalformedMessageException("frame type=%s does not answer type=%s".formatted(type, batch.type));
         }
@@ -289,17 +296,16 @@ final class Router {
         valid.set(0, batch.getCount());
         invalidRequests.forEach(request -> valid.clear(request.index()));
         batch.recordRefusal(invalidRequests.get(0).refusal());
-        finishExcept(batch, valid, nowNanos);
+        finishExcept(batch, valid.isEmpty() ? null : batch.selectRequests(valid), nowNanos);
         invalidRequests.forEach(batch::failRequest);
     }
 
-    /** Finishes {@code batch}, and sends the requests at {@code resentIndexes} again as a new one. */
-    private void finishExcept(Batch batch, BitSet resentIndexes, long nowNanos) {
-        if (resentIndexes.isEmpty()) {
+    /** Finishes {@code batch}, and sends its requests in {@code remainder} again. */
+    private void finishExcept(Batch batch, @Nullable Batch remainder, long nowNanos) {
+        if (remainder == null) {
             finish(batch);
             return;
         }
-        Batch remainder = batch.selectRequests(resentIndexes);
         forget(batch);
         queue.release(batch.getCount() - remainder.getCount(), batch.payload.length - remainder.payload.length);
         start(remainder, nowNanos);
@@ -429,10 +435,18 @@ final class Router {
 
     private void send(Endpoint endpoint, Batch batch, long nowNanos) {
         if (batch.needsDeadlines()) {
-            batch.setDeadlines(logClock.estimateLogTime(nowNanos));
+            batch.setDeadlines(estimateStartLogTime(batch));
         }
         batch.recordAttempt(nowNanos);
         network.send(endpoint, batch.type, endpoint.addAttempt(batch, nowNanos), batch.payload);
+    }
+
+    /** Deadlines count from the submission, so that the caller knows when a command can no longer take effect. */
+    private long estimateStartLogTime(Batch batch) {
+        return Math.max(
+                0,
+                logClock.estimateLogTime(
+                        batch.expiryNanos - settings.requestTimeout().toNanos()));
     }
 
     private void connect(Endpoint endpoint, long nowNanos) {

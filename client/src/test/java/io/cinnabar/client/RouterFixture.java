@@ -27,7 +27,6 @@ final class RouterFixture implements Network {
     static final String RESULT = "result";
 
     private static final List<String> MEMBERS = List.of("a:1", "b:1", "c:1");
-    private static final ServingState SERVING = new ServingState(true, LOG_TIME);
 
     record SentFrame(Endpoint endpoint, int frameId, byte[] payload) {
         int countRequests() {
@@ -93,16 +92,21 @@ final class RouterFixture implements Network {
 
     /** Answers every pending handshake and ping. */
     void recoverEndpoints() {
+        recoverEndpoints(LOG_TIME);
+    }
+
+    void recoverEndpoints(long logTime) {
+        ServingState serving = new ServingState(true, logTime);
         for (Endpoint endpoint : endpoints) {
             if (endpoint.state == Endpoint.State.CONNECTING) {
-                Welcome welcome = new Welcome(new UUID(1, 1), endpoint.index + 1, Role.ADMIN, SERVING, MEMBERS);
+                Welcome welcome = new Welcome(new UUID(1, 1), endpoint.index + 1, Role.ADMIN, serving, MEMBERS);
                 router.handleFrame(endpoint, FrameType.WELCOME, 0, welcome.encode(), nowNanos);
             } else if (endpoint.state == Endpoint.State.PINGED) {
                 router.handleFrame(
                         endpoint,
                         FrameType.PONG,
                         0,
-                        SERVING.encode(new ByteWriter()).finish(),
+                        serving.encode(new ByteWriter()).finish(),
                         nowNanos);
             }
         }
@@ -148,7 +152,11 @@ final class RouterFixture implements Network {
     }
 
     void answer(SentFrame request, ResultCode code) {
-        ByteWriter payload = new ByteWriter().writeLong(LOG_TIME);
+        answer(request, code, LOG_TIME);
+    }
+
+    void answer(SentFrame request, ResultCode code, long logTime) {
+        ByteWriter payload = new ByteWriter().writeLong(logTime);
         for (int index = 0; index < request.countRequests(); index++) {
             payload.writeInt(1).writeEnum(code);
         }

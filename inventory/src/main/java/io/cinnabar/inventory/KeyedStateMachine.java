@@ -10,6 +10,7 @@ import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.inventory.KeyedCommand;
@@ -159,17 +160,17 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
 
     @Override
     public long getRetentionEnd(byte[] array, int offset, long logTime, int longLivedBytes) {
-        long deadline = Envelope.getDeadline(array, offset);
+        long minRetentionEnd = Deadlines.getRetentionEnd(Envelope.getDeadline(array, offset));
         if (!isKeyed(array, offset)) {
-            return deadline;
+            return minRetentionEnd;
         }
         if (!shouldStoreResult) {
             return NOT_STORED;
         }
         int halvingCount = Math.min(longLivedBytes / RETENTION_HALVING_BYTES, Long.SIZE - 1);
         return getFlag(array, offset, KeyedCommand.LONG_LIVED_OFFSET)
-                ? Math.max(deadline, logTime + (MAX_RETENTION_MILLIS >> halvingCount))
-                : deadline;
+                ? Math.max(minRetentionEnd, logTime + (MAX_RETENTION_MILLIS >> halvingCount))
+                : minRetentionEnd;
     }
 
     private void validateCommand(byte[] array, int offset, int commandOffset, int end) {

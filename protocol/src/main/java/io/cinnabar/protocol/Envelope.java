@@ -8,7 +8,7 @@ package io.cinnabar.protocol;
  *  4  u8   key count
  *  5  keys, each: i64 segment key, i64 part mask
  *     i128 request id            (commands only)
- *     i64  deadline in log time  (commands only)
+ *     i64  deadline field        (commands only; see {@link Deadlines})
  *     body
  * </pre>
  *

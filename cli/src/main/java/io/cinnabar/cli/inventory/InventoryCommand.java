@@ -1,6 +1,7 @@
 package io.cinnabar.cli.inventory;
 
 import io.cinnabar.cli.support.ClientCommand;
+import io.cinnabar.client.CinnabarException;
 import io.cinnabar.client.named.NamedInventory;
 import io.cinnabar.client.named.OperationSubmitter;
 import java.io.IOException;
@@ -11,7 +12,7 @@ import picocli.CommandLine.Option;
 
 /** A command that uses the inventory by names. */
 abstract class InventoryCommand extends ClientCommand {
-    /** The deadline of a command, and so the least time for which its result is kept. */
+    /** The least time for which a command can be repeated. */
     private static final Duration RETENTION = Duration.ofMinutes(10);
 
     abstract int run(NamedInventory inventory) throws IOException;
@@ -31,11 +32,20 @@ abstract class InventoryCommand extends ClientCommand {
         @Nullable
         UUID requestId;
 
+        private final UUID defaultRequestId = UUID.randomUUID();
+
         final UUID getRequestId() {
-            if (requestId == null) {
-                requestId = UUID.randomUUID();
-            }
-            return requestId;
+            return requestId == null ? defaultRequestId : requestId;
+        }
+
+        /** An earlier invocation with the same --request-id may have been applied, unless the cluster has looked it up. */
+        @Override
+        protected int reportFailure(CinnabarException failure) {
+            boolean isUnanswered = switch (failure.getReason()) {
+                case TIMEOUT, UNAVAILABLE, BACKPRESSURE, DEADLINE_TOO_FAR -> true;
+                default -> false;
+            };
+            return super.reportFailure(requestId != null && isUnanswered ? failure.withUnknownOutcome() : failure);
         }
 
         @Override

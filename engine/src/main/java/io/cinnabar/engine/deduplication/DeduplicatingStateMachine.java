@@ -3,19 +3,21 @@ package io.cinnabar.engine.deduplication;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.ForwardingStateMachine;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Hashes;
 import io.cinnabar.protocol.ResultCode;
 
 /**
- * Stores each command's result under its first key and request id until the command's deadline, answers a retry from
- * there, and refuses the command after the deadline. Every result starts with a {@link ResultCode}. The results are in
+ * Stores each command's result under its first key and request id until the command's
+ * {@link Deadlines#getRetentionEnd retention end}, answers a retry from there, and refuses the command after its deadline. Every result starts with a {@link ResultCode}. The results are in
  * the shared segment, which the delegate must not use.
  */
 public final class DeduplicatingStateMachine extends ForwardingStateMachine {
@@ -59,7 +61,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
                                 Envelope.getSegmentKey(array, offset, 0),
                                 Envelope.getRequestIdHigh(array, offset),
                                 Envelope.getRequestIdLow(array, offset)),
-                        Envelope.getDeadline(array, offset) - group.getLogTime(index),
+                        Deadlines.getRetentionEnd(Envelope.getDeadline(array, offset)) - group.getLogTime(index),
                         group.getPrefetcher());
             }
         }
@@ -70,8 +72,10 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     @Override
     public void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
         long logTime = context.getLogTime();
-        long deadline = Envelope.getDeadline(array, offset);
-        if (deadline > logTime + ResultCode.MAX_DEADLINE_MILLIS) {
+        long field = Envelope.getDeadline(array, offset);
+        long deadline = context.getFormatVersion() < FormatVersion.FOURTH ? field : Deadlines.getDeadline(field);
+        if (deadline > logTime + ResultCode.MAX_DEADLINE_MILLIS
+                || Deadlines.getExtraRetentionMillis(field) > Deadlines.MAX_EXTRA_RETENTION_MILLIS) {
             result.writeEnum(ResultCode.DEADLINE_TOO_FAR);
             return;
         }
@@ -84,8 +88,8 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
                 Envelope.getRequestIdLow(array, offset),
                 logTime);
         if (record != Image.NULL) {
-            answerRetry(shared, record, policy.getFingerprint(array, offset), deadline, result);
-        } else if (deadline == Envelope.LOOKUP_ONLY) {
+            answerRetry(shared, record, policy.getFingerprint(array, offset), Deadlines.getRetentionEnd(field), result);
+        } else if (Deadlines.isLookup(field)) {
             int codeOffset = result.getLength();
             if (!delegate.answerWithoutGrowth(array, offset, context, result.writeEnum(ResultCode.EXECUTED))) {
                 result.truncate(codeOffset);
@@ -146,18 +150,21 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
                 Envelope.getSegmentKey(array, offset, 0),
                 Envelope.getRequestIdHigh(array, offset),
                 Envelope.getRequestIdLow(array, offset),
-                ResultRecords.packFields(retentionEnd, retentionEnd > Envelope.getDeadline(array, offset), length),
+                ResultRecords.packFields(
+                        retentionEnd,
+                        retentionEnd > Deadlines.getRetentionEnd(Envelope.getDeadline(array, offset)),
+                        length),
                 policy.getFingerprint(array, offset));
         results.append(shared, encodedRecord.writeBytes(result.getArray(), resultOffset, length), logTime);
     }
 
-    private void answerRetry(Segment shared, int record, int fingerprint, long deadline, ByteWriter result) {
+    private void answerRetry(Segment shared, int record, int fingerprint, long retentionEnd, ByteWriter result) {
         if (ResultRecords.getFingerprint(shared.getImage(), record) != fingerprint) {
             result.writeEnum(ResultCode.REQUEST_ID_REUSED);
             return;
         }
-        // A copy of this attempt can reach the log until its own deadline, so the result must be kept that long.
-        results.extendRetention(shared, record, deadline);
+        // A copy of this attempt can reach the log until its own deadline, and its caller may repeat it in turn.
+        results.extendRetention(shared, record, retentionEnd);
         ResultRecords.copyResult(shared.getImage(), record, result.writeEnum(ResultCode.EXECUTED));
     }
 

@@ -1,5 +1,6 @@
 package io.cinnabar.engine.deduplication;
 
+import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
 
 /** Decides which commands with one request id are the same request, and how long a result is kept. Deterministic. */
@@ -13,11 +14,11 @@ public interface ResultPolicy {
     }
 
     /**
-     * Returns the last log time at which the result of the command that was just executed is kept, at least its
-     * deadline, or {@link #NOT_STORED}. {@code longLivedBytes} is the size of the results in its partition
-     * that are kept beyond their deadlines.
+     * Returns the last log time at which the result of the command that was just executed is kept, at least
+     * {@link Deadlines#getRetentionEnd}, or {@link #NOT_STORED}. {@code longLivedBytes} is the size of the results in its partition
+     * that are kept longer than that.
      */
     default long getRetentionEnd(byte[] array, int offset, long logTime, int longLivedBytes) {
-        return Envelope.getDeadline(array, offset);
+        return Deadlines.getRetentionEnd(Envelope.getDeadline(array, offset));
     }
 }

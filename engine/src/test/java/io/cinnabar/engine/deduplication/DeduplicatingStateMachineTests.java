@@ -3,6 +3,7 @@ package io.cinnabar.engine.deduplication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.SynchronousEngine;
 import io.cinnabar.engine.partition.Partition;
@@ -10,6 +11,7 @@ import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.ResultCode;
 import java.time.Duration;
@@ -78,6 +80,38 @@ class DeduplicatingStateMachineTests {
         assertThat(submit(1, start + 100, 0)).isEqualTo(createExecuted(1));
         now++;
         assertThat(submit(1, now + 100, 0)).isEqualTo(createExecuted(2));
+    }
+
+    @Test
+    void extraRetentionKeepsTheResultButDoesNotDelayTheDeadline() {
+        long field = Deadlines.pack(now + 100, 20_000);
+        assertThat(submit(1, field, 0)).isEqualTo(createExecuted(1));
+        now += 20_100;
+        engine.sweepAll(now);
+        assertThat(submit(2, field, 0).code()).isEqualTo(ResultCode.DEADLINE_EXCEEDED);
+        assertThat(submit(1, now, 0)).isEqualTo(createExecuted(1));
+        now++;
+        assertThat(submit(1, now, 0)).isEqualTo(createExecuted(2));
+        assertThat(submit(2, Deadlines.pack(now, Deadlines.MAX_EXTRA_RETENTION_MILLIS + 1), 0)
+                        .code())
+                .isEqualTo(ResultCode.DEADLINE_TOO_FAR);
+    }
+
+    @Test
+    void lookupWithADeadlineExtendsTheRetentionAndExecutesNothing() {
+        long lookup = Deadlines.toLookup(Deadlines.pack(now + 500, 1_000));
+        assertThat(submit(1, lookup, 0).code()).isEqualTo(ResultCode.DEADLINE_EXCEEDED);
+        submit(1, now + 100, 0);
+        assertThat(submit(1, lookup, 0)).isEqualTo(createExecuted(1));
+        now += 1_500;
+        assertThat(submit(1, now, 0)).isEqualTo(createExecuted(1));
+    }
+
+    @Test
+    void thirdFormatVersionReadsTheWholeFieldAsTheDeadline() {
+        engine.setFormatVersion(FormatVersion.THIRD);
+        assertThat(submit(1, Deadlines.pack(now, 1_000), 0).code()).isEqualTo(ResultCode.DEADLINE_TOO_FAR);
+        assertThat(submit(1, Deadlines.toLookup(now), 0).code()).isEqualTo(ResultCode.DEADLINE_TOO_FAR);
     }
 
     @Test

@@ -20,6 +20,8 @@ public record Request(
         byte[] body,
         WorkingMemory memory,
         Executor eventLoop) {
+    public static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
+
     public @Nullable String findQueryParameter(String name) {
         List<String> values = queryParameters.get(name);
         return values == null ? null : values.getFirst();

@@ -215,7 +215,12 @@ final class ClientConnection extends FramedConnection {
                         }
                     }));
         } else {
-            sendInvalid(frameId, invalidRequests);
+            // The client sends the others again, and they then get their lookup.
+            sendInvalid(
+                    frameId,
+                    invalidRequests.stream()
+                            .filter(request -> request.refusal() != Refusal.MEMORY_FULL)
+                            .toList());
         }
     }
 

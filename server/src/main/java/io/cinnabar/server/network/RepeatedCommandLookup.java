@@ -2,6 +2,7 @@ package io.cinnabar.server.network;
 
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.ResultCode;
@@ -13,7 +14,7 @@ import java.util.function.Consumer;
 
 /**
  * Finds out which of a frame's commands that the memory limit would refuse repeat an earlier attempt, and so must get an
- * answer. Those commands enter the log first, alone and with {@link Envelope#LOOKUP_ONLY}, because a frame that has a
+ * answer. Those commands enter the log first, alone and as {@link Deadlines#toLookup lookups}, because a frame that has a
  * refused command must have no effect.
  */
 final class RepeatedCommandLookup implements RequestBatch.Callback {
@@ -52,7 +53,7 @@ final class RepeatedCommandLookup implements RequestBatch.Callback {
             for (; index < request.index(); index++) {
                 offset += Envelope.getLength(envelopes, offset);
             }
-            Envelope.setDeadline(envelopes, offset, Envelope.LOOKUP_ONLY);
+            Envelope.setDeadline(envelopes, offset, Deadlines.toLookup(Envelope.getDeadline(envelopes, offset)));
             lookups.writeBytes(envelopes, offset, Envelope.getLength(envelopes, offset));
         }
         return new RequestBatch(

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.CinnabarException.Reason;
 import io.cinnabar.client.ClientThreads;
+import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.admin.AdminRequest;
@@ -96,7 +97,10 @@ final class ClientOverTcpTests {
                 .allSatisfy(batch -> assertThat(batch.envelopes()).isEqualTo(envelope));
         assertThat(new UUID(Envelope.getRequestIdHigh(envelope, 0), Envelope.getRequestIdLow(envelope, 0)))
                 .isEqualTo(requestId);
-        assertThat(Envelope.getDeadline(envelope, 0) - FakeHandler.LOG_TIME).isBetween(300_000L, 360_000L);
+        // A repeat that starts at the end of the retention has its deadline within the first result's lifetime.
+        long field = Envelope.getDeadline(envelope, 0);
+        assertThat(Deadlines.getDeadline(field) - FakeHandler.LOG_TIME).isBetween(0L, 120_000L);
+        assertThat(Deadlines.getExtraRetentionMillis(field)).isEqualTo(600_000L);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.cinnabar.server.http.api;
 import io.cinnabar.client.transport.Transport;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.Refusal;
@@ -10,6 +11,7 @@ import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.InvalidRequest;
 import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.server.http.Problem;
 import io.cinnabar.server.http.ProblemException;
 import io.cinnabar.server.http.ProblemType;
 import io.cinnabar.server.network.RequestValidator;
@@ -30,11 +32,11 @@ import org.jspecify.annotations.Nullable;
  * a binary client would. Futures complete on that event loop, to which this object is confined.
  */
 final class BatchingSubmitter {
-    /** Ten minutes, and a margin for the age of the log time from which the deadline is computed. */
-    private static final long KEYED_RETENTION_MILLIS = Duration.ofSeconds(630).toMillis();
+    /** The replica's request timeout, and a margin for the age of the log time from which the deadline is computed. */
+    private static final long DEADLINE_MILLIS = Duration.ofSeconds(30).toMillis();
 
-    /** Without a key, only the replica itself repeats a command, within its request timeout. */
-    private static final long UNKEYED_RETENTION_MILLIS = Duration.ofSeconds(30).toMillis();
+    /** A repeat starts within ten minutes, and can execute until its own deadline. */
+    private static final long KEYED_RETENTION_MILLIS = Duration.ofMinutes(10).toMillis() + DEADLINE_MILLIS;
 
     private static final UUID NO_REQUEST_ID = new UUID(0, 0);
 
@@ -78,15 +80,32 @@ final class BatchingSubmitter {
 
     /** The future fails with {@link ProblemException}. The caller has checked the role against the route. */
     <R> CompletableFuture<R> submit(Operation<R> operation, @Nullable UUID requestId) {
-        Call<R> call = new Call<>(operation, new CompletableFuture<>(), false);
         if (!operation.isCommand()) {
-            enqueue(call, NO_REQUEST_ID, 0);
-        } else if (requestId == null) {
-            enqueue(call, UUID.randomUUID(), handler.getLogTime() + UNKEYED_RETENTION_MILLIS);
-        } else {
-            enqueue(call, requestId, handler.getLogTime() + KEYED_RETENTION_MILLIS);
+            return submitAttempt(operation, NO_REQUEST_ID, 0);
         }
+        long deadline = handler.getLogTime() + DEADLINE_MILLIS;
+        // A replica that returns from a pause or a partition learns the log time only while the first attempt runs.
+        return submitCommand(operation, requestId, deadline)
+                .exceptionallyCompose(failure -> isDeadlineExceeded(failure) && handler.getLogTime() > deadline
+                        ? submitCommand(operation, requestId, handler.getLogTime() + DEADLINE_MILLIS)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private <R> CompletableFuture<R> submitCommand(Operation<R> command, @Nullable UUID requestId, long deadline) {
+        return requestId == null
+                ? submitAttempt(command, UUID.randomUUID(), deadline)
+                : submitAttempt(command, requestId, Deadlines.pack(deadline, KEYED_RETENTION_MILLIS));
+    }
+
+    private <R> CompletableFuture<R> submitAttempt(Operation<R> operation, UUID requestId, long deadlineField) {
+        Call<R> call = new Call<>(operation, new CompletableFuture<>(), false);
+        enqueue(call, requestId, deadlineField);
         return call.future();
+    }
+
+    private static boolean isDeadlineExceeded(Throwable failure) {
+        return failure instanceof ProblemException problem
+                && problem.getProblem().equals(Problem.create(ProblemType.DEADLINE_EXCEEDED));
     }
 
     private <R> void enqueue(Call<R> call, UUID requestId, long deadline) {
@@ -100,7 +119,7 @@ final class BatchingSubmitter {
                 !invalidRequests.isEmpty() && invalidRequests.getFirst().refusal() == Refusal.MEMORY_FULL;
         if (isMemoryFull) {
             // A repeated command still gets its answer.
-            Envelope.setDeadline(envelope, 0, Envelope.LOOKUP_ONLY);
+            Envelope.setDeadline(envelope, 0, Deadlines.toLookup(deadline));
         } else if (!invalidRequests.isEmpty()) {
             InvalidRequest invalid = invalidRequests.getFirst();
             call.future()

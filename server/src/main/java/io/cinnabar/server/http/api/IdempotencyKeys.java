@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * key works on every replica and across failures. Thread-safe.
  */
 final class IdempotencyKeys {
-    private static final String HEADER = "Idempotency-Key";
+    private static final String HEADER = Request.IDEMPOTENCY_KEY_HEADER;
     private static final int MAX_KEY_LENGTH = 255;
 
     /** Version 4 or 7. A name-based UUID can be the same in two applications. */

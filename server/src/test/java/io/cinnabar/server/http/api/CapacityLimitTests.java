@@ -7,10 +7,16 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.cinnabar.client.CinnabarClient;
+import io.cinnabar.client.CinnabarException;
 import io.cinnabar.client.CinnabarException.Reason;
 import io.cinnabar.client.ClientSettings;
+import io.cinnabar.client.ResultCallback;
 import io.cinnabar.client.admin.ClusterAdministrator;
 import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Coach;
@@ -174,6 +180,53 @@ class CapacityLimitTests {
                 .isEqualTo(firstBody)
                 .contains("PURCHASED");
         api.send("POST", "/v1/bookings", body, "order-2").expectProblem(503, "memory-full");
+    }
+
+    @Test
+    void retryAtTheMemoryLimitIsAnsweredBesideAMalformedRequest() throws Exception {
+        startCluster(3);
+        Command.Buy purchase = createPurchase(TRAIN, new byte[1]);
+        UUID requestId = new UUID(1, 1);
+        Result<Receipt> firstResult = client.submit(purchase, requestId).join();
+        fillMemory();
+        Operation<Object> malformed = new Operation<>() {
+            @Override
+            public boolean isCommand() {
+                return true;
+            }
+
+            @Override
+            public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
+                int offset = Envelope.begin(writer, 1);
+                Envelope.writeKey(writer, 1, Envelope.ALL_PARTS);
+                Envelope.writeCommandFields(writer, offset, requestIdHigh, requestIdLow, deadline);
+                Envelope.end(writer, offset);
+            }
+
+            @Override
+            public Object decodeResult(ByteReader reader) {
+                throw new AssertionError("a command without a body has no result");
+            }
+        };
+
+        // Requests from the client's I/O thread share a frame.
+        CompletableFuture<Result<Receipt>> trigger = new CompletableFuture<>();
+        CompletableFuture<Result<Receipt>> outcome = trigger.thenCompose(unused -> {
+            client.submit(malformed);
+            return client.submit(purchase, requestId);
+        });
+        client.submit(new Command.Hold(purchase.id(), purchase.lines()), new ResultCallback<>() {
+            @Override
+            public void onResult(Result<Receipt> result) {
+                trigger.complete(result);
+            }
+
+            @Override
+            public void onFailure(CinnabarException failure) {
+                trigger.completeExceptionally(failure);
+            }
+        });
+        assertThat(outcome.join()).isEqualTo(firstResult);
     }
 
     @Test

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Refusal;
+import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.inventory.Command;
@@ -30,6 +32,7 @@ class RetryTests {
     private static final long LOG_TIME = 1_000_000;
     private static final DepartureId DEPARTURE = new DepartureId("IC1", LocalDate.of(2040, 3, 1));
 
+    private long logTime = LOG_TIME;
     private final List<RequestBatch> batches = new ArrayList<>();
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final BatchingSubmitter submitter = new BatchingSubmitter(
@@ -53,13 +56,26 @@ class RetryTests {
     void aKeyedCommandIsKeptForTenMinutesAndReportsAnUnknownOutcome() {
         CompletableFuture<?> result = submitter.submit(new Command.RetireDeparture(DEPARTURE), UUID.randomUUID());
         runTasks();
-        assertThat(Envelope.getDeadline(batches.getFirst().envelopes(), 0) - LOG_TIME)
+        long field = Envelope.getDeadline(batches.getFirst().envelopes(), 0);
+        assertThat(Deadlines.getRetentionEnd(field) - LOG_TIME)
+                .as("covers the deadline of a repeat after ten minutes")
                 .isBetween(
-                        Duration.ofMinutes(10).toMillis(),
+                        Duration.ofMinutes(10).toMillis() + Deadlines.getDeadline(field) - LOG_TIME,
                         Duration.ofMinutes(11).toMillis());
         batches.getFirst().callback().onRefused(Refusal.OUTCOME_UNKNOWN);
         runTasks();
         assertThat(result.exceptionNow()).hasMessageEndingWith("outcome-unknown");
+    }
+
+    @Test
+    void aDeadlineFromAnOutdatedLogTimeIsCorrected() {
+        CompletableFuture<?> result = submitter.submit(new Command.RetireDeparture(DEPARTURE), null);
+        runTasks();
+        logTime += Duration.ofHours(1).toMillis();
+        batches.getFirst().callback().onResults(target -> target.writeInt(1).writeEnum(ResultCode.DEADLINE_EXCEEDED));
+        runTasks();
+        assertThat(result).isNotDone();
+        assertThat(Envelope.getDeadline(batches.getLast().envelopes(), 0)).isGreaterThan(logTime);
     }
 
     @Test
@@ -107,7 +123,7 @@ class RetryTests {
 
         @Override
         public long getLogTime() {
-            return LOG_TIME;
+            return logTime;
         }
     }
 }

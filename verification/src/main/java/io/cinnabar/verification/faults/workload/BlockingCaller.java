@@ -33,10 +33,11 @@ final class BlockingCaller {
         return waitForResult(command, () -> session.client.submit(command, requestId, CommandRetrier.RETENTION));
     }
 
-    /** Returns a call whose deadline is only one request timeout ahead, and which can be made again. */
+    /** Returns a call whose result is kept for less than two request timeouts, and which can be made again. */
     <T> Supplier<T> createShortLivedCall(Operation<T> command) {
         UUID requestId = createRequestId();
-        return () -> waitForResult(command, () -> session.client.submit(command, requestId));
+        return () -> waitForResult(
+                command, () -> session.client.submit(command, requestId, Session.REQUEST_TIMEOUT.dividedBy(2)));
     }
 
     /** Reads from a random replica. */
