@@ -74,6 +74,9 @@ class EndToEndTests {
 
         cluster.close();
         run("booking %s --timeout 200ms".formatted(idAndDeparture)).assertExitCode(ExitCodes.NOT_APPLIED);
+        run("cancel %s --timeout 200ms".formatted(idAndDeparture)).assertExitCode(ExitCodes.NOT_APPLIED);
+        run("cancel %s --timeout 200ms --request-id %s".formatted(idAndDeparture, UUID.randomUUID()))
+                .assertExitCode(ExitCodes.OUTCOME_UNKNOWN);
         cluster.start();
 
         Invocation booking = succeed("booking %s --timeout 60s".formatted(idAndDeparture));

@@ -283,6 +283,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 yield new ProblemException(ProblemType.INTERNAL_ERROR);
             }
         };
+        if (problem.precedesLookup() && current.head.headers().contains(Request.IDEMPOTENCY_KEY_HEADER)) {
+            problem = problem.withUnknownOutcome();
+        }
         String uri = current.head.uri();
         return problem.toResponse(uri.indexOf('?') < 0 ? uri : uri.substring(0, uri.indexOf('?')));
     }

@@ -1,6 +1,7 @@
 package io.cinnabar.server.http;
 
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 
 /** Ends a request with a problem. It is an expected outcome, so it has no stack trace. */
@@ -28,6 +29,13 @@ public final class ProblemException extends RuntimeException {
         this.headers = headers;
     }
 
+    /** Returns whether {@code failure}, which may come from a future, is a problem of {@code type}. */
+    public static boolean hasType(Throwable failure, ProblemType type) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        return cause instanceof ProblemException exception
+                && exception.problem.type().equals(Problem.formatType(type));
+    }
+
     public Problem getProblem() {
         return problem;
     }
@@ -46,7 +54,7 @@ public final class ProblemException extends RuntimeException {
                         ProblemType.DRAINING,
                         ProblemType.DISK_FULL,
                         ProblemType.DEADLINE_EXCEEDED)
-                .anyMatch(type -> Problem.formatType(type).equals(problem.type()));
+                .anyMatch(type -> hasType(this, type));
     }
 
     Response toResponse(String path) {

@@ -44,6 +44,13 @@ public final class CredentialIssuer {
     private static final String ADMIN_TOKEN_NAME = "admin";
     private static final String PREVIOUS_TOKEN_SUFFIX = ".previous";
     private static final String REVOKED_TOKENS = "revoked-tokens";
+
+    /** An empty file in the authority's directory, if the cluster ran without TLS first. */
+    private static final String PLAIN_CLUSTER_MARKER = "ran-without-tls";
+
+    /** Ends the tokens of such a cluster. No secret contains it. */
+    private static final String PLAIN_CLUSTER_SUFFIX = "~";
+
     private static final int TOKEN_BYTES = 32;
 
     private final Path clusterDirectory;
@@ -105,6 +112,10 @@ public final class CredentialIssuer {
         Path authorityFile = authorityDirectory.resolve(SecurityFiles.AUTHORITY_CREDENTIAL);
         if (Files.exists(authorityFile)) {
             throw new FileAlreadyExistsException(authorityFile.toString(), null, "the cluster already has a CA");
+        }
+        if (Files.exists(clusterDirectory.resolve(CLIENT_PROPERTIES))
+                && !Files.exists(clusterDirectory.resolve(SecurityFiles.CA_CERTIFICATE))) {
+            PrivateFiles.writeFile(authorityDirectory.resolve(PLAIN_CLUSTER_MARKER), "");
         }
         try {
             Credential authority =
@@ -180,6 +191,11 @@ public final class CredentialIssuer {
         return separatorIndex < TOKEN_PREFIX.length() ? token : token.substring(0, separatorIndex);
     }
 
+    /** Returns whether the holder of {@code token} may have sent requests before its cluster had tokens. */
+    public static boolean followsPlainCluster(String token) {
+        return token.endsWith(PLAIN_CLUSTER_SUFFIX);
+    }
+
     private static void requireUnusedName(List<TokenEntry> entries, String name) {
         if (entries.stream().anyMatch(entry -> entry.name().equals(name))) {
             throw new IllegalArgumentException("a token with name='%s' already exists".formatted(name));
@@ -190,7 +206,8 @@ public final class CredentialIssuer {
         byte[] secret = new byte[TOKEN_BYTES];
         new SecureRandom().nextBytes(secret);
         String token = TOKEN_PREFIX + name + "."
-                + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
+                + Base64.getUrlEncoder().withoutPadding().encodeToString(secret)
+                + (Files.exists(authorityDirectory.resolve(PLAIN_CLUSTER_MARKER)) ? PLAIN_CLUSTER_SUFFIX : "");
         entries.add(new TokenEntry(name, role, TokenEntry.hashToken(token)));
         Path file = resolveClientProperties(name);
         PrivateFiles.writeFile(

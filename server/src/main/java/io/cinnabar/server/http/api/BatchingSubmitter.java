@@ -11,7 +11,6 @@ import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.InvalidRequest;
 import io.cinnabar.protocol.wire.Role;
-import io.cinnabar.server.http.Problem;
 import io.cinnabar.server.http.ProblemException;
 import io.cinnabar.server.http.ProblemType;
 import io.cinnabar.server.network.RequestValidator;
@@ -86,7 +85,8 @@ final class BatchingSubmitter {
         long deadline = handler.getLogTime() + DEADLINE_MILLIS;
         // A replica that returns from a pause or a partition learns the log time only while the first attempt runs.
         return submitCommand(operation, requestId, deadline)
-                .exceptionallyCompose(failure -> isDeadlineExceeded(failure) && handler.getLogTime() > deadline
+                .exceptionallyCompose(failure -> ProblemException.hasType(failure, ProblemType.DEADLINE_EXCEEDED)
+                                && handler.getLogTime() > deadline
                         ? submitCommand(operation, requestId, handler.getLogTime() + DEADLINE_MILLIS)
                         : CompletableFuture.failedFuture(failure));
     }
@@ -101,11 +101,6 @@ final class BatchingSubmitter {
         Call<R> call = new Call<>(operation, new CompletableFuture<>(), false);
         enqueue(call, requestId, deadlineField);
         return call.future();
-    }
-
-    private static boolean isDeadlineExceeded(Throwable failure) {
-        return failure instanceof ProblemException problem
-                && problem.getProblem().equals(Problem.create(ProblemType.DEADLINE_EXCEEDED));
     }
 
     private <R> void enqueue(Call<R> call, UUID requestId, long deadline) {

@@ -11,6 +11,7 @@ import io.cinnabar.client.named.NamedResult;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.server.http.Request;
@@ -34,16 +35,23 @@ final class BookingEndpoints {
     private static final int MAX_LINE_RECEIPT_BYTES = 2 * (Limits.MAX_LABEL_BYTES + Limits.MAX_NAME_BYTES) + 64;
     private static final int MAX_SEAT_RECEIPT_BYTES = 3 * (1 + Limits.MAX_LABEL_BYTES);
 
+    private interface SaleBody {
+        @Nullable
+        String id();
+
+        List<NamedLineRequest> lines();
+    }
+
     record HoldBody(
             @Nullable String id,
             List<NamedLineRequest> lines,
-            @Nullable Integer holdMillis) {
+            @Nullable Integer holdMillis) implements SaleBody {
         HoldBody {
             requireField("lines", lines);
         }
     }
 
-    record BuyBody(@Nullable String id, List<NamedLineRequest> lines, byte @Nullable [] details) {
+    record BuyBody(@Nullable String id, List<NamedLineRequest> lines, byte @Nullable [] details) implements SaleBody {
         BuyBody {
             requireField("lines", lines);
         }
@@ -81,8 +89,8 @@ final class BookingEndpoints {
 
     List<Route> listRoutes() {
         return List.of(
-                createCommandRoute("/v1/holds", Role.SELL, this::holdSeats),
-                createCommandRoute(BOOKINGS_PATH, Role.SELL, this::buySeats),
+                createSaleRoute("/v1/holds", HoldBody.class, this::holdSeats),
+                createSaleRoute(BOOKINGS_PATH, BuyBody.class, this::buySeats),
                 createCommandRoute(BOOKING_PATH + "/exchange", Role.SELL, this::exchangeLines),
                 createUpdateRoute(
                         "purchase",
@@ -132,10 +140,35 @@ final class BookingEndpoints {
 
     private Route createCommandRoute(
             String path, Role role, BiFunction<Request, UUID, CompletableFuture<Response>> command) {
-        return new Route("POST", path, role, request -> {
-            UUID requestId = IdempotencyKeys.requireRequestId(request);
-            return keys.runExclusively(requestId, () -> command.apply(request, requestId));
-        });
+        return new Route(
+                "POST",
+                path,
+                role,
+                request -> keys.runWithKey(request, List::of, requestId -> command.apply(request, requestId)));
+    }
+
+    private Route createSaleRoute(
+            String path,
+            Class<? extends SaleBody> bodyType,
+            BiFunction<Request, UUID, CompletableFuture<Response>> sale) {
+        return new Route(
+                "POST",
+                path,
+                Role.SELL,
+                request -> keys.runWithKey(
+                        request,
+                        () -> listSaleDepartures(request.parseBody(bodyType)),
+                        requestId -> sale.apply(request, requestId)));
+    }
+
+    /** Returns the departures on which the booking id is derived from the key. */
+    private static List<DepartureId> listSaleDepartures(SaleBody body) {
+        return body.id() != null
+                ? List.of()
+                : body.lines().stream()
+                        .map(line -> new DepartureId(line.train(), line.date()))
+                        .distinct()
+                        .toList();
     }
 
     private <B> Route createUpdateRoute(

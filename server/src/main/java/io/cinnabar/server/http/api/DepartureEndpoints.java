@@ -119,14 +119,15 @@ final class DepartureEndpoints {
 
     /** These commands set a value, so they are safe to repeat and their key is optional. */
     private Route createCommandRoute(String method, String suffix, DepartureOperation operation) {
-        return new Route(method, DEPARTURE_PATH + suffix, Role.ADMIN, request -> {
-            UUID requestId = IdempotencyKeys.findRequestId(request);
-            return keys.runExclusively(
-                    requestId,
-                    () -> operation
-                            .run(request, parseDeparture(request), requestId)
-                            .thenApply(DepartureEndpoints::toChangeResponse));
-        });
+        return new Route(
+                method,
+                DEPARTURE_PATH + suffix,
+                Role.ADMIN,
+                request -> keys.runWithOptionalKey(
+                        request,
+                        requestId -> operation
+                                .run(request, parseDeparture(request), requestId)
+                                .thenApply(DepartureEndpoints::toChangeResponse)));
     }
 
     private Route createBlockRoute(String suffix, boolean blocked) {
@@ -163,30 +164,41 @@ final class DepartureEndpoints {
 
     /** Checks every definition before it submits any. Each is then a command of its own. */
     private CompletableFuture<Response> loadDepartures(Request request) {
-        UUID requestId = IdempotencyKeys.findRequestId(request);
         List<Command.LoadDeparture> commands = request.parseBody(LoadBody.class).departures().stream()
                 .map(body -> new Command.LoadDeparture(body.toDefinition()))
                 .toList();
         if (commands.stream().map(Command.LoadDeparture::departure).distinct().count() < commands.size()) {
             throw new IllegalArgumentException("departures contains a train and date twice");
         }
-        return keys.runExclusively(requestId, () -> {
-            List<CompletableFuture<Results.Item<ChangeBody>>> items = IntStream.range(0, commands.size())
-                    .mapToObj(index -> inventory
-                            .operate(commands.get(index), IdempotencyKeys.deriveItemId(requestId, index))
-                            .thenApply(DepartureEndpoints::toChangeItem)
-                            .exceptionally(Results::toReusedKeyItem))
-                    .toList();
-            return CompletableFuture.allOf(items.toArray(CompletableFuture[]::new))
-                    .handle((unused, failure) -> {
-                        if (failure != null) {
-                            throw new ProblemException(
-                                    ProblemType.OUTCOME_UNKNOWN, "not every departure is known to be loaded");
-                        }
-                        return Response.createJson(new Results.ResultList<>(
-                                items.stream().map(CompletableFuture::join).toList()));
-                    });
-        });
+        // A reused key must change nothing. The first item shares its id with every other request under that key.
+        return keys.runWithOptionalKey(
+                request,
+                requestId -> inventory
+                        .operate(commands.getFirst(), requestId)
+                        .thenCompose(first -> keys.bindItems(requestId, commands)
+                                .thenCompose(unused -> loadRemaining(first, commands, requestId))
+                                .exceptionally(DepartureEndpoints::throwPartialLoad)));
+    }
+
+    private CompletableFuture<Response> loadRemaining(
+            NamedResult<Change> first, List<Command.LoadDeparture> commands, @Nullable UUID requestId) {
+        List<CompletableFuture<Results.Item<ChangeBody>>> items = IntStream.range(0, commands.size())
+                .mapToObj(index -> (index == 0
+                                ? CompletableFuture.completedFuture(first)
+                                : inventory.operate(
+                                        commands.get(index), IdempotencyKeys.deriveItemId(requestId, index)))
+                        .thenApply(DepartureEndpoints::toChangeItem)
+                        .exceptionally(Results::toReusedKeyItem))
+                .toList();
+        return CompletableFuture.allOf(items.toArray(CompletableFuture[]::new))
+                .thenApply(unused -> Response.createJson(new Results.ResultList<>(
+                        items.stream().map(CompletableFuture::join).toList())));
+    }
+
+    private static Response throwPartialLoad(Throwable failure) {
+        throw ProblemException.hasType(failure, ProblemType.IDEMPOTENCY_KEY_REUSED)
+                ? new ProblemException(ProblemType.IDEMPOTENCY_KEY_REUSED)
+                : new ProblemException(ProblemType.OUTCOME_UNKNOWN, "not every departure is known to be loaded");
     }
 
     private CompletableFuture<Response> getAvailability(Request request) {

@@ -55,7 +55,7 @@ public final class HttpApi implements AutoCloseable {
             NamedInventory inventory =
                     new NamedInventory(submitter, cacheBytes, moveToDefinitionLoops(scheduler, server));
             NamedInventory readInventory = new NamedInventory(submitter, cacheBytes, scheduler);
-            IdempotencyKeys keys = new IdempotencyKeys();
+            IdempotencyKeys keys = new IdempotencyKeys(submitter);
             ReplicaMetrics metrics = new ReplicaMetrics(monitor, cluster.getReplicaCount());
             metrics.registerGauge("http_connections", "Open HTTP connections.", server::getConnectionCount);
             metrics.registerGauge(

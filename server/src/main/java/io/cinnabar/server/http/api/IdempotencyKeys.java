@@ -1,5 +1,8 @@
 package io.cinnabar.server.http.api;
 
+import io.cinnabar.client.named.OperationSubmitter;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.server.http.ProblemException;
 import io.cinnabar.server.http.ProblemType;
 import io.cinnabar.server.http.Request;
@@ -10,10 +13,12 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +31,8 @@ final class IdempotencyKeys {
     private static final String HEADER = Request.IDEMPOTENCY_KEY_HEADER;
     private static final int MAX_KEY_LENGTH = 255;
 
+    private static final Pattern ANY_UUID = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
     /** Version 4 or 7. A name-based UUID can be the same in two applications. */
     private static final Pattern RANDOM_UUID =
             Pattern.compile("\\p{XDigit}{8}-\\p{XDigit}{4}-[47]\\p{XDigit}{3}-\\p{XDigit}{4}-\\p{XDigit}{12}");
@@ -33,16 +40,78 @@ final class IdempotencyKeys {
     /** Bounded by the number of connections. */
     private final Set<UUID> requestIdsInProgress = ConcurrentHashMap.newKeySet();
 
-    static UUID requireRequestId(Request request) {
-        UUID requestId = findRequestId(request);
-        if (requestId == null) {
-            throw new ProblemException(ProblemType.IDEMPOTENCY_KEY_MISSING);
-        }
-        return requestId;
+    private final StoredKeys storedKeys;
+
+    IdempotencyKeys(OperationSubmitter submitter) {
+        this.storedKeys = new StoredKeys(submitter);
     }
 
-    /** Returns the hash of the key and its scope, or null if the request has no key. */
-    static @Nullable UUID findRequestId(Request request) {
+    /** Runs {@code command} with the request id of the request's key, or with null if it has none. */
+    CompletableFuture<Response> runWithOptionalKey(
+            Request request, Function<@Nullable UUID, CompletableFuture<Response>> command) {
+        return findKey(request) == null ? command.apply(null) : runWithKey(request, List::of, command::apply);
+    }
+
+    /**
+     * Runs {@code command} with the request id of the request's key.
+     *
+     * @param saleDepartures returns the departures on which the request id would become a booking id
+     */
+    CompletableFuture<Response> runWithKey(
+            Request request,
+            Supplier<List<DepartureId>> saleDepartures,
+            Function<UUID, CompletableFuture<Response>> command) {
+        String key = findKey(request);
+        if (key == null) {
+            throw new ProblemException(ProblemType.IDEMPOTENCY_KEY_MISSING);
+        }
+        String token = request.caller().token();
+        String scope = getScope(token, key);
+        String canonicalKey = ANY_UUID.matcher(key).matches() ? key.toLowerCase(Locale.ROOT) : key;
+        UUID requestId = computeRequestId(scope, canonicalKey);
+        Supplier<CompletableFuture<Response>> call = () -> command.apply(requestId);
+        if (!scope.isEmpty() && CredentialIssuer.followsPlainCluster(token)) {
+            // Keys had no scope before TLS. Another request under that id may be another application's.
+            Supplier<CompletableFuture<Response>> scopedCall = call;
+            call = () -> runIfUsed(
+                    computeRequestId("", canonicalKey),
+                    saleDepartures,
+                    formerId -> runIfUsed(
+                            requestId,
+                            saleDepartures,
+                            command,
+                            () -> command.apply(formerId)
+                                    .exceptionallyCompose(failure ->
+                                            ProblemException.hasType(failure, ProblemType.IDEMPOTENCY_KEY_REUSED)
+                                                    ? scopedCall.get()
+                                                    : CompletableFuture.failedFuture(failure))),
+                    scopedCall);
+        }
+        if (!canonicalKey.equals(key)) {
+            // Commit 8a3e90a and earlier releases hashed a UUID in the case in which it was sent.
+            Supplier<CompletableFuture<Response>> canonicalCall = call;
+            call = () -> runIfUsed(computeRequestId(scope, key), saleDepartures, command, canonicalCall);
+        }
+        return runExclusively(requestId, call);
+    }
+
+    /** Fails if another request with several commands has used {@code requestId}. */
+    CompletableFuture<?> bindItems(@Nullable UUID requestId, List<? extends Command<?>> commands) {
+        UUID listId = deriveItemId(requestId, -1);
+        return listId == null ? CompletableFuture.completedFuture(true) : storedKeys.reserveId(listId, commands);
+    }
+
+    private CompletableFuture<Response> runIfUsed(
+            UUID requestId,
+            Supplier<List<DepartureId>> saleDepartures,
+            Function<UUID, CompletableFuture<Response>> command,
+            Supplier<CompletableFuture<Response>> otherwise) {
+        return storedKeys
+                .isUsed(requestId, saleDepartures.get())
+                .thenCompose(isUsed -> isUsed ? command.apply(requestId) : otherwise.get());
+    }
+
+    private static @Nullable String findKey(Request request) {
         List<String> values = request.headers().getAll(HEADER);
         if (values.isEmpty()) {
             return null;
@@ -57,7 +126,11 @@ final class IdempotencyKeys {
             throw new IllegalArgumentException(
                     "expected one %s of 1..%d printable ASCII characters".formatted(HEADER, MAX_KEY_LENGTH));
         }
-        ByteBuffer hash = ByteBuffer.wrap(computeHash(getScope(request.caller().token(), key) + "\n" + key));
+        return key;
+    }
+
+    private static UUID computeRequestId(String scope, String key) {
+        ByteBuffer hash = ByteBuffer.wrap(computeHash(scope + "\n" + key));
         return new UUID(hash.getLong(), hash.getLong());
     }
 
@@ -69,11 +142,7 @@ final class IdempotencyKeys {
     }
 
     /** Runs {@code command} unless this replica is already running one with {@code requestId}. */
-    CompletableFuture<Response> runExclusively(
-            @Nullable UUID requestId, Supplier<CompletableFuture<Response>> command) {
-        if (requestId == null) {
-            return command.get();
-        }
+    CompletableFuture<Response> runExclusively(UUID requestId, Supplier<CompletableFuture<Response>> command) {
         if (!requestIdsInProgress.add(requestId)) {
             throw new ProblemException(ProblemType.REQUEST_IN_PROGRESS);
         }

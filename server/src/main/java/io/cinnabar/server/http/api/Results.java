@@ -33,10 +33,8 @@ final class Results {
 
     /** A reused key is a definite outcome of one item. Any other {@code failure} is thrown again. */
     static <T> Item<T> toReusedKeyItem(Throwable failure) {
-        Problem reused = Problem.create(ProblemType.IDEMPOTENCY_KEY_REUSED);
-        if (failure.getCause() instanceof ProblemException exception
-                && exception.getProblem().equals(reused)) {
-            return new Item<>(null, reused);
+        if (ProblemException.hasType(failure, ProblemType.IDEMPOTENCY_KEY_REUSED)) {
+            return new Item<>(null, Problem.create(ProblemType.IDEMPOTENCY_KEY_REUSED));
         }
         throw new CompletionException(failure);
     }

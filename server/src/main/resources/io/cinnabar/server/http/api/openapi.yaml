@@ -1013,7 +1013,7 @@ components:
         status: {type: integer}
         detail: {type: string, description: For people. Programs use `type`.}
         instance: {type: string, description: The request's path.}
-        outcome: {type: string, enum: [NOT_APPLIED, UNKNOWN], description: What this attempt did to the inventory.}
+        outcome: {type: string, enum: [NOT_APPLIED, UNKNOWN], description: What this attempt did to the inventory. UNKNOWN also if an unavailable replica could not look up its key.}
         line_index: {type: integer, description: The line of the request that was rejected.}
         current_reference: {type: string, description: Of the booking that caused the rejection.}
         current_version: {$ref: '#/components/schemas/Version'}

@@ -16,6 +16,7 @@ import io.cinnabar.server.http.HttpSettings;
 import io.cinnabar.server.http.Route;
 import io.cinnabar.server.replica.MaintenanceSettings;
 import io.cinnabar.server.replica.ReplicaSettings;
+import io.cinnabar.server.security.CredentialIssuer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -40,12 +41,12 @@ final class ApiCluster implements AutoCloseable {
     private static final long LOG_BYTES = 64L * 1024 * 1024;
 
     private final Path directory;
-    private final boolean useTls;
+    private boolean useTls;
     private final Set<Integer> fullDiskIds;
     private final HttpSettings httpSettings;
     private final ClusterConfiguration configuration;
     private final List<Server> servers = new ArrayList<>();
-    private final HttpClient httpClient;
+    private HttpClient httpClient;
     private List<Route> routes = List.of();
 
     ApiCluster(Path directory, int replicaCount, boolean useTls) throws IOException, GeneralSecurityException {
@@ -102,6 +103,18 @@ final class ApiCluster implements AutoCloseable {
         servers.set(replicaId - 1, server);
         server.startHttp(httpSettings).join();
         await().atMost(Duration.ofMinutes(1)).until(server.getReplica()::isServing);
+    }
+
+    /** Secures a cluster of one replica, as {@code certificate enable-tls} and a restart do. */
+    void enableTls() throws IOException, GeneralSecurityException {
+        CredentialIssuer.open(directory).enableTls();
+        restart(1);
+        useTls = true;
+        httpClient.shutdownNow();
+        httpClient = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .sslContext(loadTrust())
+                .build();
     }
 
     Server getServer(int replicaId) {

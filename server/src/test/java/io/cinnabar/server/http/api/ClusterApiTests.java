@@ -101,6 +101,12 @@ class ClusterApiTests {
             last.get("/livez").expectStatus(200);
             ApiClient.Reply refused = last.post("/v1/holds", HOLD);
             assertThat(refused.expectProblem(503, "no-leader").get("outcome").asString())
+                    .as("the key was not looked up")
+                    .isEqualTo("UNKNOWN");
+            assertThat(last.send("PUT", "/v1/departures/IC1/" + ApiClient.DATE + "/sales", "{'open': true}", null)
+                            .expectProblem(503, "no-leader")
+                            .get("outcome")
+                            .asString())
                     .isEqualTo("NOT_APPLIED");
             assertThat(refused.getHeader("retry-after")).isEqualTo("1");
             assertThat(last.get("/v1/cluster")

@@ -242,15 +242,8 @@ class InventoryApiTests {
                         "{'expected_version': 1}",
                         "reused")
                 .expectProblem(422, "idempotency-key-reused");
-        assertThat(client.send(
-                                "POST",
-                                "/v1/departures",
-                                "{'departures': [%s]}".formatted(formatLine("R3", DEFINITION)),
-                                "reused")
-                        .expectStatus(200)
-                        .at("/results/0/problem/type")
-                        .asString())
-                .endsWith("idempotency-key-reused");
+        client.send("POST", "/v1/departures", "{'departures': [%s]}".formatted(formatLine("R3", DEFINITION)), "reused")
+                .expectProblem(422, "idempotency-key-reused");
         assertThat(client.send("POST", "/v1/bookings", firstBody, "reused").expectStatus(201))
                 .isEqualTo(first);
         assertThat(departures)

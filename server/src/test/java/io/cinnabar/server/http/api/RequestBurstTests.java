@@ -116,7 +116,8 @@ class RequestBurstTests {
                                 .expectProblem(503, "overloaded")
                                 .get("outcome")
                                 .asString())
-                        .isEqualTo("NOT_APPLIED");
+                        .as("the key was not looked up")
+                        .isEqualTo("UNKNOWN");
             }
 
             assertThat(client.get(departure + "/manifest").expectStatus(200).get("bookings"))

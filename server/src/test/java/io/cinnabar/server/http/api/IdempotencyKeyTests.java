@@ -1,0 +1,127 @@
+package io.cinnabar.server.http.api;
+
+import static io.cinnabar.server.http.api.ApiClient.DEFINITION;
+import static io.cinnabar.server.http.api.ApiClient.formatLine;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.client.CinnabarClient;
+import io.cinnabar.client.named.NamedInventory;
+import io.cinnabar.client.named.NamedLineRequest;
+import io.cinnabar.client.named.OperationSubmitter;
+import io.cinnabar.protocol.inventory.BookingId;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Which requests share an Idempotency-Key. */
+class IdempotencyKeyTests {
+    private static final String SALE = "{'lines': [%s]}".formatted(formatLine("IC1", ""));
+    private static final String UPPER_CASE_KEY = "3F2504E0-4F89-41D3-9A0C-0305E82C3301";
+
+    @TempDir
+    Path directory;
+
+    private ApiCluster cluster;
+    private ApiClient client;
+    private String departure;
+
+    @BeforeEach
+    void startCluster() throws Exception {
+        cluster = new ApiCluster(directory, 1, false);
+        client = cluster.connect(1, null);
+        departure = client.loadDeparture("IC1");
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void aUuidIsOneKeyInEitherCase() {
+        JsonNode receipt = sell(client, UPPER_CASE_KEY);
+        assertThat(sell(client, UPPER_CASE_KEY.toLowerCase(Locale.ROOT))).isEqualTo(receipt);
+        assertThat(sell(client, UPPER_CASE_KEY)).isEqualTo(receipt);
+        assertThat(countBookings(client)).isOne();
+    }
+
+    @Test
+    void anUpperCaseUuidOfAnEarlierReleaseFindsItsResultOrItsBooking() throws Exception {
+        String expiredKey = UPPER_CASE_KEY.replace("3F25", "4F25");
+        try (CinnabarClient binary = cluster.connectBinary("client.properties")) {
+            NamedInventory inventory =
+                    new NamedInventory(OperationSubmitter.forClient(binary, Duration.ofMinutes(10)), 1 << 20);
+            List<NamedLineRequest> lines =
+                    List.of(new NamedLineRequest("IC1", LocalDate.parse(ApiClient.DATE), null, null, null, null, null));
+            inventory.buy(lines, new byte[0], hashAsSent(UPPER_CASE_KEY)).join().requireValue();
+            inventory
+                    .buy(BookingId.from(hashAsSent(expiredKey)), lines, new byte[0], null)
+                    .join()
+                    .requireValue();
+        }
+        assertThat(sell(client, UPPER_CASE_KEY).get("id").asString())
+                .isEqualTo(hashAsSent(UPPER_CASE_KEY).toString());
+        client.send("POST", "/v1/bookings", SALE, expiredKey).expectProblem(409, "duplicate-booking");
+        assertThat(countBookings(client)).isEqualTo(2);
+    }
+
+    @Test
+    void aRetrySurvivesEnablingTlsAndNewKeysBelongToTheirToken() throws Exception {
+        JsonNode receipt = sell(client, "order-1");
+        cluster.enableTls();
+        ApiClient seller = cluster.connect(1, cluster.readToken("client-sell.properties"));
+        ApiClient admin = cluster.connect(1, cluster.readToken("client.properties"));
+
+        assertThat(sell(seller, "order-1")).isEqualTo(receipt);
+        assertThat(countBookings(admin)).isOne();
+        JsonNode hold = admin.send("POST", "/v1/holds", SALE, "order-1").expectStatus(201);
+        assertThat(admin.send("POST", "/v1/holds", SALE, "order-1").expectStatus(201))
+                .isEqualTo(hold);
+        assertThat(sell(seller, "order-2")).isNotEqualTo(sell(admin, "order-2"));
+    }
+
+    @Test
+    void aReusedKeyLoadsNoDeparture() {
+        JsonNode results = loadDepartures("T1").expectStatus(200);
+        loadDepartures("T2", "T3").expectProblem(422, "idempotency-key-reused");
+        loadDepartures("T1", "T3").expectProblem(422, "idempotency-key-reused");
+        client.get("/v1/departures/T3/" + ApiClient.DATE).expectStatus(404);
+        assertThat(loadDepartures("T1").expectStatus(200)).isEqualTo(results);
+    }
+
+    private ApiClient.Reply loadDepartures(String... trains) {
+        String definitions =
+                Stream.of(trains).map(train -> formatLine(train, DEFINITION)).collect(Collectors.joining(","));
+        return client.send("POST", "/v1/departures", "{'departures': [%s]}".formatted(definitions), "nightly-load");
+    }
+
+    private int countBookings(ApiClient reader) {
+        return reader.get(departure + "/manifest")
+                .expectStatus(200)
+                .get("bookings")
+                .size();
+    }
+
+    private static JsonNode sell(ApiClient seller, String key) {
+        return seller.send("POST", "/v1/bookings", SALE, key).expectStatus(201);
+    }
+
+    private static UUID hashAsSent(String key) throws GeneralSecurityException {
+        ByteBuffer hash = ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(("\n" + key).getBytes(UTF_8)));
+        return new UUID(hash.getLong(), hash.getLong());
+    }
+}
