@@ -128,6 +128,56 @@ class BookingHistoryTests extends InventoryTestBase {
     }
 
     @Test
+    void holdsDoNotOverwriteTheIdsOfCancelledPurchases() {
+        Command.Buy bought = createBuy(TRAIN_A);
+        accept(new Command.Cancel(accept(bought).reference()));
+        Command.Hold held = createHold(requestBest(TRAIN_A, 1));
+        BookingReference purchased = accept(new Command.Purchase(accept(held).reference(), 1, DETAILS))
+                .reference();
+        accept(new Command.Cancel(purchased));
+
+        for (int index = 0; index <= Limits.MAX_USED_IDS; index++) {
+            inventory.now++;
+            accept(new Command.Hold(new BookingId(1, index), List.of(requestBest(TRAIN_A, 1)), 1));
+        }
+
+        assertRejected(bought, Cause.BOOKING_ENDED);
+        inventory.reloadImages();
+        assertRejected(held, Cause.BOOKING_ENDED);
+    }
+
+    @Test
+    void erasureByAReferenceWhoseForwardHasExpiredPromisesNothing() {
+        BookingReference first = hold(requestBest(TRAIN_A, 1)).reference();
+        exchange(accept(new Command.Purchase(first, 1, DETAILS)).reference(), TRAIN_B);
+
+        inventory.now += Limits.FORWARD_RETENTION_MILLIS;
+
+        assertRejected(new Command.EraseDetails(first, 0), Cause.BOOKING_NOT_FOUND);
+        advanceAndSweep(Duration.ofMinutes(1));
+        assertRejected(new Command.EraseDetails(first, 0), Cause.BOOKING_NOT_FOUND);
+    }
+
+    @Test
+    void historyOfARetiredDepartureIsFreed() {
+        accept(new Command.Cancel(buy(requestBest(TRAIN_A, 1)).reference()));
+        int segmentCount = inventory.engine.getSegmentCount();
+        retire(TRAIN_A);
+
+        advanceAndSweep(Duration.ofDays(1));
+        inventory.now += Duration.ofDays(200 * 365).toMillis();
+        advanceAndSweep(Duration.ofDays(1));
+
+        assertThat(inventory
+                        .engine
+                        .getState()
+                        .getSegment(TRAIN_A.getSegmentKey())
+                        .getRoot())
+                .isZero();
+        assertThat(inventory.engine.getSegmentCount()).isLessThan(segmentCount);
+    }
+
+    @Test
     void referenceOutlivesItsRetiredDeparture() {
         BookingReference first = buy(requestBest(TRAIN_A, 1)).reference();
         BookingReference last = exchange(exchange(first, TRAIN_B), TRAIN_C);

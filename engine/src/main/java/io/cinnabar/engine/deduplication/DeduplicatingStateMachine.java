@@ -97,7 +97,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
             }
         } else if (deadline < logTime) {
             result.writeEnum(ResultCode.DEADLINE_EXCEEDED);
-        } else if (!hasRoom(array, offset, shared)) {
+        } else if (!hasRoom(array, offset, context)) {
             result.writeEnum(ResultCode.RESULT_STORE_FULL);
         } else {
             executeAndStore(array, offset, context, result);
@@ -122,12 +122,19 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     }
 
     /** Keeps a share of the capacity for administrative commands, so that no load can prevent closing sales. */
-    private boolean hasRoom(byte[] array, int offset, Segment shared) {
+    private boolean hasRoom(byte[] array, int offset, ExecutionContext context) {
+        for (int keyIndex = 0; keyIndex < Envelope.getKeyCount(array, offset); keyIndex++) {
+            if (context.getSegment(keyIndex).getImage().isExhausted(context.getFormatVersion())) {
+                return false;
+            }
+        }
+        Segment shared = context.getSharedSegment();
         int chunkBytes = ResultStore.getChunkBytes(shared);
         int reserveBytes = capacityBytes / RESERVE_DIVISOR;
         // A full image still has room for what cancels and expires its content, but not for the whole capacity.
-        int limitBytes =
-                shared.getImage().isFull() ? Math.min(capacityBytes, FULL_IMAGE_CAPACITY_BYTES) : capacityBytes;
+        int limitBytes = shared.getImage().isFullFor(MAX_RESULT_LENGTH, context.getFormatVersion())
+                ? Math.min(capacityBytes, FULL_IMAGE_CAPACITY_BYTES)
+                : capacityBytes;
         return chunkBytes < limitBytes - reserveBytes
                 || (chunkBytes < limitBytes && delegate.isAdministrative(array, offset));
     }

@@ -10,6 +10,8 @@ package io.cinnabar.engine.image;
  * </pre>
  */
 final class BlockAllocator {
+    static final int NO_CLASS = -1;
+
     /** Blocks of up to this many lines have their exact size. Above, each doubling has four sizes. */
     private static final int MAX_EXACT_LINES = 16;
 
@@ -33,21 +35,31 @@ final class BlockAllocator {
 
     static int allocate(Image image, int byteCount, boolean clears) {
         image.createHeader();
-        int sizeClass = getSizeClass(getLineCount(byteCount));
-        int blockBytes = getClassBytes(sizeClass);
-        for (int source = sizeClass; source < CLASS_COUNT && getFreeBytes(image) >= getClassBytes(source); source++) {
-            int offset = image.getInt(getFreeListOffset(source));
-            if (offset != Image.NULL) {
-                image.putInt(getFreeListOffset(source), image.getInt(offset));
-                image.addInt(FREE_BYTES_OFFSET, -getClassBytes(source));
-                freeRange(image, offset + blockBytes, getClassBytes(source) - blockBytes);
-                if (clears) {
-                    image.clearBytes(offset, blockBytes);
-                }
-                return offset;
+        int blockBytes = getBlockBytes(byteCount);
+        int source = findFreeClass(image, byteCount);
+        if (source == NO_CLASS) {
+            return image.extend(blockBytes);
+        }
+        int offset = image.getInt(getFreeListOffset(source));
+        image.putInt(getFreeListOffset(source), image.getInt(offset));
+        image.addInt(FREE_BYTES_OFFSET, -getClassBytes(source));
+        freeRange(image, offset + blockBytes, getClassBytes(source) - blockBytes);
+        if (clears) {
+            image.clearBytes(offset, blockBytes);
+        }
+        return offset;
+    }
+
+    /** Returns the smallest size class with a free block of at least {@code byteCount} bytes, or {@link #NO_CLASS}. */
+    static int findFreeClass(Image image, int byteCount) {
+        for (int sizeClass = getSizeClass(getLineCount(byteCount));
+                sizeClass < CLASS_COUNT && getFreeBytes(image) >= getClassBytes(sizeClass);
+                sizeClass++) {
+            if (image.getInt(getFreeListOffset(sizeClass)) != Image.NULL) {
+                return sizeClass;
             }
         }
-        return image.extend(blockBytes);
+        return NO_CLASS;
     }
 
     static void free(Image image, int offset, int byteCount) {

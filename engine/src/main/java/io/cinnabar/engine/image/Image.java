@@ -1,5 +1,6 @@
 package io.cinnabar.engine.image;
 
+import io.cinnabar.engine.FormatVersion;
 import java.util.Objects;
 import org.agrona.BufferUtil;
 import org.agrona.UnsafeApi;
@@ -16,7 +17,7 @@ public final class Image {
     public static final int LINE_BYTES = 64;
 
     public static final int LINE_SHIFT = Integer.numberOfTrailingZeros(LINE_BYTES);
-    public static final int MAX_LENGTH = Integer.MAX_VALUE & -(1 << 22);
+    public static final int MAX_LENGTH = Integer.MAX_VALUE & -(1 << 21);
 
     /** No block has this offset. */
     public static final int NULL = 0;
@@ -24,7 +25,11 @@ public final class Image {
     /** The bytes at offset 0 that belong to the owner of the image. */
     public static final int HEADER_BYTES = LINE_BYTES;
 
-    private static final int FULL_LENGTH = MAX_LENGTH - (256 << 20);
+    /** Entries of {@link FormatVersion#THIRD} that passed this length stopped the release that wrote them. */
+    private static final int THIRD_MAX_LENGTH = Integer.MAX_VALUE & -(1 << 22);
+
+    private static final int FULL_LENGTH = THIRD_MAX_LENGTH - (256 << 20);
+    private static final int EXHAUSTED_LENGTH = THIRD_MAX_LENGTH - (32 << 20);
 
     static {
         // Compiled code does not cover a class that is not initialized, so the first snapshot would discard all of it.
@@ -58,7 +63,20 @@ public final class Image {
 
     /** Returns whether a state machine must refuse commands that add to this image. */
     public boolean isFull() {
-        return length >= FULL_LENGTH && BlockAllocator.getFreeBytes(this) < MAX_LENGTH - FULL_LENGTH;
+        return length >= FULL_LENGTH && BlockAllocator.getFreeBytes(this) < THIRD_MAX_LENGTH - FULL_LENGTH;
+    }
+
+    /** Is {@link #isFull} for a block of {@code byteCount} bytes. Free blocks never merge, so smaller ones are no room. */
+    public boolean isFullFor(int byteCount, int formatVersion) {
+        return isFull()
+                || (length >= FULL_LENGTH
+                        && formatVersion >= FormatVersion.FOURTH
+                        && BlockAllocator.findFreeClass(this, byteCount) == BlockAllocator.NO_CLASS);
+    }
+
+    /** Returns whether the reserve of a full image is used up, so that no command may execute on it. */
+    public boolean isExhausted(int formatVersion) {
+        return length > (formatVersion >= FormatVersion.FOURTH ? EXHAUSTED_LENGTH : THIRD_MAX_LENGTH);
     }
 
     /** Returns the offset of a zeroed block of at least {@code byteCount} bytes, which starts a line. */

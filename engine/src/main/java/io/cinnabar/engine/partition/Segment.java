@@ -59,8 +59,8 @@ public final class Segment {
     }
 
     /**
-     * Gives an index of an existing segment {@code byteCount} bytes, rounded up to whole lines, and wraps it. The first
-     * {@code keptBytes} keep their content, and the others are zero. A count of 0 frees it.
+     * Gives an index of an existing segment {@code byteCount} bytes, rounded up to whole lines or from 128 MiB to whole
+     * KiB, and wraps it. The first {@code keptBytes} keep their content, and the others are zero. A count of 0 frees it.
      */
     public void resizeIndex(int indexNumber, int byteCount, int keptBytes, IndexBuffer view) {
         if (getRoot() == Image.NULL) {

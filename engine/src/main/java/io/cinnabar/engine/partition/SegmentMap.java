@@ -3,7 +3,6 @@ package io.cinnabar.engine.partition;
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.engine.memory.NativeHeap;
 import java.util.Objects;
-import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 
 /**
@@ -22,8 +21,13 @@ final class SegmentMap {
     private static final int ENTRY_BYTES = INDEXES_OFFSET + INDEX_COUNT * Long.BYTES;
     private static final int MIN_CAPACITY = 4;
 
-    /** An index's word has its length in lines in these low bits, and its address in lines above them. */
+    /** An index's word has its length in these low bits, and its address in lines above them. */
     private static final int LENGTH_BITS = 22;
+
+    /** Without this bit a length counts lines, and with it units that are large enough for any int. */
+    private static final int LARGE_FLAG = 1 << (LENGTH_BITS - 1);
+
+    private static final int LARGE_UNIT_SHIFT = Integer.SIZE - LENGTH_BITS;
 
     private final long heapKey;
     private long address;
@@ -115,10 +119,8 @@ final class SegmentMap {
 
     /** Gives an index at least {@code byteCount} bytes, of which up to {@code keptBytes} keep their content. */
     void resizeIndex(long entry, int indexNumber, int byteCount, int keptBytes) {
-        int length = BitUtil.align(byteCount, Image.LINE_BYTES);
-        if (length >>> Image.LINE_SHIFT >= 1 << LENGTH_BITS) {
-            throw new IllegalArgumentException("an index cannot have byteCount=%d".formatted(byteCount));
-        }
+        int lengthField = encodeLength(byteCount);
+        int length = getIndexLength(lengthField);
         long oldWord = UnsafeApi.getLong(locateIndexWord(entry, indexNumber));
         long newAddress = length == 0 ? 0 : allocateZeroed(length);
         int copiedBytes = Math.min(keptBytes, Math.min(length, getIndexLength(oldWord)));
@@ -127,8 +129,7 @@ final class SegmentMap {
         }
         free(getIndexAddress(oldWord), getIndexLength(oldWord));
         UnsafeApi.putLong(
-                locateIndexWord(entry, indexNumber),
-                newAddress >>> Image.LINE_SHIFT << LENGTH_BITS | length >>> Image.LINE_SHIFT);
+                locateIndexWord(entry, indexNumber), newAddress >>> Image.LINE_SHIFT << LENGTH_BITS | lengthField);
     }
 
     void freeIndexes(long entry) {
@@ -194,6 +195,15 @@ final class SegmentMap {
     }
 
     private static int getIndexLength(long word) {
-        return ((int) word & ((1 << LENGTH_BITS) - 1)) << Image.LINE_SHIFT;
+        return ((int) word & (LARGE_FLAG - 1)) << ((word & LARGE_FLAG) == 0 ? Image.LINE_SHIFT : LARGE_UNIT_SHIFT);
+    }
+
+    /** Rounds {@code byteCount} up. */
+    private static int encodeLength(int byteCount) {
+        if (byteCount < 0 || byteCount > Image.MAX_LENGTH) {
+            throw new IllegalArgumentException("an index cannot have byteCount=%d".formatted(byteCount));
+        }
+        int lineCount = Math.ceilDiv(byteCount, Image.LINE_BYTES);
+        return lineCount < LARGE_FLAG ? lineCount : LARGE_FLAG | Math.ceilDiv(byteCount, 1 << LARGE_UNIT_SHIFT);
     }
 }

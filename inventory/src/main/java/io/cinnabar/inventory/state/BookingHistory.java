@@ -15,7 +15,7 @@ public final class BookingHistory {
         UNKNOWN,
         /** It has ended, and the searched departures include all that it last had. */
         ENDED,
-        /** It has ended, or its forward was evicted; departures that were not searched may have its details. */
+        /** It has ended, or its forward was evicted or has expired; departures that were not searched may have its details. */
         PARTLY_KNOWN,
         /** The draft has a later reference and version, with a departure that was not searched. */
         MOVED
@@ -42,7 +42,7 @@ public final class BookingHistory {
                 continue;
             }
             scratch.version = 0;
-            hasEvicted |= departure.forwards.hasEvicted();
+            hasEvicted |= departure.forwards.mayLackForward();
             maxOtherKeyCount =
                     Math.max(maxOtherKeyCount, departure.usedIds.findOtherKeyCount(booking.idHigh, booking.idLow));
             int forward = departure.forwards.find(booking);
@@ -95,7 +95,7 @@ public final class BookingHistory {
     /** A released hold has no entry only if an older release created it, or its entry was overwritten. */
     private static void recordEnd(UsedIds usedIds, BookingDraft booking, int otherKeyCount) {
         if (!booking.isHeld()) {
-            usedIds.renew(booking.idHigh, booking.idLow, otherKeyCount);
+            usedIds.addPurchase(booking.idHigh, booking.idLow, otherKeyCount);
         } else if (usedIds.findOtherKeyCount(booking.idHigh, booking.idLow) == UsedIds.NOT_FOUND) {
             usedIds.add(booking.idHigh, booking.idLow, otherKeyCount);
         }

@@ -107,7 +107,7 @@ public final class BookingTable {
     /** The limit of releases 0.1.x was per booking part and in other units, so it does not bind their entries. */
     boolean hasRoomForShare() {
         int usedCount = SlotPool.getUsedCount(departure.image, getPool());
-        return !departure.image.isFull()
+        return !departure.isImageFullFor(PageList.PAGE_BYTES)
                 && (usedCount < Limits.MAX_BOOKING_BYTES / SlotPool.SLOT_BYTES || !departure.hasCurrentRules);
     }
 

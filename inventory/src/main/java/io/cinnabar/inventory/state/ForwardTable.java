@@ -7,11 +7,12 @@ import java.time.Duration;
 import java.util.function.IntPredicate;
 
 /**
- * For each booking whose departures changed, its reference after that change. The table has a block while it has
- * forwards, which are records of a {@link SlotPool}.
+ * For each booking whose departures changed, its reference after that change. Forwards are records of a {@link SlotPool}.
+ * The table's block also has the fields of the purchases' {@link UsedIds}, for which the root has no room.
  *
  * <pre>
- * block       0 the pool, 12 i32 the slot index after the last eviction or 0, 16 i64 when a sweep next scans the table
+ * block       0 the pool, 12 i32 the slot index after the last eviction or 0, 16 i64 when a sweep next scans the table,
+ *             24, 40 and 56 the ring of purchases
  * state       the discard time; the kind tells whether a command or the departure's retirement wrote the forward
  * body        32 bits of version, 32 of the first extension
  * extensions  the key count; per departure: the low and high half of its segment key, its coach mask
@@ -26,6 +27,7 @@ final class ForwardTable {
     private static final int SCAN_TIME_OFFSET = 16;
     private static final int EXTENSION_OFFSET = SlotPool.BODY_OFFSET + Integer.BYTES;
     private static final long MIN_SCAN_INTERVAL_MILLIS = Duration.ofDays(1).toMillis();
+    private static final long NO_SCAN_TIME = Long.MAX_VALUE;
     private static final int MAX_WORD_COUNT = 28;
 
     private final StoredDeparture departure;
@@ -47,6 +49,11 @@ final class ForwardTable {
 
     boolean hasEvicted() {
         return !isEmpty() && departure.image.getInt(getBlock() + EVICTION_INDEX_OFFSET) != 0;
+    }
+
+    /** Returns whether a used id without a forward may belong to a booking that has moved. */
+    boolean mayLackForward() {
+        return hasEvicted() || (departure.hasFourthRules() && isScanDue());
     }
 
     /** Returns the forward of the draft's id, or {@link #NOT_FOUND}. */
@@ -71,13 +78,20 @@ final class ForwardTable {
         Image image = departure.image;
         long discardTime = departure.logTime + Limits.FORWARD_RETENTION_MILLIS;
         int replacedForward = findStored(booking);
-        if (isEmpty()) {
-            image.putInt(departure.root + RootLayout.FORWARDS_OFFSET, image.allocate(Image.LINE_BYTES));
+        boolean evictsIfFull = !isEmpty() && !departure.hasFourthRules();
+        createBlock();
+        if (image.getLong(getBlock() + SCAN_TIME_OFFSET) == NO_SCAN_TIME) {
             image.putLong(getBlock() + SCAN_TIME_OFFSET, discardTime);
-        } else if (replacedForward != NOT_FOUND) {
+        }
+        if (replacedForward != NOT_FOUND) {
             remove(replacedForward);
-        } else if (getSlotCount() >= Limits.MAX_FORWARD_BYTES / SlotPool.SLOT_BYTES || image.isFull()) {
+        } else if (getSlotCount() >= Limits.MAX_FORWARD_BYTES / SlotPool.SLOT_BYTES
+                || (evictsIfFull && image.isFull())) {
             evictForward();
+        } else if (image.isExhausted(departure.formatVersion) && departure.hasFourthRules()) {
+            // Only a retirement gets here, which cannot be refused, and which has recorded the id.
+            markEvicted();
+            return;
         }
         words[0] = booking.referenceKeyCount;
         int wordCount = 1;
@@ -101,7 +115,10 @@ final class ForwardTable {
     }
 
     void sweep() {
-        if (!isEmpty() && departure.logTime >= departure.image.getLong(getBlock() + SCAN_TIME_OFFSET)) {
+        if (isScanDue()) {
+            if (departure.hasFourthRules()) {
+                markEvicted();
+            }
             departure.image.putLong(getBlock() + SCAN_TIME_OFFSET, departure.logTime + MIN_SCAN_INTERVAL_MILLIS);
             removeIf(forward -> departure.logTime >= getDiscardTime(forward));
         }
@@ -110,6 +127,24 @@ final class ForwardTable {
     void addAllTo(HashIndex.Builder index) {
         if (!isEmpty()) {
             SlotPool.indexHeads(departure.image, getBlock(), HistoryIndex.FORWARD_FLAG, index);
+        }
+    }
+
+    void createBlock() {
+        if (isEmpty()) {
+            Image image = departure.image;
+            image.putInt(departure.root + RootLayout.FORWARDS_OFFSET, image.allocate(Image.LINE_BYTES));
+            image.putLong(getBlock() + SCAN_TIME_OFFSET, NO_SCAN_TIME);
+        }
+    }
+
+    private boolean isScanDue() {
+        return !isEmpty() && departure.logTime >= departure.image.getLong(getBlock() + SCAN_TIME_OFFSET);
+    }
+
+    private void markEvicted() {
+        if (!hasEvicted()) {
+            departure.image.putInt(getBlock() + EVICTION_INDEX_OFFSET, 1);
         }
     }
 
@@ -138,7 +173,13 @@ final class ForwardTable {
             slot = SlotPool.getSlot(image, getBlock(), slotIndex++);
         } while (SlotPool.getKind(image, slot) == 0);
         image.putInt(getBlock() + EVICTION_INDEX_OFFSET, slotIndex);
+        long idHigh = SlotPool.getIdHigh(image, slot);
+        long idLow = SlotPool.getIdLow(image, slot);
         remove(slot);
+        if (departure.hasFourthRules()) {
+            // The forward may have been the only record of a Buy.
+            departure.usedIds.addPurchase(idHigh, idLow, Limits.MAX_DEPARTURES_PER_BOOKING - 1);
+        }
     }
 
     private void removeIf(IntPredicate predicate) {
@@ -148,7 +189,7 @@ final class ForwardTable {
                 remove(forward);
             }
         });
-        if (getSlotCount() == 0) {
+        if (getSlotCount() == 0 && (departure.usedIds.getCount() == 0 || !departure.hasFourthRules())) {
             image.free(getBlock(), Image.LINE_BYTES);
             image.putInt(departure.root + RootLayout.FORWARDS_OFFSET, Image.NULL);
         }
@@ -165,7 +206,7 @@ final class ForwardTable {
         return departure.image.getLong(forward + SlotPool.STATE_OFFSET) & ((1L << SlotPool.KIND_SHIFT) - 1);
     }
 
-    private int getBlock() {
+    int getBlock() {
         return departure.image.getInt(departure.root + RootLayout.FORWARDS_OFFSET);
     }
 }

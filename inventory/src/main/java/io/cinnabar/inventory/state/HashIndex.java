@@ -102,7 +102,7 @@ final class HashIndex {
         wrap(segment);
         int groupCount = Math.ceilDiv(valueCount, exists() ? GROWN_LOAD : INITIAL_LOAD);
         segment.resizeIndex(indexNumber, groupCount * GROUP_BYTES, 0, buffer);
-        return new Builder(groupCount);
+        return new Builder(buffer.getLength() / GROUP_BYTES);
     }
 
     /** Returns the first value that may have {@code hash}, or {@link #END}. */

@@ -29,6 +29,7 @@ public final class StoredDeparture {
     int root;
     long key;
     long logTime;
+    int formatVersion;
 
     /** False for an entry from before {@link FormatVersion#THIRD}, which knows no stop times, states or history. */
     boolean hasCurrentRules;
@@ -64,10 +65,11 @@ public final class StoredDeparture {
     }
 
     /** Points the view at a root, which suffices for what needs neither the key nor an index. */
-    StoredDeparture bindRoot(Image newImage, int newRoot, long newLogTime, int formatVersion) {
+    StoredDeparture bindRoot(Image newImage, int newRoot, long newLogTime, int newFormatVersion) {
         image = newImage;
         root = newRoot;
         logTime = newLogTime;
+        formatVersion = newFormatVersion;
         hasCurrentRules = formatVersion >= FormatVersion.THIRD;
         header.refresh();
         seats.restoreIgnoredSeats();
@@ -90,8 +92,16 @@ public final class StoredDeparture {
         return header.exists();
     }
 
-    public boolean isImageFull() {
-        return image.isFull();
+    public boolean hasRoomForDefinition(DepartureDefinition definition, int encodedBytes) {
+        return !isImageFullFor(Math.max(DepartureHeader.getRootBytes(definition), encodedBytes));
+    }
+
+    boolean isImageFullFor(int byteCount) {
+        return image.isFullFor(byteCount, formatVersion);
+    }
+
+    boolean hasFourthRules() {
+        return formatVersion >= FormatVersion.FOURTH;
     }
 
     /**
@@ -116,14 +126,21 @@ public final class StoredDeparture {
 
     /**
      * Adds a share from outside a command, such as from an older format, and occupies its seats unless it has expired.
-     * The draft has only this departure's lines and its complete reference. A forgotten hold is skipped.
+     * The draft has only this departure's lines and its complete reference. Returns false for a forgotten hold, which is skipped.
      */
-    public void importShare(BookingDraft share) {
+    public boolean importShare(BookingDraft share) {
         if (!share.isHeld() || logTime < share.getExpiryTime() + 1000L * share.getRetentionSeconds()) {
             if (bookings.isLive(bookings.insert(share))) {
                 seats.setOccupied(share, true);
             }
+            return true;
         }
+        return false;
+    }
+
+    /** Records the id of an imported hold, as its creation would have. */
+    public void importUsedId(BookingDraft share) {
+        usedIds.add(share.idHigh, share.idLow, share.referenceKeyCount - 1);
     }
 
     /** Removes the departure, but for its history and the record that an operator retired it. */
@@ -209,7 +226,7 @@ public final class StoredDeparture {
         bookings.read(share, booking);
         booking.releaseDetails(context);
         if (hasCurrentRules) {
-            usedIds.renew(booking.idHigh, booking.idLow, booking.referenceKeyCount - 1);
+            usedIds.addPurchase(booking.idHigh, booking.idLow, booking.referenceKeyCount - 1);
             if (booking.referenceKeyCount > 1 && forwards.find(booking) == ForwardTable.NOT_FOUND) {
                 forwards.write(booking, false);
             }

@@ -2,6 +2,7 @@ package io.cinnabar.inventory.state;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.engine.partition.KeyedHash;
 import io.cinnabar.protocol.inventory.Limits;
@@ -10,9 +11,15 @@ import io.cinnabar.protocol.inventory.Limits;
  * The booking ids that a departure has used. Entries are appended to a {@link PageList}, and overwrite the oldest at
  * {@link Limits#MAX_USED_IDS}. An entry is a u64: a 61-bit fingerprint, above 3 bits that count the booking's other
  * departures. Once the ring is full, the stored count is the limit plus the position of the oldest entry.
+ *
+ * <p>From {@link FormatVersion#FOURTH}, purchases have a second ring, so that abandoned holds cannot overwrite them. A
+ * ring is an offset, from which its fields are as far as the first ring's are from the {@link RootLayout root}.
  */
 final class UsedIds {
     static final int NOT_FOUND = -1;
+
+    /** In the block of the {@link ForwardTable}. */
+    private static final int PURCHASE_RING_OFFSET = 12;
 
     private static final int CAPACITY = Limits.MAX_USED_IDS;
     private static final int ENTRIES_PER_PAGE = PageList.PAGE_BYTES / Long.BYTES;
@@ -37,12 +44,12 @@ final class UsedIds {
     }
 
     int getCount() {
-        return Math.min(getStoredCount(), CAPACITY);
+        return getRingCount(departure.root) + getPurchaseCount();
     }
 
     /** Returns the highest number of other departures in an entry for the id, or {@link #NOT_FOUND}. */
     int findOtherKeyCount(long idHigh, long idLow) {
-        if (getStoredCount() == 0) {
+        if (getStoredCount(departure.root) == 0 && getPurchaseCount() == 0) {
             return NOT_FOUND;
         }
         long fingerprint = computeFingerprint(idHigh, idLow);
@@ -60,43 +67,66 @@ final class UsedIds {
         return otherKeyCount;
     }
 
+    /** Adds the id of a hold. */
     void add(long idHigh, long idLow, int otherKeyCount) {
+        addToRing(departure.root, idHigh, idLow, otherKeyCount);
+    }
+
+    /** Adds the id of a purchased booking that the departure no longer has. */
+    void addPurchase(long idHigh, long idLow, int otherKeyCount) {
+        if (departure.hasFourthRules()) {
+            departure.forwards.createBlock();
+            addToRing(getPurchaseRing(), idHigh, idLow, otherKeyCount);
+        } else if (getStoredCount(departure.root) >= CAPACITY / 2 || findOtherKeyCount(idHigh, idLow) < otherKeyCount) {
+            add(idHigh, idLow, otherKeyCount);
+        }
+    }
+
+    void clear() {
+        clearRing(departure.root);
+        if (getPurchaseCount() > 0) {
+            clearRing(getPurchaseRing());
+        }
+        historyIndex.drop();
+    }
+
+    void addAllTo(HashIndex.Builder index) {
+        indexRing(departure.root, index);
+        if (getPurchaseCount() > 0) {
+            indexRing(getPurchaseRing(), index);
+        }
+    }
+
+    private void addToRing(int ring, long idHigh, long idLow, int otherKeyCount) {
         Image image = departure.image;
-        int storedCount = getStoredCount();
-        int offset = image.getInt(departure.root + RootLayout.NEXT_USED_ID_OFFSET);
+        int storedCount = getStoredCount(ring);
+        int pagesField = ring + RootLayout.USED_ID_PAGES_OFFSET;
+        int offset = image.getInt(ring + RootLayout.NEXT_USED_ID_OFFSET);
         if (storedCount % ENTRIES_PER_PAGE == 0) {
             offset = storedCount < CAPACITY
-                    ? PageList.addPage(image, getPagesField())
-                    : PageList.getPage(image, getPagesField(), (storedCount - CAPACITY) / ENTRIES_PER_PAGE);
+                    ? PageList.addPage(image, pagesField)
+                    : PageList.getPage(image, pagesField, (storedCount - CAPACITY) / ENTRIES_PER_PAGE);
         }
         if (storedCount >= CAPACITY) {
             historyIndex.remove(hashEntry(image.getLong(offset)), offset);
         }
         long entry = computeFingerprint(idHigh, idLow) | otherKeyCount;
         image.putLong(offset, entry);
-        image.putInt(departure.root + RootLayout.NEXT_USED_ID_OFFSET, offset + Long.BYTES);
-        setStoredCount(storedCount + 1 == 2 * CAPACITY ? CAPACITY : storedCount + 1);
+        image.putInt(ring + RootLayout.NEXT_USED_ID_OFFSET, offset + Long.BYTES);
+        setStoredCount(ring, storedCount + 1 == 2 * CAPACITY ? CAPACITY : storedCount + 1);
         historyIndex.add(hashEntry(entry), offset);
     }
 
-    /** Adds an id that may have an entry already, which suffices while it is far from being overwritten. */
-    void renew(long idHigh, long idLow, int otherKeyCount) {
-        if (getStoredCount() >= CAPACITY / 2 || findOtherKeyCount(idHigh, idLow) < otherKeyCount) {
-            add(idHigh, idLow, otherKeyCount);
-        }
+    private void clearRing(int ring) {
+        PageList.clear(departure.image, ring + RootLayout.USED_ID_PAGES_OFFSET);
+        setStoredCount(ring, 0);
     }
 
-    void clear() {
-        PageList.clear(departure.image, getPagesField());
-        setStoredCount(0);
-        historyIndex.drop();
-    }
-
-    void addAllTo(HashIndex.Builder index) {
+    private void indexRing(int ring, HashIndex.Builder index) {
         Image image = departure.image;
-        int count = getCount();
+        int count = getRingCount(ring);
         for (int first = 0; first < count; first += ENTRIES_PER_PAGE) {
-            int page = PageList.getPage(image, getPagesField(), first / ENTRIES_PER_PAGE);
+            int page = PageList.getPage(image, ring + RootLayout.USED_ID_PAGES_OFFSET, first / ENTRIES_PER_PAGE);
             int end = page + Math.min(count - first, ENTRIES_PER_PAGE) * Long.BYTES;
             image.loadBlock(page, PageList.PAGE_BYTES);
             for (int offset = page; offset < end; offset += Long.BYTES) {
@@ -105,15 +135,23 @@ final class UsedIds {
         }
     }
 
-    private int getStoredCount() {
-        return departure.image.getInt(departure.root + RootLayout.USED_ID_COUNT_OFFSET);
+    private int getPurchaseRing() {
+        return departure.forwards.getBlock() + PURCHASE_RING_OFFSET;
     }
 
-    private void setStoredCount(int storedCount) {
-        departure.image.putInt(departure.root + RootLayout.USED_ID_COUNT_OFFSET, storedCount);
+    private int getPurchaseCount() {
+        return departure.forwards.isEmpty() ? 0 : getRingCount(getPurchaseRing());
     }
 
-    private int getPagesField() {
-        return departure.root + RootLayout.USED_ID_PAGES_OFFSET;
+    private int getRingCount(int ring) {
+        return Math.min(getStoredCount(ring), CAPACITY);
+    }
+
+    private int getStoredCount(int ring) {
+        return departure.image.getInt(ring + RootLayout.USED_ID_COUNT_OFFSET);
+    }
+
+    private void setStoredCount(int ring, int storedCount) {
+        departure.image.putInt(ring + RootLayout.USED_ID_COUNT_OFFSET, storedCount);
     }
 }

@@ -55,6 +55,8 @@ class ForwardTableTests {
         assertThat(departure.forwards.getSlotCount()).isEqualTo(slotCount);
         assertThat(IntStream.range(0, capacity + 1000).filter(id -> !hasForward(id)))
                 .containsExactlyElementsOf(IntStream.range(0, 1000).boxed().toList());
+        assertThat(IntStream.range(0, 1000).map(id -> departure.usedIds.findOtherKeyCount(0, id)))
+                .doesNotContain(UsedIds.NOT_FOUND);
     }
 
     @Test

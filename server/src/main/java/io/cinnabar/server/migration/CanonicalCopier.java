@@ -53,6 +53,7 @@ final class CanonicalCopier {
     private final State source;
     private final State target;
     private final long logTime;
+    private final int formatVersion;
     private final DetailsCopier detailsCopier;
     private final ResultStore results = new ResultStore();
     private final StoredDeparture sourceDeparture = new StoredDeparture();
@@ -61,10 +62,11 @@ final class CanonicalCopier {
     private final BookingDraft share = new BookingDraft();
     private final BookingDraft otherShare = new BookingDraft();
 
-    CanonicalCopier(State source, State target, long logTime, DetailsCopier detailsCopier) {
+    CanonicalCopier(State source, State target, long logTime, int formatVersion, DetailsCopier detailsCopier) {
         this.source = source;
         this.target = target;
         this.logTime = logTime;
+        this.formatVersion = formatVersion;
         this.detailsCopier = detailsCopier;
     }
 
@@ -94,7 +96,9 @@ final class CanonicalCopier {
             if (share.getDetailsLength() > 0) {
                 share.setDetails(findOrCopyDetails(key), share.getDetailsLength());
             }
-            targetDeparture.importShare(share);
+            if (targetDeparture.importShare(share) && share.isHeld() && formatVersion >= FormatVersion.FOURTH) {
+                targetDeparture.importUsedId(share);
+            }
         }
     }
 

@@ -84,7 +84,7 @@ final class InventoryConversion implements Migration.Conversion {
     }
 
     @Override
-    public synchronized void storeCheckpoint(CheckpointStore store) {
+    public synchronized void storeCheckpoint(CheckpointStore store, int formatVersion) {
         importOnce();
         lastDetailsId = 0;
         try (Checkpoint empty = Checkpoint.createEmpty();
@@ -92,8 +92,8 @@ final class InventoryConversion implements Migration.Conversion {
                 SynchronousEngine target = new SynchronousEngine(InventoryStateMachine.create(), details)) {
             long maxBufferedBytes =
                     (long) MAX_BUFFERED_RUN_COUNT * store.getSettings().runBytes();
-            CanonicalCopier copier =
-                    new CanonicalCopier(engine.getState(), target.getState(), point.logTime(), (id, length) -> {
+            CanonicalCopier copier = new CanonicalCopier(
+                    engine.getState(), target.getState(), point.logTime(), formatVersion, (id, length) -> {
                         if (details.getBufferedBytes() > maxBufferedBytes) {
                             throw new StorageException("writes of details keep failing, as on a full disk");
                         }

@@ -2,6 +2,7 @@ package io.cinnabar.server.migration;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.storage.LogPoint;
@@ -55,7 +56,7 @@ public final class OldBackup implements OldState {
     /** Converts the backup into an empty store. {@link #verify} comes first: a damaged head is found only at the end. */
     public void restore(CheckpointStore store) {
         try (InventoryConversion conversion = new InventoryConversion(this, CapacityGuard.MAX_TABLE_BYTES)) {
-            conversion.storeCheckpoint(store);
+            conversion.storeCheckpoint(store, FormatVersion.CURRENT);
         }
     }
 

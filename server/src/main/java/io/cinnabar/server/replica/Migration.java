@@ -70,8 +70,11 @@ public interface Migration extends AutoCloseable {
          */
         void replayEntry(LogEntry entry);
 
-        /** Stores the state at the last replayed entry. It does nothing if the stored checkpoint is newer. */
-        void storeCheckpoint(CheckpointStore store);
+        /**
+         * Stores the state at the last replayed entry. It does nothing if the stored checkpoint is newer. The bytes follow
+         * {@code formatVersion}, that of the next entry, as peers of an earlier release may have converted there.
+         */
+        void storeCheckpoint(CheckpointStore store, int formatVersion);
 
         /** Makes a call on another thread throw {@link java.util.concurrent.CancellationException}, and waits for it. */
         @Override

@@ -75,7 +75,8 @@ final class MigrationRunner implements AutoCloseable {
             runTask(current -> entries.forEach(current::replayEntry), () -> {});
         } else if (next != null && feed.getLastPolledIndex() <= commitIndex) {
             // A checkpoint ahead of the log would reset the log at a restart.
-            runTask(this::storeCheckpoint, completionListener);
+            int formatVersion = findFormatVersion(next);
+            runTask(current -> storeCheckpoint(current, formatVersion), completionListener);
         }
     }
 
@@ -133,9 +134,9 @@ final class MigrationRunner implements AutoCloseable {
         return current;
     }
 
-    private void storeCheckpoint(Conversion current) {
+    private void storeCheckpoint(Conversion current, int formatVersion) {
         try {
-            current.storeCheckpoint(storage.checkpoints());
+            current.storeCheckpoint(storage.checkpoints(), formatVersion);
         } catch (DamagedFileException e) {
             throw e;
         } catch (StorageException e) {

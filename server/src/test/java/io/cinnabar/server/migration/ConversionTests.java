@@ -19,7 +19,13 @@ import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
+import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.server.backup.BackupReader;
 import io.cinnabar.server.migration.RecordedHistory.Probe;
@@ -94,6 +100,53 @@ class ConversionTests {
     }
 
     @Test
+    void conversionBeforeAnEntryOfVersionThreeGivesTheDigestsOfThatRelease() {
+        List<Long> digests = new ArrayList<>();
+        for (RecordedHistory history : HISTORIES) {
+            MemoryFileSystem files = new MemoryFileSystem(1);
+            try (CheckpointStore store = CheckpointStore.open(files, StoreSettings.DEFAULT, Runnable::run);
+                    Conversion conversion = new InventoryMigration(files).startConversion()) {
+                history.entries().forEach(conversion::replayEntry);
+                conversion.storeCheckpoint(store, FormatVersion.THIRD);
+            }
+            digests.add(readDigest(files));
+        }
+
+        // As commit 8a3e90a computes them.
+        assertThat(digests)
+                .containsExactly(
+                        -1328172407286742119L,
+                        5197200394878253829L,
+                        3277691928123911238L,
+                        1859682073575395509L,
+                        -3676930949271135350L,
+                        -1216043649607559589L);
+    }
+
+    @Test
+    void idOfAConvertedHoldStaysUsedAfterItExpires() {
+        List<Cause> causes = new ArrayList<>();
+        for (RecordedHistory history : HISTORIES) {
+            MemoryFileSystem files = new MemoryFileSystem(1);
+            convert(files, history);
+            inspectState(files, (engine, point) -> {
+                long logTime = point.logTime() + 3L * Limits.MAX_HOLD_MILLIS;
+                for (Command.Hold hold : listHolds(engine, point)) {
+                    ByteWriter request = new ByteWriter();
+                    hold.encode(request, 0, causes.size(), logTime);
+                    ByteWriter result = new ByteWriter();
+                    engine.executeCommand(request.getArray(), 0, logTime, result);
+                    Result<Receipt> reply =
+                            hold.decodeResult(new ByteReader(result.getArray(), 1, result.getLength() - 1));
+                    causes.add(reply.isAccepted() ? null : reply.getRejection().cause());
+                }
+            });
+        }
+
+        assertThat(causes).containsOnly(Cause.BOOKING_ENDED);
+    }
+
+    @Test
     void theSharesOfABookingReferToOneCopyOfItsDetails() {
         int sharedCount = 0;
         for (RecordedHistory history : HISTORIES) {
@@ -164,8 +217,8 @@ class ConversionTests {
             files.setCapacityBytes(files.getUsedBytes());
             try (CheckpointStore store = CheckpointStore.open(files, settings, Runnable::run);
                     Conversion conversion = new InventoryMigration(files).startConversion()) {
-                messages.add(
-                        catchThrowable(() -> conversion.storeCheckpoint(store)).getMessage());
+                messages.add(catchThrowable(() -> conversion.storeCheckpoint(store, FormatVersion.CURRENT))
+                        .getMessage());
             }
         }
 
@@ -240,7 +293,7 @@ class ConversionTests {
         try (ReplicaStorage storage = openStorage(files, CapacityGuard.MAX_TABLE_BYTES);
                 Conversion conversion = storage.migration().startConversion()) {
             history.entries().forEach(conversion::replayEntry);
-            conversion.storeCheckpoint(storage.checkpoints());
+            conversion.storeCheckpoint(storage.checkpoints(), FormatVersion.CURRENT);
         }
         assertAnswers(files, history);
         try (DataDirectory upgraded = DataDirectory.open(files, IDENTITY)) {
@@ -281,7 +334,7 @@ class ConversionTests {
                 Conversion conversion = migration.startConversion()) {
             List<LogEntry> entries = history.entries();
             entries.subList((int) migration.getPoint().index(), entries.size()).forEach(conversion::replayEntry);
-            conversion.storeCheckpoint(store);
+            conversion.storeCheckpoint(store, FormatVersion.CURRENT);
         }
         migration.deleteFiles();
     }
@@ -347,6 +400,28 @@ class ConversionTests {
                 });
             });
         }
+    }
+
+    /** Returns a command with the id of each stored hold. */
+    private static List<Command.Hold> listHolds(SynchronousEngine engine, LogPoint point) {
+        List<Command.Hold> holds = new ArrayList<>();
+        StoredDeparture departure = new StoredDeparture();
+        BookingDraft booking = new BookingDraft();
+        for (int number = 0; number < Partition.COUNT; number++) {
+            engine.getState().getPartition(number).forEachSegment(segment -> {
+                departure.bind(segment, point.logTime(), FormatVersion.CURRENT);
+                departure.getBookings().forEachShare(share -> {
+                    departure.getBookings().read(share, booking);
+                    if (booking.isHeld()) {
+                        DepartureId id =
+                                departure.getHeader().decodeDefinition().id();
+                        holds.add(new Command.Hold(
+                                booking.getId(), List.of(new LineRequest.BestAvailable(id, 0, 1, 0, 1))));
+                    }
+                });
+            });
+        }
+        return holds;
     }
 
     private static long readDigest(MemoryFileSystem files) {
