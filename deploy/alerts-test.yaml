@@ -26,6 +26,19 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations: {summary: 'Sales have stopped: no replica answers.'}
 
+  - name: damage that a start has found
+    interval: 1m
+    input_series:
+      - {series: 'cinnabar_repairs_total{instance="a"}', values: 1x70}
+      - {series: 'process_start_time_seconds{instance="a"}', values: 0x70}
+    alert_rule_test:
+      - alertname: CinnabarStateRepaired
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: 'a found damaged or diverged state.'}
+      - {alertname: CinnabarStateRepaired, eval_time: 65m, exp_alerts: []}
+
   - name: a hanging sync
     interval: 1m
     input_series:

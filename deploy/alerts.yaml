@@ -37,7 +37,10 @@ groups:
         annotations: {summary: 'The wall clock of {{ $labels.instance }} differs from log time by over 10 s.'}
 
       - alert: CinnabarStateRepaired
-        expr: increase(cinnabar_repairs_total[1h]) > 0
+        # A start that finds damage counts it before the first scrape.
+        expr: |
+          increase(cinnabar_repairs_total[1h]) > 0
+            or (cinnabar_repairs_total > 0 and on (instance) time() - process_start_time_seconds < 3600)
         labels: {severity: ticket}
         annotations: {summary: '{{ $labels.instance }} found damaged or diverged state.'}
 

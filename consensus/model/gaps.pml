@@ -5,6 +5,7 @@
  *  - Every replica may learn of every skip point and every committed entry at any later time, even if no replica holds
  *    it any more, and adopts only the term in which it arose.
  *  - A confirmed replica that skips keeps the votes of a confirmed one.
+ *  - Only checkForcedVote() requires a peer that holds the log of the replica that skips.
  */
 
 /* The choices of one step. They are 0 between steps. */
@@ -112,6 +113,35 @@ inline checkRecovery() {
     assert(hasSource)
 }
 
+#define LENGTH(log) (COUNT(log) + COUNT((log) >> 5) + COUNT((log) >> 10))
+#define STORED_COMMITS(p) (syncedGap[p] == 0 -> syncedLog[p] & ALL_COMMITTED : 0)
+#if defined(SKIP_WITHOUT_HOLDER)
+#define IS_HOLDER(q, p) true
+#elif defined(SKIP_BESIDE_EQUAL_HOLDER)
+#define IS_HOLDER(q, p) (q != p && LENGTH(STORED_COMMITS(q)) >= LENGTH(log[p]))
+#else
+#define IS_HOLDER(q, p) (LENGTH(STORED_COMMITS(q)) > LENGTH(log[p]))
+#endif
+hidden int peer, storedLog, keptLog, maySkip;
+
+/*
+ * All disks but those of `survivors` are lost, however many, and the operator forces a vote. Every survivor that sees a
+ * holder then skips, all at once and by reports from before any of these skips. That must lose no committed entry that
+ * a survivor without a gap had stored.
+ */
+inline checkForcedVote() {
+    storedLog = 0; keptLog = 0;
+    for (i : 0 .. N - 1) {
+        maySkip = false;
+        for (peer : 0 .. N - 1) {
+            maySkip = maySkip || (HAS(survivors, peer) && LACKS_POINT(i, HIGHEST_SKIP_POINT) && IS_HOLDER(peer, i))
+        }
+        storedLog = storedLog | (HAS(survivors, i) -> STORED_COMMITS(i) : 0);
+        keptLog = keptLog | (HAS(survivors, i) && !maySkip -> STORED_COMMITS(i) : 0)
+    }
+    assert(keptLog == storedLog)
+}
+
 /* The invariant: every majority of intact replicas includes one that has no gap and holds the highest skip point. */
 inline checkGaps() {
 #ifndef WITHOUT_INVARIANT
@@ -122,6 +152,9 @@ inline checkGaps() {
     assert(COUNT(holders) >= QUORUM);
 #endif
     for (survivors : 1 .. ALL) {
+#ifdef FORCED_VOTE
+        checkForcedVote();
+#endif
         if
         :: skipCount > 0 && COUNT(survivors) == QUORUM && (survivors & lostData) == 0 -> checkRecovery()
         :: else

@@ -52,7 +52,7 @@ final class LogCatchUp {
         return log.hasLeader() ? !log.isBehindLeaderTail() : sources.getHighestCommitIndex() <= log.commitIndex();
     }
 
-    /** Skips if that is allowed and pulling the missed log would take long, and returns whether it did. */
+    /** Skips if a peer holds all that the log does and pulling the missed log would take long, and returns whether it did. */
     boolean trySkip(LogView log) {
         // A transfer needs the entries after its snapshot anyway, and skipping them would take a further checkpoint.
         long maxPulledBytes = log.hasGap()
@@ -60,8 +60,11 @@ final class LogCatchUp {
                 : context.settings().getMaxUnskippedBytes();
         boolean isDiscarded =
                 sources.getHighestCommitIndex() > log.commitIndex() && !sources.hasEntry(log.commitIndex() + 1);
-        boolean isSkipping =
-                log.canSkip() && (mode == Mode.SUSPENDED || isDiscarded || estimateMissedBytes(log) > maxPulledBytes);
+        // The majority behind the skip point may have lost its disks. A peer that is strictly ahead never relies on
+        // this log in turn.
+        boolean isSkipping = log.canSkip()
+                && sources.hasCompleteCopyAfter(log.lastIndex())
+                && (mode == Mode.SUSPENDED || isDiscarded || estimateMissedBytes(log) > maxPulledBytes);
         if (isSkipping) {
             effects.add(new Skip());
             setMode(Mode.FOLLOWING);

@@ -5,9 +5,11 @@ package io.cinnabar.recovery;
  *
  * @param leaderId 0 while no leader is known
  * @param commitIndex the highest index that is committed and in the local log, though perhaps not yet synced
+ * @param lastIndex the last entry of the local log, committed or not
  * @param gapIndex the last entry of the gap between the checkpoint and the log, or 0 without a gap
  * @param isBehindLeaderTail whether the leader has reported that its in-memory tail does not reach this follower
  * @param isVoting whether this replica's acknowledgements count for new commits
+ * @param isAwaitingRepair whether {@link RecoveryEffect.InstallSnapshot} would discard the whole log
  * @param canSkip whether {@link RecoveryEffect.Skip} would take effect
  * @param canAppend false while too many bytes wait for a sync
  */
@@ -16,9 +18,11 @@ public record LogView(
         int leaderId,
         long commitIndex,
         long syncedIndex,
+        long lastIndex,
         long gapIndex,
         boolean isBehindLeaderTail,
         boolean isVoting,
+        boolean isAwaitingRepair,
         boolean canSkip,
         boolean canAppend) {
     public boolean hasLeader() {

@@ -5,6 +5,7 @@ import static io.cinnabar.recovery.RecoverySettings.RESPONSE_TIMEOUT_NANOS;
 
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.admin.RecoveryStatus;
+import io.cinnabar.recovery.RecoveryEffect.DiscardState;
 import io.cinnabar.recovery.RecoveryEffect.LoadSnapshot;
 import io.cinnabar.recovery.RecoveryEffect.ObserveTerm;
 import io.cinnabar.recovery.Rejoin.CheckpointCondition;
@@ -42,6 +43,7 @@ public final class Recovery {
     private @Nullable Rejoin rejoin;
     private RecoveryStatus lastStatus = RecoveryStatus.NONE;
     private long nextLeaderlessProbeNanos;
+    private boolean hasReadFailed;
 
     /** Begins with a rejoin, which creates the first state once it has asked the peers what they have. */
     public Recovery(RecoveryContext context) {
@@ -69,6 +71,10 @@ public final class Recovery {
 
     /** Returns the next changes to the replica. After each batch of core tasks, apply them and poll until none is left. */
     public List<RecoveryEffect> poll() {
+        if (hasReadFailed && effects.isEmpty() && (rejoin == null || !rejoin.isCommitting())) {
+            effects.add(new DiscardState());
+            replaceRejoin(isRepairing() ? CheckpointCondition.DAMAGED : CheckpointCondition.UNREADABLE);
+        }
         if (rejoin == null && context.host().getLogView().isBehindLeaderTail()) {
             rejoin = new Rejoin(context, effects, CheckpointCondition.TRUSTED);
         }
@@ -124,11 +130,29 @@ public final class Recovery {
 
     /** Replaces the state, which the caller has discarded, by the peers' without reusing the local checkpoint. */
     public void startRepair() {
+        replaceRejoin(CheckpointCondition.DAMAGED);
+    }
+
+    /**
+     * Has the next polls discard a state that an I/O error has stopped, and restore it from the peers or else from the
+     * local files. The log is kept, and goes on.
+     */
+    public void replaceUnreadableState() {
+        hasReadFailed = true;
+    }
+
+    /** Returns whether only a transfer that reuses nothing can restore the state. */
+    public boolean isRepairing() {
+        return rejoin != null && rejoin.isRepairing();
+    }
+
+    private void replaceRejoin(CheckpointCondition condition) {
+        hasReadFailed = false;
         snapshotLeases.releaseAll();
         if (rejoin != null) {
             rejoin.cancel();
         }
-        rejoin = new Rejoin(context, effects, CheckpointCondition.DAMAGED);
+        rejoin = new Rejoin(context, effects, condition);
     }
 
     public Readiness getReadiness() {
@@ -201,8 +225,7 @@ public final class Recovery {
         switch (message) {
             case StatusRequest request -> {
                 // A peer that is behind does not campaign, so it must not wait for a log that may be damaged.
-                boolean canServeLog = rejoin == null || !rejoin.isRepairing();
-                server.handleStatusRequest(peerId, request, canServeLog, canServeState());
+                server.handleStatusRequest(peerId, request, !isRepairing(), isCompleteCopy(), canServeState());
             }
             case FetchRequest request -> server.handleRequest(peerId, request);
             case LeaseRenewal renewal -> snapshotLeases.renew(peerId, renewal);
@@ -234,6 +257,10 @@ public final class Recovery {
         } else if (!log.hasLeader() && response.commitIndex() > log.commitIndex()) {
             rejoin = new Rejoin(context, effects, CheckpointCondition.TRUSTED);
         }
+    }
+
+    private boolean isCompleteCopy() {
+        return !context.host().getLogView().hasGap() && (rejoin == null || rejoin.isStorageUsable());
     }
 
     /** A replica with a large backlog serves no state, since the markers that it passes are old. */

@@ -21,6 +21,7 @@ import io.cinnabar.recovery.plan.PeerProbe;
 import io.cinnabar.recovery.plan.Route;
 import io.cinnabar.recovery.plan.RoutePlanner;
 import io.cinnabar.recovery.replay.LogPuller;
+import io.cinnabar.recovery.transfer.SnapshotBounds;
 import io.cinnabar.recovery.transfer.Transfer;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
@@ -61,9 +62,14 @@ final class Rejoin {
     private final ServingCriterion servingCriterion;
     private Phase phase;
     private CheckpointCondition checkpointCondition;
+
+    /** Whether an I/O error has stopped the state, so that it should come from the peers although the log goes on. */
+    private boolean isStateUnreadable;
+
     private int remainingTransferCount = MAX_TRANSFER_FAILURES;
 
     private long nextCheckpointNanos;
+    private final long startNanos;
 
     private sealed interface Phase {}
 
@@ -83,6 +89,9 @@ final class Rejoin {
         /** A transfer that reused it ended with a wrong hash, which may also have been a peer's fault. */
         SUSPECT,
 
+        /** A read has failed. A transfer reuses the other files; if no peer can serve one, the read is tried again. */
+        UNREADABLE,
+
         /** Only a transfer that reuses nothing can restore the state. */
         DAMAGED
     }
@@ -90,7 +99,9 @@ final class Rejoin {
     Rejoin(RecoveryContext context, List<RecoveryEffect> effects, CheckpointCondition checkpointCondition) {
         this.context = context;
         this.effects = effects;
-        this.checkpointCondition = checkpointCondition;
+        isStateUnreadable = checkpointCondition == CheckpointCondition.UNREADABLE;
+        this.checkpointCondition = isStateUnreadable ? CheckpointCondition.TRUSTED : checkpointCondition;
+        startNanos = context.getNanos();
         report = new RejoinReport(context);
         report.recordEvent("recovery_started");
         sources = new SourceSet(context.replicaId(), context.replicaCount());
@@ -117,6 +128,16 @@ final class Rejoin {
 
     boolean isRepairing() {
         return checkpointCondition == CheckpointCondition.DAMAGED;
+    }
+
+    /** Returns whether no damage or I/O error is known that keeps the local files from restoring the state. */
+    boolean isStorageUsable() {
+        return !isRepairing() && !isStateUnreadable;
+    }
+
+    /** Returns whether a transfer may replace the stored checkpoint even if it is cancelled. */
+    boolean isCommitting() {
+        return phase instanceof Transferring(Transfer transfer) && transfer.isCommitting();
     }
 
     /** Returns whether the state is being replaced, or is known to be older than a peer's. */
@@ -151,7 +172,7 @@ final class Rejoin {
             servingCriterion.reset();
             return;
         }
-        if (phase instanceof Replaying || log.hasGap()) {
+        if (phase instanceof Replaying || log.hasGap() || isStateUnreadable) {
             logCatchUp.pull(log);
         }
 
@@ -179,6 +200,7 @@ final class Rejoin {
         if (phase instanceof Transferring(Transfer transfer)) {
             transfer.cancel();
         }
+        logCatchUp.setMode(Mode.FOLLOWING);
     }
 
     void handleStatus(int peerId, StatusResponse response) {
@@ -230,6 +252,18 @@ final class Rejoin {
         if (context.getNanos() - planning.earliestNanos() < 0 || !probe.isRoundComplete()) {
             return planning;
         }
+        boolean isReusable = checkpointCondition == CheckpointCondition.TRUSTED;
+        if (isStateUnreadable) {
+            if (remainingTransferCount > 0 && canReplaceState(log)) {
+                report.recordRoute(Route.TRANSFER);
+                return new Transferring(new Transfer(context, effects, sources, report, isReusable));
+            }
+            if (context.getNanos() - startNanos < MARKER_TIMEOUT_NANOS) {
+                return planning;
+            }
+            LOGGER.info("no peer supplies the state, so the local files are read again");
+            isStateUnreadable = false;
+        }
         long nextIndex = findFirstMissingIndex(log, state);
         boolean isPeerAhead =
                 sources.getHighestCommitIndex() > log.commitIndex() && log.leaderId() != context.replicaId();
@@ -237,12 +271,11 @@ final class Rejoin {
             loadCheckpointIfAbsent(state);
             return new Replaying();
         }
-        boolean isReusable = checkpointCondition == CheckpointCondition.TRUSTED;
         RoutePlanner planner = RoutePlanner.fromStatuses(sources);
         boolean canReplay = !isRepairing()
                 && sources.hasEntry(nextIndex)
                 && (logCatchUp.isWithinReach(log) || sources.hasEntry(log.commitIndex() + 1));
-        boolean canTransfer = sources.canServeSnapshot(isRepairing() ? 0 : nextIndex);
+        boolean canTransfer = isRepairing() ? canReplaceState(log) : sources.canServeSnapshot(nextIndex);
         Route route = planner.chooseRoute(
                 context.settings(),
                 canReplay && !(planning.isReplayStuck() && canTransfer),
@@ -272,6 +305,12 @@ final class Rejoin {
             logCatchUp.setMode(Mode.SUSPENDED);
         }
         return new Transferring(new Transfer(context, effects, sources, report, isReusable));
+    }
+
+    /** Returns whether a peer can supply a snapshot that loses nothing, although it need not be ahead of the log. */
+    private boolean canReplaceState(LogView log) {
+        SnapshotBounds bounds = SnapshotBounds.fromContext(context);
+        return sources.canServeSnapshot(log.hasLeader() ? bounds.minIndex() : bounds.minFallbackIndex());
     }
 
     private Phase replay(Replaying replaying, LogView log, StateView state) {
@@ -314,6 +353,7 @@ final class Rejoin {
             case Transfer.Committed committed -> {
                 effects.add(new InstallSnapshot(sources.getHighestTerm(), committed.point()));
                 checkpointCondition = CheckpointCondition.TRUSTED;
+                isStateUnreadable = false;
                 // A second transfer would discard this state, and could end just as far behind.
                 remainingTransferCount = 0;
                 if (isSuspended) {

@@ -222,9 +222,11 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
                 cluster.hasLeader ? TestCluster.LEADER_ID : 0,
                 commitIndex,
                 syncedIndex,
+                commitIndex,
                 0,
                 isBehindLeaderTail(),
                 !isBehindLeaderTail(),
+                isMarkedForRepair,
                 false,
                 canAppend());
     }

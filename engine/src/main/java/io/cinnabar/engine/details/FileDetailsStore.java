@@ -10,6 +10,7 @@ import io.cinnabar.storage.checkpoint.DetailsRun;
 import io.cinnabar.storage.checkpoint.FileAppender;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.StorageException;
+import io.cinnabar.storage.file.UnreadableFileException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -376,9 +377,12 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         finishReceiving();
     }
 
-    /** Tells the listener, and makes the next process find the damage if this one stops. Blocks. */
+    /**
+     * Tells the listener, and makes the next process find the damage if this one stops. Blocks. An I/O error is left to
+     * {@link CheckpointStore#retryFailedReads}.
+     */
     public void reportDamage(DamagedFileException damage) {
-        if (!isDamageReported.getAndSet(true)) {
+        if (!(damage instanceof UnreadableFileException) && !isDamageReported.getAndSet(true)) {
             try {
                 store.markSuspect();
             } catch (StorageException e) {

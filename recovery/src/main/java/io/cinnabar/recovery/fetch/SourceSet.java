@@ -80,6 +80,18 @@ public final class SourceSet {
         return false;
     }
 
+    /** Returns whether a source without a gap or known damage has synced and committed an entry after {@code index}. */
+    public boolean hasCompleteCopyAfter(long index) {
+        for (Source source : sources) {
+            // The commit index of a later fetch response does not say whether the source has skipped since.
+            StatusResponse status = source.getStatus();
+            if (status != null && status.isCompleteCopy() && status.commitIndex() > index) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns the response time of the fastest connected source, or 0 if none has responded. */
     long getBestLatencyNanos() {
         long bestNanos = 0;

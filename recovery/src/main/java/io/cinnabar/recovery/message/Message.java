@@ -27,6 +27,7 @@ public sealed interface Message {
      * @param logEntryCount the number of those entries
      * @param missingStateBytes what a transfer from the request's base would move; an upper bound, unless the choice
      *     of the route depends on it
+     * @param isCompleteCopy whether its checkpoint and log have everything through {@code commitIndex}
      */
     record StatusResponse(
             long roundId,
@@ -36,6 +37,7 @@ public sealed interface Message {
             long logBytes,
             long logEntryCount,
             long missingStateBytes,
+            boolean isCompleteCopy,
             boolean canServeSnapshot)
             implements Message {}
 

@@ -58,6 +58,7 @@ public final class MessageCodec {
                         .writeLong(response.logBytes())
                         .writeLong(response.logEntryCount())
                         .writeLong(response.missingStateBytes())
+                        .writeBoolean(response.isCompleteCopy())
                         .writeBoolean(response.canServeSnapshot());
             case FetchRequest request -> {
                 Frame.begin(writer, Frame.Type.FETCH_REQUEST)
@@ -108,6 +109,7 @@ public final class MessageCodec {
                         readIndex(reader),
                         readIndex(reader),
                         readIndex(reader),
+                        reader.readBoolean(),
                         reader.readBoolean());
             case FETCH_REQUEST -> new FetchRequest(reader.readLong(), reader.readUnsignedByte(), decodeQuery(reader));
             case FETCH_RESPONSE -> throw new MalformedMessageException("a response is not a small message");

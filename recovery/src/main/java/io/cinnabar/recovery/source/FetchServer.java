@@ -66,7 +66,8 @@ public final class FetchServer {
     }
 
     /** Tells the peer what this replica has, and keeps the log that it needs until it falls silent. */
-    public void handleStatusRequest(int peerId, StatusRequest request, boolean canServeLog, boolean canServeState) {
+    public void handleStatusRequest(
+            int peerId, StatusRequest request, boolean canServeLog, boolean isCompleteCopy, boolean canServeState) {
         logLeasesByPeerId.put(peerId, new LogLease(request.nextIndex(), request.isCatchingUp(), context.getNanos()));
         Log log = context.log();
         long firstIndex = log.getFirstIndex();
@@ -84,6 +85,7 @@ public final class FetchServer {
                         logBytes,
                         entryCount,
                         missingStateBytes,
+                        isCompleteCopy,
                         canServeState));
         if (canServeState && request.base() != null) {
             measureMissingState(request.base(), logBytes, responder);

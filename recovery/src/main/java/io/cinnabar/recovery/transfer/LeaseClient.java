@@ -33,7 +33,7 @@ final class LeaseClient {
     private final List<RecoveryEffect> effects;
     private final SourceSet sources;
     private final long sessionId;
-    private final long minIndex;
+    private final SnapshotBounds bounds;
     private final long startNanos;
     private final Map<Integer, Long> offerNanosByPeerId = new TreeMap<>();
     private final Map<Long, ImageList> imagesByDigest = new LinkedHashMap<>();
@@ -44,13 +44,15 @@ final class LeaseClient {
     private long lastHeldNanos;
     private long firstDigestNanos;
 
+    /** From then on, an offer need not be at the marker. */
+    private boolean isFallbackRequested;
+
     LeaseClient(RecoveryContext context, List<RecoveryEffect> effects, SourceSet sources) {
         this.context = context;
         this.effects = effects;
         this.sources = sources;
         sessionId = context.createId();
-        // An older snapshot could not be continued by the local log, if that log is kept.
-        minIndex = context.store().getPoint().index();
+        bounds = SnapshotBounds.fromContext(context);
         startNanos = context.getNanos();
         renewalNanos = startNanos;
         lastHeldNanos = startNanos;
@@ -105,6 +107,7 @@ final class LeaseClient {
         if (offer.sessionId() != sessionId) {
             return false;
         }
+        long minIndex = isFallbackRequested ? bounds.minFallbackIndex() : bounds.minIndex();
         if (point == null && offer.point().index() >= minIndex) {
             point = offer.point();
         }
@@ -151,6 +154,7 @@ final class LeaseClient {
         }
         boolean isMarkerOverdue = point == null && nowNanos - startNanos > MARKER_TIMEOUT_NANOS;
         Source fallback = isMarkerOverdue ? findMostAdvancedSource() : null;
+        isFallbackRequested |= fallback != null;
         for (Source source : sources.getAll()) {
             context.sendMessage(
                     source.getPeerId(),
@@ -168,6 +172,7 @@ final class LeaseClient {
             StatusResponse status = source.getStatus();
             if (status != null
                     && status.canServeSnapshot()
+                    && source.getCommitIndex() >= bounds.minFallbackIndex()
                     && (best == null || source.getCommitIndex() > best.getCommitIndex())) {
                 best = source;
             }

@@ -115,6 +115,11 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
                 && leases.findAgreedDigest().equals(OptionalLong.of(download.digest()));
     }
 
+    /** Returns whether the snapshot is, or may at any moment become, the stored checkpoint. */
+    public boolean isCommitting() {
+        return status instanceof Committing || status instanceof Committed;
+    }
+
     public boolean isDigestAgreed() {
         return leases.findAgreedDigest().isPresent();
     }
@@ -235,12 +240,8 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         saveNanos = context.getNanos();
     }
 
-    /** An interrupted transfer may have saved a newer state than the one peer that is left can offer. */
     private Checkpoint acquireBase() {
-        try (Checkpoint reusable = context.store().acquireReusable()) {
-            boolean isUsable = isCheckpointTrusted && reusable.getPoint().index() <= getSnapshotIndex();
-            return isUsable ? reusable.retain() : Checkpoint.createEmpty();
-        }
+        return isCheckpointTrusted ? context.store().acquireBase(getPoint()) : Checkpoint.createEmpty();
     }
 
     private Download startDownload(

@@ -21,7 +21,7 @@ class MessageCodecTests {
         return List.of(
                 new Message.StatusRequest(-1, 2, true, null),
                 new Message.StatusRequest(-1, 2, true, new LogPoint(3, 4, 5, 6)),
-                new Message.StatusResponse(1, 2, 3, 4, 5, 6, 7, true),
+                new Message.StatusResponse(1, 2, 3, 4, 5, 6, 7, false, true),
                 new Message.FetchRequest(1, 2, new Query.LogQuery(3, 4, 5)),
                 new Message.FetchRequest(1, 2, new Query.LinesQuery(3, 4, -1, 6, 7)),
                 new Message.FetchRequest(1, 2, new Query.DetailsQuery(3, LongBuffer.wrap(new long[] {4, 5, 1L << 40}))),

@@ -3,6 +3,7 @@ package io.cinnabar.server.replica;
 import io.cinnabar.engine.checkpoint.Scrubber;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.StorageException;
+import io.cinnabar.storage.file.UnreadableFileException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -59,10 +60,10 @@ final class DiskMonitor {
                 core,
                 environment.executors().background(),
                 (damage, areDetailsLost) -> {
-                    if (areDetailsLost) {
-                        lossListener.accept(damage.toString());
-                    } else {
+                    if (!areDetailsLost) {
                         onDamage(damage);
+                    } else if (!(damage instanceof UnreadableFileException)) {
+                        lossListener.accept(damage.toString());
                     }
                 });
     }

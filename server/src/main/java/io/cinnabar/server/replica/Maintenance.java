@@ -75,7 +75,7 @@ final class Maintenance {
         }
         disk.tick(nowNanos, applier.isCurrent());
         if (isWriteRefused && !applier.isBasedOnCheckpoint()) {
-            makeRoomForTransfer(raft);
+            makeRoomForTransfer(raft, recovery);
         }
         isWriteRefused = false;
         if (applier.isCurrent()) {
@@ -132,9 +132,9 @@ final class Maintenance {
     }
 
     /** Deletes a checkpoint that is part of no complete copy, unless the disk is too small even without it. */
-    private void makeRoomForTransfer(Raft raft) {
+    private void makeRoomForTransfer(Raft raft, Recovery recovery) {
         CheckpointStore store = storage.checkpoints();
-        boolean isIncomplete = raft.getGapIndex() > store.getPoint().index() || raft.isAwaitingRepair();
+        boolean isIncomplete = raft.getGapIndex() > store.getPoint().index() || recovery.isRepairing();
         if (!isIncomplete || budget.isShortWithout(store.getDiskBytes())) {
             return;
         }

@@ -36,6 +36,7 @@ final class RecoveryDriver implements RecoveryHost {
     private final StateApplier applier;
     private final ProposalRouter proposals;
 
+    private final ReplicaObserver observer;
     private final Recovery recovery;
     private boolean isCatchingUp;
 
@@ -46,7 +47,9 @@ final class RecoveryDriver implements RecoveryHost {
             Raft raft,
             StateApplier applier,
             ProposalRouter proposals,
-            Executor core) {
+            Executor core,
+            ReplicaObserver observer) {
+        this.observer = observer;
         this.transport = environment.transport();
         this.raft = raft;
         this.applier = applier;
@@ -104,9 +107,11 @@ final class RecoveryDriver implements RecoveryHost {
                 raft.getLeaderId(),
                 raft.getCommitIndex(),
                 raft.getSyncedIndex(),
+                raft.getLastIndex(),
                 raft.getGapIndex(),
                 raft.isBehindLeaderTail(),
                 isVoting(),
+                raft.isAwaitingRepair(),
                 raft.canSkip(),
                 raft.canAppendCommitted());
     }
@@ -123,6 +128,7 @@ final class RecoveryDriver implements RecoveryHost {
 
     @Override
     public Snapshot openSnapshot() {
+        observer.onSnapshotLeased(raft.getGapIndex());
         return applier.getEngine().openSnapshot();
     }
 

@@ -13,6 +13,8 @@ import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.SkipPoint;
+import io.cinnabar.storage.file.UnreadableFileException;
+import io.cinnabar.storage.metadata.DataDirectory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -47,6 +49,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private final RequestPath requests;
     private final StateHolder state;
     private final Maintenance maintenance;
+    private final ReadFailureMonitor readFailures;
     private final HealthMonitor health;
     private final StateApplier applier;
     private final RecoveryDriver recoveryDriver;
@@ -83,11 +86,16 @@ public final class Replica implements RequestHandler, AutoCloseable {
         state = new StateHolder(environment, settings, storage.checkpoints(), core, observer, this::repairState);
         maintenance =
                 new Maintenance(environment, settings, storage, state, proposals, core, observer, this::repairState);
+        readFailures = new ReadFailureMonitor(environment, storage.checkpoints(), core, this::handleDamage);
         health = new HealthMonitor(
                 settings.raft(), raftEffects, requests, maintenance.getMemoryMonitor(), environment.wallClock());
         applier = new StateApplier(environment, settings, storage, raft, state, core, new ApplierListener());
-        recoveryDriver = new RecoveryDriver(environment, settings.recovery(), storage, raft, applier, proposals, core);
+        recoveryDriver =
+                new RecoveryDriver(environment, settings.recovery(), storage, raft, applier, proposals, core, observer);
         recovery = recoveryDriver.getRecovery();
+        // An empty directory reports its missing log as damage.
+        boolean isEmpty = storage.directory().getCondition() == DataDirectory.Condition.EMPTY;
+        repairCount = storage.restartState().isDamaged() && !isEmpty ? 1 : 0;
     }
 
     /** Opens the data directory, with blocking I/O. The caller then calls {@link #tick} and connects the peers. */
@@ -112,7 +120,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         replica.core.execute(() -> {
             replica.raft.tick(environment.getNanos(), environment.wallClock().getAsLong());
 
-            if (replica.raft.isAwaitingRepair()) {
+            if (replica.raft.isAwaitingRepair() || replica.isCheckpointLost()) {
                 replica.recovery.startRepair();
             } else if (storage.hasOnlyOldCheckpoint()) {
                 // Recovery plans from the store, to which an old checkpoint is invisible.
@@ -287,6 +295,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         latencyMonitor.tick(nowNanos, commands.getUncommittedNanos(nowNanos));
         state.tick(nowNanos, recovery.isServingTransfer());
         maintenance.tick(nowNanos, logTime, applier, recovery, raft);
+        readFailures.tick(nowNanos, applier.isBasedOnCheckpoint());
         if (applier.isCurrent()) {
             requests.setDiskFull(maintenance.isDiskFull());
         }
@@ -357,6 +366,25 @@ public final class Replica implements RequestHandler, AutoCloseable {
         return recovery.getReadiness() != Readiness.COMPLETE || applier.hasLargeBacklog();
     }
 
+    /** Returns whether the log starts after the first entry, and neither a checkpoint nor a gap accounts for that. */
+    private boolean isCheckpointLost() {
+        return storage.checkpoints().getPoint().index() == 0
+                && !storage.hasOnlyOldCheckpoint()
+                && !raft.hasGap()
+                && storage.log().getFirstIndex() > 1;
+    }
+
+    /** An I/O error may end, and may have hit a majority, so the replica keeps its log and its vote. */
+    private void handleDamage(RuntimeException damage) {
+        if (damage instanceof UnreadableFileException) {
+            LOGGER.error("the state will be fetched from the peers, or read again: {}", damage.getMessage());
+            repairCount++;
+            recovery.replaceUnreadableState();
+        } else {
+            repairState(damage.toString());
+        }
+    }
+
     private void repairState(String cause) {
         LOGGER.error("the state will be replaced by that of the peers: {}", cause);
         repairCount++;
@@ -417,7 +445,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
 
         @Override
         public void onDamage(RuntimeException damage) {
-            repairState(damage.toString());
+            handleDamage(damage);
         }
     }
 }

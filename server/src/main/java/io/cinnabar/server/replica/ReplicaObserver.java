@@ -18,6 +18,9 @@ public interface ReplicaObserver {
 
     default void onDigestComputed(StateDigest digest) {}
 
+    /** The replica holds its state for a peer. {@code gapIndex} is the end of its gap, or 0. */
+    default void onSnapshotLeased(long gapIndex) {}
+
     /** The replica has found its state damaged or diverged. Its next metadata write records that. */
     default void onRepairStarted() {}
 

@@ -49,6 +49,7 @@ public record ReplicaStorage(
             if (directory.getCondition() == DataDirectory.Condition.EMPTY) {
                 Log.format(fileSystem);
             }
+            distrustCheckpoint(fileSystem);
             directory.writeMetadata(RaftMetadata.forceVoting(directory.getMetadata(), identity.replicaCount()));
         }
     }
@@ -58,7 +59,7 @@ public record ReplicaStorage(
      * win elections although no remaining disk can close the gap. Returns false, with nothing changed, without a gap.
      */
     public static boolean discardGap(FileSystem fileSystem, DirectoryIdentity identity) {
-        try (DataDirectory _ = DataDirectory.open(fileSystem, identity);
+        try (DataDirectory directory = DataDirectory.open(fileSystem, identity);
                 CheckpointStore checkpoints = CheckpointStore.open(fileSystem, StoreSettings.DEFAULT, _ -> {})) {
             LogPoint checkpoint = checkpoints.getPoint();
             OpenedLog opened = Log.open(fileSystem, LogSettings.DEFAULT, checkpoint);
@@ -66,11 +67,24 @@ public record ReplicaStorage(
                 if (opened.gapEnd().index() == 0) {
                     return false;
                 }
+                distrustCheckpoint(fileSystem);
+                if (directory.getCondition() == DataDirectory.Condition.INTACT) {
+                    // The commit index that it records would make the shortened log look damaged.
+                    directory.writeMetadata(directory.getMetadata());
+                }
                 log.reset(0, checkpoint.index(), checkpoint.term());
                 log.start(Runnable::run, Runnable::run, _ -> {});
                 return true;
             }
         }
+    }
+
+    /**
+     * Makes the next start drop the progress of a transfer, which is of the abandoned history, and find any damage at
+     * once. Damage that is found later would take the forced vote away again.
+     */
+    private static void distrustCheckpoint(FileSystem fileSystem) {
+        CheckpointStore.markSuspect(fileSystem);
     }
 
     /** Opens the data directory of a state machine without earlier formats, with blocking I/O. */
@@ -105,7 +119,9 @@ public record ReplicaStorage(
             CheckpointStore checkpoints = CheckpointStore.open(fileSystem, settings.store(), background);
             boolean hasCheckpoint = checkpoints.getPoint().index() > 0;
             LogPoint point = hasCheckpoint ? checkpoints.getPoint() : migration.getPoint();
-            OpenedLog log = Log.open(fileSystem, settings.log(), point);
+            OpenedLog log = point.index() > 0
+                    ? Log.open(fileSystem, settings.log(), point)
+                    : Log.openWithoutCheckpoint(fileSystem, settings.log());
             if (hasCheckpoint) {
                 // A crash may have interrupted their deletion.
                 migration.deleteFiles();

@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaStorageTests {
     private static final DirectoryIdentity IDENTITY = new DirectoryIdentity(new UUID(1, 2), 1, 3);
@@ -37,6 +39,9 @@ class ReplicaStorageTests {
     @Test
     void discardGapDurablyReturnsToTheCheckpoint() {
         writeLog(log -> log.skip(1, GAP_END));
+        try (ReplicaStorage storage = openStorage()) {
+            storage.directory().writeMetadata(storage.directory().getMetadata(), GAP_END.index());
+        }
         assertThat(restart().gapEnd()).isEqualTo(GAP_END);
 
         assertThat(ReplicaStorage.discardGap(fileSystem, IDENTITY)).isTrue();
@@ -45,6 +50,30 @@ class ReplicaStorageTests {
         assertThat(state.gapEnd()).isEqualTo(SkipPoint.NONE);
         assertThat(state.baseIndex()).isZero();
         assertThat(state.isDamaged()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forcedVoteDropsTheProgressOfATransfer(boolean discardsGap) {
+        writeLog(log -> log.skip(1, GAP_END));
+        try (ReplicaStorage storage = openStorage();
+                Checkpoint base = Checkpoint.createEmpty();
+                CheckpointWriter writer =
+                        storage.checkpoints().createWriter(base, new LogPoint(100, 2, 7, 5), FormatVersion.CURRENT)) {
+            writer.saveProgress();
+        }
+
+        if (discardsGap) {
+            ReplicaStorage.discardGap(fileSystem, IDENTITY);
+        } else {
+            ReplicaStorage.forceVoting(fileSystem, IDENTITY);
+        }
+
+        fileSystem.losePower();
+        try (ReplicaStorage storage = openStorage();
+                Checkpoint base = storage.checkpoints().acquireReusable()) {
+            assertThat(base.getPoint()).isEqualTo(LogPoint.ORIGIN);
+        }
     }
 
     @Test

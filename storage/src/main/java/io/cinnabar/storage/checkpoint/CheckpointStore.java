@@ -6,6 +6,7 @@ import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.FileHandle;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.StorageException;
+import io.cinnabar.storage.file.UnreadableFileException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -95,6 +96,47 @@ public final class CheckpointStore implements AutoCloseable {
     public synchronized Checkpoint acquireReusable() {
         return new Checkpoint(
                 (reusable == null ? current : reusable).getManifest().removeDamagedParts());
+    }
+
+    /**
+     * Is {@link #acquireReusable} for a transfer of the state at {@code target}, and empty if nothing precedes that.
+     * Details are identified only by their position, which a history after a forced vote assigns again. The local log
+     * does not vouch for saved progress, so that is used only if the same leader has ordered {@code target}.
+     */
+    public synchronized Checkpoint acquireBase(LogPoint target) {
+        if (reusable != null && reusable.getPoint().term() == target.term() && canPrecede(reusable, target)) {
+            return acquireReusable();
+        }
+        return canPrecede(current, target)
+                ? new Checkpoint(current.getManifest().removeDamagedParts())
+                : Checkpoint.createEmpty();
+    }
+
+    private static boolean canPrecede(Checkpoint base, LogPoint target) {
+        LogPoint point = base.getPoint();
+        return point.index() <= target.index()
+                && point.term() <= target.term()
+                && point.logTime() <= target.logTime()
+                && point.position() <= target.position();
+    }
+
+    public boolean hasFailedReads() {
+        return !dataFiles.listUnreadableFiles().isEmpty();
+    }
+
+    /** Repeats the reads that have failed, with blocking I/O, and clears the mark of each file that is readable again. */
+    public void retryFailedReads() {
+        dataFiles.listUnreadableFiles().forEach(DataFile::retryFailedRead);
+    }
+
+    /** Returns the failed read of a file of details that has not been repeated successfully, if any. */
+    public @Nullable UnreadableFileException findUnreadableDetails() {
+        for (DataFile file : dataFiles.listUnreadableFiles()) {
+            if (DataFile.Kind.DETAILS.parseId(file.getName()) >= 0) {
+                return file.getReadFailure();
+            }
+        }
+        return null;
     }
 
     /** Starts a checkpoint that shares bytes with {@code base}, and holds its own reference to it. */
@@ -250,7 +292,7 @@ public final class CheckpointStore implements AutoCloseable {
         if (names.contains(PROGRESS_NAME) && (isSuspect || !tryLoadProgress(files))) {
             fileSystem.delete(PROGRESS_NAME);
         }
-        if (isSuspect && damage == null) {
+        if (isSuspect && damage == null && !hasFailedReads()) {
             fileSystem.delete(SUSPECT_NAME);
         }
         if (names.contains(TEMPORARY_NAME)) {
@@ -262,6 +304,8 @@ public final class CheckpointStore implements AutoCloseable {
             files.forEach(DataFile::release);
         } else {
             quarantinedFiles = files;
+            // Without a manifest, only the disk knows the space that deleting them would free.
+            files.stream().filter(file -> names.contains(file.getName())).forEach(DataFile::measureLength);
         }
     }
 
@@ -278,6 +322,8 @@ public final class CheckpointStore implements AutoCloseable {
                 reusable = checkpoint;
                 damage = damages.getFirst();
             }
+        } catch (UnreadableFileException e) {
+            throw e;
         } catch (DamagedFileException e) {
             damage = e;
         }

@@ -4,8 +4,10 @@ import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.FileHandle;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.StorageException;
+import io.cinnabar.storage.file.UnreadableFileException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +47,7 @@ public final class DataFile {
         }
     }
 
-    private static final int MAX_READ_ATTEMPTS = 2;
+    private record FailedRead(UnreadableFileException failure, int byteCount) {}
 
     private final DataFiles owner;
     private final FileSystem fileSystem;
@@ -53,6 +55,7 @@ public final class DataFile {
     private final String name;
     private final int purgeEpoch;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
+    private final AtomicReference<@Nullable FailedRead> failedRead = new AtomicReference<>();
     private volatile long length;
     private volatile long syncedLength;
     private volatile boolean isDamaged;
@@ -84,9 +87,9 @@ public final class DataFile {
         }
     }
 
-    /** Returns whether a read has failed or returned wrong bytes. */
+    /** Returns whether a read has returned wrong bytes, or has failed and not succeeded since. */
     public boolean isDamaged() {
-        return isDamaged;
+        return isDamaged || failedRead.get() != null;
     }
 
     /** Returns whether the file may hold bytes that the state dropped before the last purge began. */
@@ -153,30 +156,52 @@ public final class DataFile {
     }
 
     /**
-     * Reads without verifying. An I/O error is damage only if it recurs, because damage takes the replica out of every
-     * quorum. A failure to open the file is not damage: its cause may be a limit or a permission.
+     * Reads without verifying. A failure to open the file does not mark it: its cause may be a limit or a permission.
+     *
+     * @throws UnreadableFileException after marking the file until {@link #retryFailedRead} succeeds
      */
     void read(long position, byte[] target, int byteCount, boolean isCached) {
         FileHandle source = getHandle();
-        for (int attemptCount = 1; ; attemptCount++) {
-            int actualBytes;
-            try {
+        int actualBytes;
+        try {
+            actualBytes = UnreadableFileException.readWithRetry(source, position, () -> {
                 ByteBuffer buffer = ByteBuffer.wrap(target, 0, byteCount);
-                actualBytes = isCached ? source.readCached(position, buffer) : source.read(position, buffer);
-            } catch (StorageException e) {
-                if (attemptCount < MAX_READ_ATTEMPTS) {
-                    continue;
-                }
-                DamagedFileException damage = reportDamage(position, String.valueOf(e.getMessage()));
-                damage.initCause(e);
-                throw damage;
-            }
-            if (actualBytes < byteCount) {
-                throw reportDamage(
-                        position + actualBytes, "the file ends %d bytes early".formatted(byteCount - actualBytes));
-            }
+                return isCached ? source.readCached(position, buffer) : source.read(position, buffer);
+            });
+        } catch (UnreadableFileException e) {
+            failedRead.compareAndSet(null, new FailedRead(e, byteCount));
+            throw e;
+        }
+        if (actualBytes < byteCount) {
+            throw reportDamage(
+                    position + actualBytes, "the file ends %d bytes early".formatted(byteCount - actualBytes));
+        }
+    }
+
+    @Nullable
+    UnreadableFileException getReadFailure() {
+        FailedRead read = failedRead.get();
+        return read == null ? null : read.failure();
+    }
+
+    /** Blocks. Needs no reference: a file that has been closed for its deletion only fails again. */
+    void retryFailedRead() {
+        FailedRead read = failedRead.get();
+        FileHandle source = handle;
+        if (read == null || source == null) {
             return;
         }
+        try {
+            source.read(read.failure().getOffset(), ByteBuffer.allocate(read.byteCount()));
+            failedRead.compareAndSet(read, null);
+        } catch (StorageException _) {
+            // The mark stays.
+        }
+    }
+
+    /** Takes the length from the disk, for a file that is not appended to any more. Blocks. */
+    void measureLength() {
+        includeStoredBytes(getHandle().getSize());
     }
 
     synchronized void close() {

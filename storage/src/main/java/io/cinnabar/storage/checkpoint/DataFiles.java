@@ -61,6 +61,12 @@ final class DataFiles {
         return filesByName.values().stream().anyMatch(DataFile::isExpired);
     }
 
+    synchronized List<DataFile> listUnreadableFiles() {
+        return filesByName.values().stream()
+                .filter(file -> file.getReadFailure() != null)
+                .toList();
+    }
+
     synchronized long getTotalBytes() {
         long totalBytes = 0;
         for (DataFile file : filesByName.values()) {

@@ -3,6 +3,7 @@ package io.cinnabar.storage.checkpoint;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.StorageException;
+import io.cinnabar.storage.file.UnreadableFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -20,7 +21,10 @@ final class ExtentVerifier {
 
     private ExtentVerifier() {}
 
-    /** Blocks, and reads on the calling thread too, so it ends even if {@code background} runs nothing meanwhile. */
+    /**
+     * Blocks, and reads on the calling thread too, so it ends even if {@code background} runs nothing meanwhile. A file
+     * that cannot be read is only marked.
+     */
     static List<DamagedFileException> findDamages(Manifest manifest, Executor background) {
         ExtentVerifier verifier = new ExtentVerifier();
         manifest.forEachExtent(verifier.unclaimed::add);
@@ -35,7 +39,9 @@ final class ExtentVerifier {
             if (!(failure instanceof DamagedFileException damage)) {
                 throw failure;
             }
-            damages.add(damage);
+            if (!(damage instanceof UnreadableFileException)) {
+                damages.add(damage);
+            }
         }
         return damages;
     }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,8 @@ public final class MemoryFileSystem implements FileSystem {
     private long failureOperation = NEVER;
     private long readsBeforeFailure = NEVER;
     private @Nullable String failingSyncPrefix;
+    private Predicate<String> unreadableNameFilter = _ -> false;
+    private long failedReadCount;
     private long capacityBytes = Long.MAX_VALUE;
     private int processNumber;
     private int openHandleCount;
@@ -83,6 +86,15 @@ public final class MemoryFileSystem implements FileSystem {
     public synchronized void failReadAfter(long successCount, boolean isRepeated) {
         readsBeforeFailure = successCount;
         isReadFailureRepeated = isRepeated;
+    }
+
+    /** Fails with EIO every read of a file whose name passes {@code nameFilter}, also after a restart. */
+    public synchronized void setUnreadableFiles(Predicate<String> nameFilter) {
+        unreadableNameFilter = nameFilter;
+    }
+
+    public synchronized long getFailedReadCount() {
+        return failedReadCount;
     }
 
     /** Fails with EIO the next sync of a file whose name starts with {@code namePrefix}. */
@@ -185,7 +197,7 @@ public final class MemoryFileSystem implements FileSystem {
         return isCrashed;
     }
 
-    /** Returns whether a bit was ever flipped, a read has failed, or the directory was restored or erased. */
+    /** Returns whether a bit was ever flipped, or the directory was restored or erased. */
     public synchronized boolean hasLostSyncedData() {
         return hasLostSyncedData;
     }
@@ -379,11 +391,12 @@ public final class MemoryFileSystem implements FileSystem {
         public int read(long position, ByteBuffer target) {
             synchronized (MemoryFileSystem.this) {
                 checkOpen("read");
-                if (readsBeforeFailure != NEVER && readsBeforeFailure-- == 0) {
-                    if (isReadFailureRepeated) {
-                        hasLostSyncedData = true;
-                        failReadAfter(0, false);
-                    }
+                boolean isScheduled = readsBeforeFailure != NEVER && readsBeforeFailure-- == 0;
+                if (isScheduled && isReadFailureRepeated) {
+                    failReadAfter(0, false);
+                }
+                if (isScheduled || unreadableNameFilter.test(name)) {
+                    failedReadCount++;
                     throw createFailure("read", name, "Input/output error");
                 }
                 return file.read(position, target);

@@ -5,6 +5,7 @@ import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.SkipPoint;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.file.UnreadableFileException;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
@@ -46,9 +47,19 @@ public final class Log implements AutoCloseable {
     /**
      * Finds the end of the log without modifying any file. A log that does not contain the checkpoint's index and term
      * is reset to the checkpoint, unless it has a gap that ends above the checkpoint.
+     *
+     * @throws UnreadableFileException if an I/O error hides entries that the checkpoint lacks
      */
     public static OpenedLog open(FileSystem fileSystem, LogSettings settings, LogPoint checkpoint) {
-        return new LogLoader(fileSystem, settings, checkpoint).load();
+        return new LogLoader(fileSystem, settings, checkpoint, /* keepsLaterStart= */ false).load();
+    }
+
+    /**
+     * Is {@link #open} for a replica that has no usable checkpoint. A log that starts after the first entry is reported
+     * as damaged, but kept: it may be the only copy of its entries, and can continue a peer's snapshot.
+     */
+    public static OpenedLog openWithoutCheckpoint(FileSystem fileSystem, LogSettings settings) {
+        return new LogLoader(fileSystem, settings, LogPoint.ORIGIN, /* keepsLaterStart= */ true).load();
     }
 
     /**

@@ -4,6 +4,7 @@ import io.cinnabar.storage.SkipPoint;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.FileHandle;
 import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.file.UnreadableFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -31,6 +32,7 @@ final class LogFile implements AutoCloseable {
     private volatile int endSector = FIRST_DATA_SECTOR;
     private volatile long lastIndex;
     private volatile boolean isDamaged;
+    private volatile boolean hasReadFailed;
     private volatile boolean isClosed;
 
     private LogFile(int number, FileHandle handle) {
@@ -111,6 +113,11 @@ final class LogFile implements AutoCloseable {
         return isDamaged;
     }
 
+    /** Returns whether the file is damaged or a read has failed, so that it should go once its entries are obsolete. */
+    boolean isSuspect() {
+        return isDamaged || hasReadFailed;
+    }
+
     boolean isClosed() {
         return isClosed;
     }
@@ -163,8 +170,14 @@ final class LogFile implements AutoCloseable {
     /** Reads the blocks that hold the range into the calling thread's window. */
     Sectors read(int fromSector, int toSector) {
         Sectors sectors = Sectors.acquire(fromSector, toSector);
-        sectors.invalidateFrom(
-                handle.read(Sectors.toBytes(sectors.getFirstSector()), sectors.getBytes(sectors.getEndSector())));
+        long position = Sectors.toBytes(sectors.getFirstSector());
+        try {
+            sectors.invalidateFrom(UnreadableFileException.readWithRetry(
+                    handle, position, () -> handle.read(position, sectors.getBytes(sectors.getEndSector()))));
+        } catch (UnreadableFileException e) {
+            hasReadFailed = true;
+            throw e;
+        }
         return sectors;
     }
 

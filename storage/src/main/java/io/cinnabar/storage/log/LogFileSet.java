@@ -221,7 +221,7 @@ final class LogFileSet implements AutoCloseable {
     }
 
     private boolean hasDiscardableDamage() {
-        return usedFiles.stream().anyMatch(file -> file.isDamaged() && isDiscardable(file));
+        return usedFiles.stream().anyMatch(file -> file.isSuspect() && isDiscardable(file));
     }
 
     private void updateFirstIndex() {

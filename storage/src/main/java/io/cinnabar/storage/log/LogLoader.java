@@ -6,6 +6,7 @@ import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.SkipPoint;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.file.UnreadableFileException;
 import io.cinnabar.storage.log.WriteQueue.BeginFile;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ final class LogLoader {
     private final FileSystem fileSystem;
     private final LogSettings settings;
     private final LogPoint checkpoint;
+    private final boolean keepsLaterStart;
     private final LogFileSet files;
     private final LogReader reader;
     private final List<LogFile> openedFiles = new ArrayList<>();
@@ -30,7 +32,11 @@ final class LogLoader {
     /** Why the files older than the loaded ones are unusable. It is damage only if their entries are needed. */
     private String missingFilesReason;
 
-    LogLoader(FileSystem fileSystem, LogSettings settings, LogPoint checkpoint) {
+    /** Set if that reason is an I/O error, which must not cost a needed entry. */
+    private @Nullable UnreadableFileException headerReadFailure;
+
+    LogLoader(FileSystem fileSystem, LogSettings settings, LogPoint checkpoint, boolean keepsLaterStart) {
+        this.keepsLaterStart = keepsLaterStart;
         this.fileSystem = fileSystem;
         this.settings = settings;
         this.checkpoint = checkpoint;
@@ -43,6 +49,7 @@ final class LogLoader {
         try {
             List<LogFile> usedFiles = openFiles();
             if (usedFiles.isEmpty()) {
+                requireReadableHeaders();
                 recordDamage(missingFilesReason);
                 return resetToCheckpoint();
             }
@@ -102,6 +109,7 @@ final class LogLoader {
             return file;
         } catch (DamagedFileException e) {
             missingFilesReason = String.valueOf(e.getMessage());
+            headerReadFailure = e instanceof UnreadableFileException failure ? failure : null;
             file.close();
             return null;
         }
@@ -124,10 +132,14 @@ final class LogLoader {
         LogFileHeader newestHeader = usedFiles.getLast().getHeader();
         SkipPoint gapEnd = newestHeader.gapEnd().index() > checkpoint.index() ? newestHeader.gapEnd() : SkipPoint.NONE;
         long startIndex = Math.max(checkpoint.index(), gapEnd.index());
-        if (files.getFirstIndex() - (oldestHeader.isReset() ? 1 : 0) > startIndex) {
+        long baseIndex = files.getFirstIndex() - (oldestHeader.isReset() ? 1 : 0);
+        if (baseIndex > startIndex) {
+            requireReadableHeaders();
             recordDamage("the log starts at index=%d, after the checkpoint at index=%d: %s"
                     .formatted(files.getFirstIndex(), checkpoint.index(), missingFilesReason));
-            return resetToCheckpoint();
+            if (!keepsLaterStart || gapEnd.index() > 0 || scan.commitIndex() < baseIndex) {
+                return resetToCheckpoint();
+            }
         }
 
         // The entries up to the recorded commit index match the checkpoint; above it, its term has to be compared.
@@ -172,6 +184,8 @@ final class LogLoader {
                     break;
                 }
             }
+        } catch (UnreadableFileException e) {
+            throw e;
         } catch (DamagedFileException e) {
             recordDamage(e.getMessage());
         } catch (MalformedMessageException e) {
@@ -179,6 +193,12 @@ final class LogLoader {
                     .formatted(fileSystem.getDirectoryPath(), fromIndex + entries.size() - 1, e.getMessage()));
         }
         return entries;
+    }
+
+    private void requireReadableHeaders() {
+        if (headerReadFailure != null) {
+            throw headerReadFailure;
+        }
     }
 
     private OpenedLog resetToCheckpoint() {

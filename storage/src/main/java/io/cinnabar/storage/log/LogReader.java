@@ -40,7 +40,7 @@ final class LogReader {
         long lastIndex = Math.min(scrubEndIndex, files.getLastReadableIndex());
         long index = Math.max(nextScrubIndex, files.getFirstIndex());
         LogFile file = files.findFile(index);
-        if (file != null && file.isDamaged()) {
+        if (file != null && file.isSuspect()) {
             index = file.getLastIndex() + 1;
         } else if (file != null) {
             RangeRead range = new RangeRead(index, Math.min(lastIndex, file.getLastIndex()), maxBytes, scrubBuffer);

@@ -124,7 +124,7 @@ final class LogWriter {
         int requiredSectors = countSectors(first.entry().getEncodedLength());
         int limitSector = file.getSectorCount();
         boolean hasEntries = file.getEndSector() > LogFile.FIRST_DATA_SECTOR;
-        boolean isReplacementDue = file.isDamaged() || files.isExpired(file);
+        boolean isReplacementDue = file.isSuspect() || files.isExpired(file);
         if (hasEntries && (isReplacementDue || file.getEndSector() + requiredSectors > limitSector)) {
             if (tryBeginFile(BeginFile.continueAt(first.entry().index()))) {
                 return appendEntries(first);

@@ -150,7 +150,7 @@ final class SpareFileProvider implements AutoCloseable {
         String name = LogFile.getName(excessFile.getNumber());
         if (files.isExpired(excessFile)) {
             fileSystem.deleteUnused(name);
-        } else if (excessFile.isDamaged() || Sectors.toBytes(excessFile.getSectorCount()) < fileBytes / 2) {
+        } else if (excessFile.isSuspect() || Sectors.toBytes(excessFile.getSectorCount()) < fileBytes / 2) {
             fileSystem.delete(name);
         } else {
             addSpareFile(name);

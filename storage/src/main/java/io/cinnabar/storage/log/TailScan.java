@@ -2,6 +2,7 @@ package io.cinnabar.storage.log;
 
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.storage.file.UnreadableFileException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,8 @@ record TailScan(
                 entries.truncate(0);
             }
             tornEndSector = findTornEndSector(file, reader.getNextSector(), syncedEndSector);
+        } catch (UnreadableFileException e) {
+            throw e; // The sectors after it may hold acknowledged entries.
         } catch (DamagedFileException e) {
             damage = e;
         }

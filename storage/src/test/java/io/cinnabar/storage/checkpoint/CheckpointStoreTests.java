@@ -104,6 +104,24 @@ class CheckpointStoreTests {
     }
 
     @Test
+    void savedProgressIsNoBaseForTheStateOfAnotherHistory() {
+        commit(store, 1, false, "base");
+        try (CheckpointWriter writer = createWriter(store, 5)) {
+            writePartition(writer, 0, true, "saved");
+            writer.saveProgress();
+        }
+        try (Checkpoint sameTerm = store.acquireBase(new LogPoint(9, 1, 0, 9));
+                Checkpoint laterTerm = store.acquireBase(new LogPoint(9, 2, 0, 9));
+                Checkpoint fewerCommands = store.acquireBase(new LogPoint(9, 1, 0, 4));
+                Checkpoint noCommands = store.acquireBase(new LogPoint(9, 2, 0, 0))) {
+            assertThat(readChain(sameTerm, 0)).containsExactly("1:base", "5:saved");
+            assertThat(readChain(laterTerm, 0)).containsExactly("1:base");
+            assertThat(readChain(fewerCommands, 0)).containsExactly("1:base");
+            assertThat(readChain(noCommands, 0)).isEmpty();
+        }
+    }
+
+    @Test
     void crashAtAnyOperationOfATransferLeavesAReadableBase() {
         commit(store, 1, false, "base");
         MemoryFileSystem.Image initialFiles = disk.copy();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.recovery.RouteChoice;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.verification.simulation.check.Counter;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
@@ -69,6 +70,19 @@ class DiskSpaceScenarioTests {
         replaceBookings();
         // The old log is gone by the time that the transfer needs room.
         disk.setCapacityBytes(2 * STATE_BYTES);
+
+        subject.start();
+
+        checkRecovery();
+    }
+
+    @Test
+    void transferThatDoesNotFitBesideACheckpointWithADamagedManifestReplacesIt() {
+        replaceBookings();
+        scenario.storeCheckpoint();
+        subject.losePower();
+        disk.flipBit(CheckpointStore.MANIFEST_NAME, 200);
+        disk.setCapacityBytes(disk.getUsedBytes() + STATE_BYTES / 2);
 
         subject.start();
 

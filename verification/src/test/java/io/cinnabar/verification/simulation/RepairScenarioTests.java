@@ -124,7 +124,23 @@ class RepairScenarioTests {
         }
     }
 
-    /** The error hits the log, which stops the process, or the loading checkpoint, which repeats the read. */
+    @ParameterizedTest
+    @ValueSource(strings = {"metadata", "checkpoint.index"})
+    void damageThatAStartFindsIsCounted(String name) {
+        try (Scenario scenario = new Scenario(3, RARE_CHECKPOINTS)) {
+            scenario.storeCheckpoint();
+            SimulatedMachine victim = scenario.listFollowers().getFirst();
+            victim.kill();
+            victim.getDisk().flipBit(name, 200);
+
+            victim.start();
+
+            scenario.checkProgress();
+            assertThat(victim.getStatus().repairCount()).isEqualTo(1);
+        }
+    }
+
+    /** The error hits the log or the loading checkpoint, which repeat the read. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4, 5})
     void singleReadErrorOnEveryReplicaIsNotDamage(int successCount) {

@@ -129,6 +129,20 @@ final class Scenario implements AutoCloseable {
         }
     }
 
+    /** Sells until a checkpoint has let every replica discard its first log file, which needs a small retention. */
+    void discardLogPrefix() {
+        startLoad();
+        runMillis(3000);
+        stopLoad();
+        runMillis(100);
+        // A checkpoint that is still running would make a replica leave out the next.
+        waitUntil(() ->
+                getMachines().stream().noneMatch(machine -> machine.getStatus().isCheckpointing()));
+        storeCheckpoint();
+        waitUntil(() ->
+                getMachines().stream().noneMatch(machine -> machine.getDisk().exists("log-0000000001")));
+    }
+
     BookingId createBookingId() {
         return new BookingId(7, ++bookingCount);
     }

@@ -55,6 +55,7 @@ public enum Counter {
     FULL_DISKS,
     BIT_FLIPS,
     READ_ERRORS,
+    READ_OUTAGES,
     ERASURES,
     DIRECTORY_RESTORES,
     IN_PLACE_RESTORES,

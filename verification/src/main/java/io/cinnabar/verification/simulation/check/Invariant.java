@@ -11,6 +11,9 @@ public enum Invariant {
     COMMITTED_IS_DURABLE,
     /** Every majority of intact replicas has one without a gap that has synced all through the highest skip point. */
     SKIPPED_PREFIX_IS_STORED,
+    /** A replica with a gap holds no snapshot for a peer, which would rely on a state that no disk of its own has. */
+    GAP_SERVES_NO_STATE,
+
     /** A reply is the oracle's result of an entry that was committed while the attempt was open. */
     REPLY_MATCHES_ORACLE,
     /** A read is the oracle's result at a position that was the latest at some time while the read was open. */

@@ -28,6 +28,7 @@ public final class Attempt implements RequestBatch.Callback {
     private final SimulatedMachine machine;
     private final ReplicaChecker checker;
     private final int earlierRepairCount;
+    private final long earlierFailedReadCount;
     private final boolean wasFetchingDetails;
     private final List<TrackedCommand> commands;
     private final List<TrackedRead> reads;
@@ -49,6 +50,7 @@ public final class Attempt implements RequestBatch.Callback {
         this.machine = machine;
         checker = machine.getChecker();
         earlierRepairCount = checker.getStartedRepairCount();
+        earlierFailedReadCount = machine.getDisk().getFailedReadCount();
         wasFetchingDetails = checker.isFetchingDetails();
         startIndex = context.oracle().getLastIndex();
     }
@@ -121,7 +123,8 @@ public final class Attempt implements RequestBatch.Callback {
     }
 
     private void checkRead(TrackedRead read, byte[] reply) {
-        boolean hasFoundDamage = checker.getStartedRepairCount() > earlierRepairCount;
+        boolean hasFoundDamage = checker.getStartedRepairCount() > earlierRepairCount
+                || machine.getDisk().getFailedReadCount() > earlierFailedReadCount;
         read.checkReply(replicaId, reply, hasFoundDamage || wasFetchingDetails || checker.isFetchingDetails());
         if (reply.length == 0 && !read.isList() && !hasFoundDamage && machine.isServing()) {
             checker.expectTransferFailure();

@@ -109,6 +109,14 @@ public final class ReplicaChecker implements ReplicaObserver {
     }
 
     @Override
+    public void onSnapshotLeased(long gapIndex) {
+        if (gapIndex > 0) {
+            throw Invariant.GAP_SERVES_NO_STATE.createViolation(
+                    "replicaId=%d serves its state with gapIndex=%d", replicaId, gapIndex);
+        }
+    }
+
+    @Override
     public void onFilesPurged() {
         context.counters().increment(Counter.PURGES);
     }
@@ -146,7 +154,7 @@ public final class ReplicaChecker implements ReplicaObserver {
         checkpointIndex = status.checkpointIndex();
         counters.add(Counter.REPAIRS, status.repairCount() - repairCount);
         repairCount = status.repairCount();
-        if (repairCount > 0) {
+        if (repairCount > 0 && disk.getFailedReadCount() == 0) {
             checkDamageIsExplained();
         }
         Set<String> previousNames = eventNames;

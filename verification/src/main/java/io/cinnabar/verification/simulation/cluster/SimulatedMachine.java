@@ -13,6 +13,7 @@ import io.cinnabar.storage.checkpoint.UncertainCommitException;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.storage.file.StorageException;
+import io.cinnabar.storage.file.UnreadableFileException;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
 import io.cinnabar.verification.simulation.check.Counter;
 import io.cinnabar.verification.simulation.check.Invariant;
@@ -174,6 +175,11 @@ public final class SimulatedMachine {
         disk.losePower();
     }
 
+    /** Is {@code cinnabar force-vote}. No process may be running. */
+    public void forceVoting() {
+        ReplicaStorage.forceVoting(disk, identity);
+    }
+
     public void pause() {
         context.trace("replica %d: pause", getId());
         requireProcess().threads().pause();
@@ -303,7 +309,7 @@ public final class SimulatedMachine {
         String message = String.valueOf(cause);
         boolean isIoError = message.endsWith("Input/output error");
         if (!(cause instanceof StorageException exception)
-                || cause instanceof DamagedFileException
+                || (cause instanceof DamagedFileException && !(cause instanceof UnreadableFileException))
                 || !(isIoError || message.endsWith("No space left on device"))) {
             throw new Violation(
                     Invariant.NO_UNEXPECTED_EXCEPTION, "replicaId=%d threw %s".formatted(getId(), failure), failure);

@@ -143,7 +143,7 @@ final class DataFaults {
         }
     }
 
-    /** A single read error loses no data, so any replica may have one. A repeated one is an unreadable sector. */
+    /** A read error loses no data, so any replica may have one. */
     void failRead(SimulatedMachine machine, boolean isRepeated) {
         if (context.random().nextBoolean()) {
             machine.kill();
@@ -151,9 +151,6 @@ final class DataFaults {
         context.trace("replica %d: fail a read, isRepeated=%b", machine.getId(), isRepeated);
         context.counters().increment(Counter.READ_ERRORS);
         machine.getDisk().failReadAfter(context.drawLogUniform(1, 64) - 1, isRepeated);
-        if (isRepeated) {
-            getVictim(machine).hasLatentDamage = true;
-        }
     }
 
     void corruptState(SimulatedMachine machine) {

@@ -40,7 +40,8 @@ public final class FaultInjector {
         CHECKPOINT_REQUEST,
         IO_ERROR,
         READ_ERROR,
-        UNREADABLE_SECTOR,
+        REPEATED_READ_ERROR,
+        READ_OUTAGE,
         FULL_DISK,
         CLOCK_JUMP,
         BIT_FLIP,
@@ -230,11 +231,12 @@ public final class FaultInjector {
                 machine.setWallOffsetMillis(
                         (random.nextBoolean() ? 1 : -1) * context.drawLogUniform(1, MAX_CLOCK_JUMP_MILLIS));
             }
-            case READ_ERROR -> {
-                dataFaults.failRead(machine, false);
+            case READ_ERROR, REPEATED_READ_ERROR -> {
+                dataFaults.failRead(machine, fault == Fault.REPEATED_READ_ERROR);
                 scheduleStart(machine);
             }
-            case BIT_FLIP, UNREADABLE_SECTOR, ERASURE, RESTORE, DIVERGENCE -> injectDataFault(fault, machine);
+            case READ_OUTAGE -> startReadOutage();
+            case BIT_FLIP, ERASURE, RESTORE, DIVERGENCE -> injectDataFault(fault, machine);
             case PAUSE, EXECUTOR_STALL, CRASH, DRAIN, LEADERSHIP_TRANSFER -> {
                 if (machine.isRunning()) {
                     injectProcessFault(fault, machine);
@@ -277,7 +279,6 @@ public final class FaultInjector {
                     machine.kill(); // A restart reads the files before the scrubber does.
                 }
             }
-            case UNREADABLE_SECTOR -> dataFaults.failRead(machine, true);
             case ERASURE -> dataFaults.eraseDisk(machine);
             case RESTORE -> restoreDisk(machine, context.drawElement(List.of(RestoreMode.values())));
             default -> {
@@ -335,6 +336,28 @@ public final class FaultInjector {
                 repair.run();
             }
         });
+    }
+
+    /** As on shared storage, reads fail on at least a majority, some of which restart meanwhile. No data is lost. */
+    private void startReadOutage() {
+        count(Counter.READ_OUTAGES);
+        String namePart = context.drawElement(List.of("", ".details", ".lines", "checkpoint", "log"));
+        List<SimulatedMachine> affected = new ArrayList<>(cluster.getMachines());
+        for (int count = random.nextInt(cluster.getToleratedFaultCount() + 1); count > 0; count--) {
+            affected.remove(random.nextInt(affected.size()));
+        }
+        for (SimulatedMachine machine : affected) {
+            context.trace("replica %d: fail the reads of files named *%s*", machine.getId(), namePart);
+            machine.getDisk().setUnreadableFiles(name -> name.contains(namePart));
+            if (context.drawChance(0.3)) {
+                crash(machine);
+            }
+        }
+        scheduleEnd(() -> affected.forEach(FaultInjector::endReadOutage));
+    }
+
+    private static void endReadOutage(SimulatedMachine machine) {
+        machine.getDisk().setUnreadableFiles(_ -> false);
     }
 
     private void fillDisk(SimulatedMachine machine) {
@@ -415,6 +438,7 @@ public final class FaultInjector {
 
     private static void cancelDiskFaults(SimulatedMachine machine) {
         machine.getDisk().cancelFaults();
+        endReadOutage(machine);
         machine.getDisk().setCapacityBytes(Long.MAX_VALUE);
     }
 }

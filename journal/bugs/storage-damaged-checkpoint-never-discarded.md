@@ -1,0 +1,14 @@
+# A checkpoint that was damaged at the start never made room for its replacement
+
+**Found by** a model-run test of storage.
+
+**Symptom.** With a flipped bit in `checkpoint.index`, on a disk of 2.1 times the state, every transfer failed for lack of space.
+
+**Cause.** `Maintenance` asked consensus whether a repair was running, but damage that a start finds makes the replica only stale.
+The files of an unreadable manifest also counted as empty.
+
+**Fix.** It asks `Recovery`, and those files' lengths come from the disk. Marking the disk as damaged instead would have discarded the log.
+
+**Test.** `DiskSpaceScenarioTests.transferThatDoesNotFitBesideACheckpointWithADamagedManifestReplacesIt`.
+
+**Cost.** None known.

@@ -1,0 +1,89 @@
+package io.cinnabar.server.replica;
+
+import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.file.UnreadableFileException;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Repeats the failed reads of data files with backoff, and has details that stay unreadable fetched from the peers.
+ * Until then only the requests for those details fail. Confined to the core thread.
+ */
+final class ReadFailureMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReadFailureMonitor.class);
+    private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+    private static final long MAX_INTERVAL_NANOS = Duration.ofSeconds(4).toNanos();
+    private static final long TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final long TIMEOUT_STEP_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final int MAX_TIMEOUT_SHIFT = 6;
+
+    private final ReplicaEnvironment environment;
+    private final CheckpointStore store;
+    private final Executor core;
+    private final Consumer<? super UnreadableFileException> timeoutListener;
+    private long intervalNanos = MIN_INTERVAL_NANOS;
+    private long retryNanos;
+    private boolean isRetrying;
+    private @Nullable UnreadableFileException failure;
+    private long waitStartNanos;
+    private int timeoutCount;
+
+    ReadFailureMonitor(
+            ReplicaEnvironment environment,
+            CheckpointStore store,
+            Executor core,
+            Consumer<? super UnreadableFileException> timeoutListener) {
+        this.environment = environment;
+        this.store = store;
+        this.core = core;
+        this.timeoutListener = timeoutListener;
+        retryNanos = environment.getNanos();
+    }
+
+    /** @param hasLocalState false while the state is being replaced anyway */
+    void tick(long nowNanos, boolean hasLocalState) {
+        if (failure == null || !hasLocalState) {
+            waitStartNanos = nowNanos;
+        } else if (environment.getReplicaCount() > 1 && nowNanos - waitStartNanos > getTimeoutNanos()) {
+            waitStartNanos = nowNanos;
+            timeoutCount++;
+            timeoutListener.accept(failure);
+        }
+        if (isRetrying || nowNanos - retryNanos < intervalNanos) {
+            return;
+        }
+        retryNanos = nowNanos;
+        if (store.hasFailedReads()) {
+            isRetrying = true;
+            environment.executors().background().execute(() -> {
+                store.retryFailedReads();
+                core.execute(this::recordResult);
+            });
+        } else {
+            recordResult();
+        }
+    }
+
+    /** Replicas that share the cause do not all give up their state at once, nor again and again. */
+    private long getTimeoutNanos() {
+        return (TIMEOUT_NANOS + (environment.getReplicaId() - 1) * TIMEOUT_STEP_NANOS)
+                << Math.min(timeoutCount, MAX_TIMEOUT_SHIFT);
+    }
+
+    private void recordResult() {
+        isRetrying = false;
+        UnreadableFileException newFailure = store.findUnreadableDetails();
+        if (newFailure != null && failure == null) {
+            LOGGER.error("details cannot be read, and the read will be repeated: {}", newFailure.getMessage());
+        } else if (newFailure == null && failure != null) {
+            LOGGER.info("no file of details is unreadable any more");
+        }
+        failure = newFailure;
+        timeoutCount = failure == null ? 0 : timeoutCount;
+        intervalNanos = store.hasFailedReads() ? Math.min(2 * intervalNanos, MAX_INTERVAL_NANOS) : MIN_INTERVAL_NANOS;
+    }
+}

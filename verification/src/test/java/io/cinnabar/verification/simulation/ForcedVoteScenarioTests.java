@@ -1,0 +1,97 @@
+package io.cinnabar.verification.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** After the loss of a majority of the disks, no replica discards a command that only its own disk holds. */
+class ForcedVoteScenarioTests {
+    @Test
+    void intactLogDoesNotSkipToTheEndOfAGapThatNoDiskCanClose() {
+        try (Scenario scenario = new Scenario(5, new TestProfile().setShortLogKib(1))) {
+            List<SimulatedMachine> followers = scenario.listFollowers();
+            SimulatedMachine skipped = followers.get(0);
+            SimulatedMachine intact = followers.get(1);
+            List<SimulatedMachine> lost = scenario.listOthers(List.of(skipped, intact));
+            scenario.startLoad();
+            skipped.kill();
+            scenario.runMillis(1000);
+            intact.kill();
+            scenario.runMillis(2000);
+            scenario.stopLoad();
+            scenario.network.setBulkBlocked(true);
+            skipped.start();
+            scenario.waitUntil(() -> skipped.hasGap() && skipped.getStatus().isVoting());
+            scenario.getMachines().forEach(SimulatedMachine::kill);
+            scenario.network.setBulkBlocked(false);
+
+            lost.forEach(machine -> machine.getDisk().erase());
+            lost.getFirst().forceVoting();
+            scenario.startAll();
+
+            assertThat(scenario.getLeader()).isEqualTo(skipped);
+            scenario.runMillis(10_000);
+            assertThat(intact.hasGap()).isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"metadata", CheckpointStore.MANIFEST_NAME, ".lines", ".details"})
+    void repairFromALaggingPeerKeepsTheOnlyCopyOfAPurchase(String damagedNameSuffix) {
+        try (Scenario scenario =
+                new Scenario(3, new TestProfile().setCheckpointMillis(600_000).setRetentionKib(64))) {
+            SimulatedMachine lost = scenario.getLeader();
+            SimulatedMachine lagging = scenario.listFollowers().getFirst();
+            SimulatedMachine damaged = scenario.listFollowers().getLast();
+            scenario.discardLogPrefix();
+            lagging.kill();
+            Command.Buy purchase = scenario.buySeat(lost, 0);
+            scenario.getMachines().forEach(SimulatedMachine::kill);
+            lost.getDisk().erase();
+            damaged.getDisk().listFiles().stream()
+                    .filter(name -> name.endsWith(damagedNameSuffix))
+                    .forEach(name -> damaged.getDisk().flipBit(name, 200));
+
+            scenario.startAll();
+            scenario.runMillis(10_000);
+            scenario.getMachines().forEach(SimulatedMachine::kill);
+            damaged.forceVoting();
+            scenario.startAll();
+
+            scenario.checkPurchased(purchase);
+        }
+    }
+
+    @Test
+    void logSurvivesAStartWithoutADataFile() {
+        try (Scenario scenario =
+                new Scenario(1, new TestProfile().setCheckpointMillis(600_000).setRetentionKib(64))) {
+            SimulatedMachine machine = scenario.getLeader();
+            scenario.discardLogPrefix();
+            Command.Buy purchase = scenario.buySeat(machine, 0);
+            machine.kill();
+            String name = machine.getDisk().listFiles().stream()
+                    .filter(CheckpointStore::isDataFile)
+                    .findFirst()
+                    .orElseThrow();
+            machine.getDisk().flipBit(name, 0); // Tells the checker of the fault.
+            machine.getDisk().rename(name, "moved");
+
+            machine.start();
+            scenario.runMillis(2000);
+            machine.kill();
+            machine.getDisk().rename("moved", name);
+            machine.getDisk().flipBit(name, 0);
+            machine.forceVoting();
+            machine.start();
+
+            scenario.checkPurchased(purchase);
+        }
+    }
+}
