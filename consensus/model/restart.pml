@@ -41,6 +41,9 @@
 #ifndef FETCHES
 #define FETCHES 0 /* snapshots and pulls of committed entries */
 #endif
+#ifndef SUFFIXES
+#define SUFFIXES 0 /* times that a replica adopts the uncommitted end of a peer's log */
+#endif
 #ifndef READS
 #define READS 0 /* 0 or 1 */
 #endif
@@ -100,7 +103,7 @@ byte rolledBack; /* those among them that cannot tell */
 byte intactProbeAnswers[N], intactVoteAnswers[N];
 bool hasRolledBackVote[N];
 byte usedCount = 1;
-byte electionCount, diskFaultCount, crashCount, appendCount, skipCount, fetchCount, stallCount;
+byte electionCount, diskFaultCount, crashCount, appendCount, skipCount, fetchCount, stallCount, suffixCount;
 hidden int i, entries, holders, sentLog;
 
 /* What p may acknowledge. The intersection of two logs is their common prefix. */
@@ -255,6 +258,24 @@ inline becomeLeader(c) {
     :: MAY_CONFIRM_LEADER(c) -> confirm(c)
     :: else
     fi
+}
+
+/*
+ * A refused candidate ends its campaign and extends its log by the voter's, which acknowledges and commits nothing. The
+ * model also lets followers do so, and without a refusal.
+ */
+#ifdef SUFFIX_REPLACES_LOG
+#define IS_SUFFIX(c, p) (log[p] != log[c])
+#else
+#define IS_SUFFIX(c, p) (log[p] != log[c] && CONTAINS(log[p], log[c]) && CONTAINS(log[c], gap[p]))
+#endif
+#define MAY_ADOPT_SUFFIX(c, p) (suffixCount < SUFFIXES && role[c] != LEADER && IS_VOTING(c) && IS_VOTING(p) && IS_SUFFIX(c, p))
+inline adoptSuffix(c, p) {
+    printf("%d adopts log=%d of %d\n", c, sentLog, p);
+    suffixCount++;
+    observeTerm(c, term[p]);
+    leaveRole(c);
+    WRITE_LOG(c, sentLog)
 }
 
 /* Replication. */
@@ -477,6 +498,7 @@ inline completeProbe(p) {
         PARTIAL && MAY_CONTACT(p) && MAY_REPLICATE(self, p) -> \
         use(p); sentLog = log[self] & (FIRST_ENTRY(term[self]) - 1); replicate(self, p) \
     } \
+    :: d_step { MAY_CONTACT(p) && MAY_ADOPT_SUFFIX(self, p) -> use(p); sentLog = log[p]; adoptSuffix(self, p) } \
     :: d_step { READS && MAY_CONTACT(p) && MAY_ANSWER_ROUND(self, p) -> use(p); answerRound(self, p) } \
     :: d_step { MAY_CONTACT(p) && MAY_JOIN(self, p) -> join(self, p) } \
     :: d_step { MAY_CONTACT(p) && MAY_PROBE(self, p) -> use(p); probe(self, p) }

@@ -14,6 +14,7 @@ abstract sealed class Campaigner implements RoleState permits PreCandidate, Cand
     private final long timeoutMillis;
     private final @Nullable VoteResponse[] responses;
     private long deadlineMillis = NEVER;
+    private long firstRequestMillis;
     private long resendMillis;
     private long quorumMillis = NEVER;
 
@@ -31,6 +32,14 @@ abstract sealed class Campaigner implements RoleState permits PreCandidate, Cand
 
     /** Moves to the next role if the responses suffice. */
     abstract void countVotes();
+
+    /** Runs when this phase has timed out, before the next pre-vote. */
+    abstract void onTimeout();
+
+    /** Returns whether the votes suffice once the grace period is over, unless a silent peer refuses. */
+    boolean isInGracePeriod() {
+        return false;
+    }
 
     final void handleVoteResponse(int from, VoteResponse response) {
         if (response.ballotId() == request.ballotId() && getGrant(from) == null) {
@@ -53,13 +62,19 @@ abstract sealed class Campaigner implements RoleState permits PreCandidate, Cand
         return context.getNowMillis() - quorumMillis;
     }
 
+    /** Returns how long the majority took to answer. Call it after {@link #getMillisSinceQuorum}. */
+    final long getQuorumLatencyMillis() {
+        return quorumMillis - firstRequestMillis;
+    }
+
     final void shortenTimeout(long remainingMillis) {
         deadlineMillis = Math.min(deadlineMillis, context.getNowMillis() + remainingMillis);
     }
 
     @Override
     public final void tick() {
-        if (context.getNowMillis() >= deadlineMillis) {
+        if (context.getNowMillis() >= deadlineMillis && !isInGracePeriod()) {
+            onTimeout();
             context.becomeFollower();
             context.startPreVote(false);
         }
@@ -71,6 +86,7 @@ abstract sealed class Campaigner implements RoleState permits PreCandidate, Cand
             return;
         }
         if (deadlineMillis == NEVER) {
+            firstRequestMillis = context.getNowMillis();
             shortenTimeout(context.addJitter(timeoutMillis));
         }
         if (context.getNowMillis() >= resendMillis) {

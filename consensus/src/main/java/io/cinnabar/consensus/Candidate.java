@@ -1,7 +1,11 @@
 package io.cinnabar.consensus;
 
+import io.cinnabar.consensus.RaftMessage.LogSuffix;
 import io.cinnabar.consensus.RaftMessage.VotePhase;
 import io.cinnabar.consensus.RaftMessage.VoteResponse;
+import io.cinnabar.storage.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Collects votes (Raft section 5.2), under three more rules for disks that may have been rolled back.
@@ -34,7 +38,12 @@ final class Candidate extends Campaigner {
     }
 
     private final PreCandidate preVote;
+
+    /** The entries that refusing voters hold after this log. The log must not change until the election has ended. */
+    private final List<LogEntry> suffix = new ArrayList<>();
+
     private boolean isRetryScheduled;
+    private boolean isInGracePeriod;
 
     Candidate(RaftContext context, PreCandidate preVote, long timeoutMillis) {
         super(context, VotePhase.VOTE, timeoutMillis);
@@ -44,6 +53,27 @@ final class Candidate extends Campaigner {
     @Override
     public Role getRole() {
         return Role.CANDIDATE;
+    }
+
+    void handleLogSuffix(LogSuffix message) {
+        long lastTerm =
+                suffix.isEmpty() ? context.log.getLastTerm() : suffix.getLast().term();
+        if (message.previousIndex() == context.log.getLastIndex() + suffix.size()
+                && message.previousTerm() == lastTerm) {
+            message.entries().forEach(entry -> ControlPayloads.verifyMembership(entry, context.replicaCount));
+            suffix.addAll(message.entries());
+        }
+    }
+
+    /** Ends the refusal of a voter that cannot win itself. This neither acknowledges nor commits the entries. */
+    @Override
+    void onTimeout() {
+        suffix.forEach(context.log::append);
+    }
+
+    @Override
+    boolean isInGracePeriod() {
+        return isInGracePeriod;
     }
 
     @Override
@@ -70,11 +100,12 @@ final class Candidate extends Campaigner {
             becomeLeader();
         } else if (!isRetryScheduled && isLost(tally)) {
             isRetryScheduled = true;
-            shortenTimeout(context.addJitter(context.settings.graceMillis()));
+            shortenTimeout(context.addJitter(context.getGraceMillis()));
         }
     }
 
     private boolean isElected(Tally tally) {
+        isInGracePeriod = false;
         if (tally.confirmedVoteCount >= context.quorumSize) {
             return true;
         }
@@ -84,7 +115,11 @@ final class Candidate extends Campaigner {
         if (tally.voteCount - tally.copyVoteCount < context.quorumSize) {
             return tally.silentCount == 0 && !tally.hasChangedEpoch;
         }
-        return tally.silentCount == 0 || getMillisSinceQuorum() >= context.settings.graceMillis();
+        long waitedMillis = getMillisSinceQuorum();
+        // A refusal needs a sync too, so a peer that answered the pre-vote gets twice the time that the majority took.
+        long graceMillis = context.getGraceMillis() + (tally.expectedVoteCount > 0 ? getQuorumLatencyMillis() : 0);
+        isInGracePeriod = tally.silentCount > 0 && waitedMillis < graceMillis;
+        return !isInGracePeriod;
     }
 
     private boolean isLost(Tally tally) {

@@ -47,6 +47,10 @@ final class Follower implements RoleState {
         return isLeaderLive ? leaderId : Raft.NO_REPLICA;
     }
 
+    boolean hasHeardLeader() {
+        return leaderId != Raft.NO_REPLICA;
+    }
+
     void onLeaderContact(int senderId) {
         if (leaderId != Raft.NO_REPLICA && leaderId != senderId) {
             throw new IllegalStateException(

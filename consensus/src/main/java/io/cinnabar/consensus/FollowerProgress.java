@@ -28,6 +28,9 @@ final class FollowerProgress {
     /** The highest match index of a response that was both voting and without a gap. */
     private long gapFreeMatchIndex;
 
+    /** The end of its log by the last response, synced or not. */
+    private long receivedIndex;
+
     private long votingRound;
     private long responseMillis;
     private long votingResponseMillis;
@@ -94,6 +97,7 @@ final class FollowerProgress {
                 && response.resumeIndex() < log.getBaseIndex();
         matchIndex = Math.max(matchIndex, response.matchIndex());
         sentIndex = Math.max(sentIndex, matchIndex);
+        receivedIndex = Math.max(matchIndex, response.resumeIndex());
         if (response.votingState().isVoting()) {
             isVoting = true;
             votingRound = Math.max(votingRound, response.round());
@@ -196,6 +200,16 @@ final class FollowerProgress {
 
     long getVotingMatchIndex() {
         return isVoting ? matchIndex : 0;
+    }
+
+    /** Returns a number that grows while this follower receives or syncs the committed entries. */
+    long measureCatchUp() {
+        return Math.min(receivedIndex, log.getCommitIndex()) + Math.min(matchIndex, log.getCommitIndex());
+    }
+
+    /** Returns whether it answers, but acknowledges nothing above the commit index. */
+    boolean isLagging() {
+        return isActive() && getVotingMatchIndex() <= log.getCommitIndex();
     }
 
     long getGapFreeMatchIndex() {

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Appends and commits entries, confirms reads, and steps down without a quorum. Only voting followers count. */
+/** Appends and commits entries, confirms reads, and steps down without a quorum or commits. Only voting followers count. */
 final class Leader implements RoleState {
     private static final int MAX_UNCONFIRMED_READS = 16_384;
     private static final byte[] EMPTY_PAYLOAD = {};
@@ -35,8 +35,12 @@ final class Leader implements RoleState {
 
     private long round;
     private boolean isBroadcastDue = true;
-    private long timedRound;
-    private long timedRoundMillis;
+
+    /** On a congested link responses keep arriving, but to ever older rounds. */
+    private final QuorumTimer roundTimer;
+
+    private final QuorumTimer commitTimer;
+    private long previousProgress;
 
     private long broadcastMillis;
     private long appendMillis;
@@ -50,6 +54,8 @@ final class Leader implements RoleState {
         this.context = context;
         this.clock = clock;
         log = context.log;
+        roundTimer = new QuorumTimer(context, 2L * context.settings.electionTimeoutMillis());
+        commitTimer = new QuorumTimer(context, 4L * context.settings.electionTimeoutMillis());
         quorumValues = new long[context.replicaCount];
         followers = new FollowerProgress[context.peerIds.length];
         for (int offset = 0; offset < followers.length; offset++) {
@@ -140,9 +146,13 @@ final class Leader implements RoleState {
         }
         long nowMillis = context.getNowMillis();
         long quorumResponseMillis = getQuorumValue(nowMillis, FollowerProgress::getVotingResponseMillis);
-        if (nowMillis - quorumResponseMillis >= 2L * settings.electionTimeoutMillis()
-                || measureRoundMillis() >= 2L * settings.electionTimeoutMillis()) {
+        roundTimer.update(getQuorumValue(round, FollowerProgress::getVotingRound), round + 1);
+        if (nowMillis - quorumResponseMillis >= roundTimer.getTimeoutMillis() || roundTimer.isExpired()) {
             context.becomeFollower();
+            return;
+        }
+        if (checkCommitStall()) {
+            context.resignLeadership();
             return;
         }
         if (nowMillis >= transferDeadlineMillis) {
@@ -163,15 +173,22 @@ final class Leader implements RoleState {
     }
 
     /**
-     * Times one round after another, and returns how long the current one has waited for a quorum. On a congested link
-     * responses keep arriving, but to ever older rounds.
+     * Returns whether nothing commits, no follower catches up, and the peers could commit without this leader, with the
+     * help of those that it does not reach. Its followers would refuse every other candidate.
      */
-    private long measureRoundMillis() {
-        if (getQuorumValue(round, FollowerProgress::getVotingRound) >= timedRound) {
-            timedRound = round + 1;
-            timedRoundMillis = context.getNowMillis();
+    private boolean checkCommitStall() {
+        long progress = log.getCommitIndex();
+        int usablePeerCount = 0;
+        for (FollowerProgress follower : followers) {
+            progress += follower.measureCatchUp();
+            usablePeerCount += follower.isLagging() ? 0 : 1;
         }
-        return context.getNowMillis() - timedRoundMillis;
+        if (progress > previousProgress) {
+            commitTimer.restartTimeout();
+        }
+        previousProgress = progress;
+        commitTimer.update(log.getCommitIndex(), log.getLastIndex());
+        return commitTimer.isExpired() && usablePeerCount >= context.quorumSize;
     }
 
     /** Hands over when the followers commit without this leader, whose disk has synced nothing for a long time. */

@@ -14,6 +14,7 @@ final class MetadataWriter {
     private long writtenSequence;
     private long syncedSequence;
     private long requiredSequence;
+    private long writeStartMillis;
     private long writtenCounter;
     private long durableCounter;
 
@@ -86,13 +87,18 @@ final class MetadataWriter {
         return syncedSequence >= requiredSequence;
     }
 
-    void flush() {
+    void flush(long nowMillis) {
         if (isSaveRequested && syncedSequence == writtenSequence) {
             isSaveRequested = false;
             hasUnsavedWitness = false;
             writtenCounter = metadata.counter;
+            writeStartMillis = nowMillis;
             output.saveMetadata(++writtenSequence, metadata.encode());
         }
+    }
+
+    long getWriteStartMillis() {
+        return writeStartMillis;
     }
 
     void onSynced(long sequence) {

@@ -13,7 +13,7 @@ final class PreCandidate extends Campaigner {
         super(
                 context,
                 isTransfer ? VotePhase.TRANSFER_PRE_VOTE : VotePhase.PRE_VOTE,
-                context.settings.electionTimeoutMillis());
+                context.backoff.scalePreVoteMillis(context.settings.electionTimeoutMillis()));
         startNanos = context.getMonotonicNanos();
         startWallMillis = context.getWallMillis();
     }
@@ -34,13 +34,27 @@ final class PreCandidate extends Campaigner {
     }
 
     @Override
-    void countVotes() {
+    void onTimeout() {
+        if (countAnswers() < context.quorumSize) {
+            context.backoff.recordUnansweredPreVote();
+        }
+    }
+
+    private int countAnswers() {
         int answerCount = 1;
+        for (int peerId : context.peerIds) {
+            answerCount += getResponse(peerId) != null ? 1 : 0;
+        }
+        return answerCount;
+    }
+
+    @Override
+    void countVotes() {
+        int answerCount = countAnswers();
         int pendingCount = 0;
         int grantCount = 1;
         int copyGrantCount = context.guard.getVotingState() == VotingState.UNCONFIRMED_COPY ? 1 : 0;
         for (int peerId : context.peerIds) {
-            answerCount += getResponse(peerId) != null ? 1 : 0;
             pendingCount += getResponse(peerId) == null && !context.isDisconnected(peerId) ? 1 : 0;
             VoteResponse grant = getGrant(peerId);
             if (grant != null) {

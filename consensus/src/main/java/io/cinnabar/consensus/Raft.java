@@ -3,6 +3,7 @@ package io.cinnabar.consensus;
 import io.cinnabar.consensus.RaftMessage.AppendRequest;
 import io.cinnabar.consensus.RaftMessage.AppendResponse;
 import io.cinnabar.consensus.RaftMessage.CounterUpdate;
+import io.cinnabar.consensus.RaftMessage.LogSuffix;
 import io.cinnabar.consensus.RaftMessage.ProbeRequest;
 import io.cinnabar.consensus.RaftMessage.ProbeResponse;
 import io.cinnabar.consensus.RaftMessage.ReadIndexRequest;
@@ -84,6 +85,11 @@ public final class Raft {
                     campaigner.handleVoteResponse(from, response);
                 }
             }
+            case LogSuffix suffix -> {
+                if (isCurrentTerm && role instanceof Candidate candidate) {
+                    candidate.handleLogSuffix(suffix);
+                }
+            }
             case TimeoutNow _ -> {
                 if (isCurrentTerm && role instanceof Follower) {
                     context.startPreVote(true);
@@ -160,7 +166,9 @@ public final class Raft {
 
     public void onMetadataSynced(long sequence) {
         context.metadata.onSynced(sequence);
+        context.backoff.recordMetadataWrite(context.getNowMillis() - context.metadata.getWriteStartMillis());
         context.sendDeferredMessages();
+        context.voter.onMetadataSynced();
         guard.onMetadataSynced();
     }
 
@@ -172,7 +180,10 @@ public final class Raft {
             role = context.getRole();
             role.flush();
         } while (role != context.getRole());
-        context.metadata.flush();
+        if (log.getTerm(getCommitIndex()) == getTerm() && getLeaderId() != NO_REPLICA) {
+            context.backoff.reset();
+        }
+        context.metadata.flush(context.getNowMillis());
         // The stale flag and the term reach the disk before the entries that depend on them.
         if (context.metadata.isDurable()) {
             log.flush();
@@ -355,10 +366,11 @@ public final class Raft {
 
     /**
      * Returns the index through which the stored log is known to hold committed entries. It is 0 while a reset waits for
-     * the metadata, because the stored entries below the snapshot may be those of a deposed leader.
+     * the metadata, because the stored entries below the snapshot may be those of a deposed leader, and until a skip is
+     * durable.
      */
     public long getStoredCommitIndex() {
-        return log.isResetPending() ? 0 : log.getDurableCommitIndex();
+        return log.isResetPending() || log.isSkipPending() ? 0 : log.getDurableCommitIndex();
     }
 
     /** Returns the highest index known to be committed, in the local log or by any leader that was heard. */

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
  * Follower     -> PreCandidate  the leader timed out, disconnected or sent TimeoutNow
  * PreCandidate -> Candidate     a majority granted the pre-vote
  * Candidate    -> Leader        the votes suffice; PreCandidate after a timeout
- * any          -> Follower      a higher term, a leader, a lost quorum, or a stale disk
+ * any          -> Follower      a higher term, a leader, a lost quorum, stalled commits, or a stale disk
  * </pre>
  */
 final class RaftContext {
@@ -33,6 +33,7 @@ final class RaftContext {
     final RestartGuard guard;
     final PendingReads reads;
     final Voter voter;
+    final ElectionBackoff backoff = new ElectionBackoff();
 
     private final RaftOutput output;
     private final SplittableRandom random;
@@ -45,7 +46,9 @@ final class RaftContext {
     private long wallMillis;
     private long lastUniqueId;
     private long leaderCommitIndex;
-    private int leaderlessElectionCount;
+    private long earliestCampaignMillis;
+    private long previousSyncedIndex;
+    private long syncProgressMillis;
     private boolean isCatchingUp;
     private boolean hasKnownLeader;
 
@@ -101,6 +104,10 @@ final class RaftContext {
         if (!hasTicked || lastEntryLogTime != log.getLastLogTime()) {
             lastEntryLogTime = log.getLastLogTime();
             lastEntryNanos = nowNanos;
+        }
+        if (log.getSyncedIndex() == log.getLastIndex() || log.getSyncedIndex() != previousSyncedIndex) {
+            previousSyncedIndex = log.getSyncedIndex();
+            syncProgressMillis = getNowMillis();
         }
         hasTicked = true;
         monotonicNanos = nowNanos;
@@ -219,7 +226,26 @@ final class RaftContext {
     }
 
     void becomeFollower() {
-        becomeFollower(addJitter(settings.electionTimeoutMillis()));
+        becomeFollower(drawElectionTimeoutMillis());
+    }
+
+    long drawElectionTimeoutMillis() {
+        return addJitter(backoff.scaleVoteMillis(settings.electionTimeoutMillis()));
+    }
+
+    long getGraceMillis() {
+        return backoff.scaleMillis(settings.graceMillis());
+    }
+
+    /** Steps down, and leaves the next elections to the peers, which this replica's log could otherwise win again. */
+    void resignLeadership() {
+        suspendCampaigns(3 * drawElectionTimeoutMillis());
+        becomeFollower();
+    }
+
+    /** Starts no pre-vote for {@code durationMillis}, or until a leader is known. */
+    void suspendCampaigns(long durationMillis) {
+        earliestCampaignMillis = getNowMillis() + durationMillis;
     }
 
     void becomeFollower(long campaignDelayMillis) {
@@ -237,7 +263,7 @@ final class RaftContext {
         }
         Follower follower = role instanceof Follower current ? current : new Follower(this, 0);
         role = follower;
-        leaderlessElectionCount = 0;
+        earliestCampaignMillis = 0;
         hasKnownLeader = true;
         follower.onLeaderContact(leaderId);
         if (getNowMillis() < drainDeadlinesMillis[leaderId]) {
@@ -248,22 +274,28 @@ final class RaftContext {
 
     /** Starts a pre-vote (Raft dissertation section 9.6), unless this replica may not lead. */
     void startPreVote(boolean isTransfer) {
-        if (guard.getVotingState().isVoting() && !isCatchingUp) {
+        if (guard.getVotingState().isVoting()
+                && !isCatchingUp
+                && !isLogStalled()
+                && getNowMillis() >= earliestCampaignMillis) {
             role = new PreCandidate(this, isTransfer);
         }
     }
 
+    /** Returns whether entries have waited for two election timeouts, in which no sync has ended. */
+    boolean isLogStalled() {
+        return getNowMillis() - syncProgressMillis >= 2L * settings.electionTimeoutMillis();
+    }
+
     void becomeCandidate(PreCandidate preVote) {
         metadata.setTermAndVote(metadata.getTerm() + 1, replicaId);
-        // Backing off lets an election finish on disks that are slower than the election timeout.
-        long timeoutMillis = (long) settings.electionTimeoutMillis() << Math.min(leaderlessElectionCount++, 2);
-        role = new Candidate(this, preVote, timeoutMillis);
+        backoff.recordElection(metadata.getTerm());
+        role = new Candidate(this, preVote, backoff.scaleVoteMillis(settings.electionTimeoutMillis()));
     }
 
     void becomeLeader(LogClock clock) {
         LOGGER.info(
                 "replicaId={} is the leader, term={} lastIndex={}", replicaId, metadata.getTerm(), log.getLastIndex());
-        leaderlessElectionCount = 0;
         hasKnownLeader = true;
         role = new Leader(this, clock);
     }

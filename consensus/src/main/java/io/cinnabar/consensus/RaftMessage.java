@@ -88,6 +88,9 @@ public sealed interface RaftMessage {
             long term, long ballotId, boolean isGranted, VotingState votingState, long restartEpoch, long wallMillis)
             implements RaftMessage {}
 
+    /** Entries by which a refusing voter's log extends the candidate's. They need not be committed. */
+    record LogSuffix(long term, long previousIndex, long previousTerm, List<LogEntry> entries) implements RaftMessage {}
+
     /** Tells the target of a leadership transfer to campaign. */
     record TimeoutNow(long term) implements RaftMessage {}
 

@@ -3,6 +3,7 @@ package io.cinnabar.consensus;
 import io.cinnabar.consensus.RaftMessage.AppendRequest;
 import io.cinnabar.consensus.RaftMessage.AppendResponse;
 import io.cinnabar.consensus.RaftMessage.CounterUpdate;
+import io.cinnabar.consensus.RaftMessage.LogSuffix;
 import io.cinnabar.consensus.RaftMessage.ProbeRequest;
 import io.cinnabar.consensus.RaftMessage.ProbeResponse;
 import io.cinnabar.consensus.RaftMessage.ReadIndexRequest;
@@ -38,7 +39,8 @@ public final class RaftMessageCodec {
         READ_INDEX_RESPONSE,
         PROBE_REQUEST,
         PROBE_RESPONSE,
-        COUNTER_UPDATE
+        COUNTER_UPDATE,
+        LOG_SUFFIX
     }
 
     private RaftMessageCodec() {}
@@ -50,7 +52,11 @@ public final class RaftMessageCodec {
     /** Returns what {@code writer} holds and then the message, in parts that share the entries' payloads. */
     public static byte[][] encodeParts(RaftMessage message, ByteWriter writer) {
         encodeFields(message, writer);
-        List<LogEntry> entries = message instanceof AppendRequest request ? request.entries() : List.of();
+        List<LogEntry> entries = switch (message) {
+            case AppendRequest request -> request.entries();
+            case LogSuffix suffix -> suffix.entries();
+            default -> List.of();
+        };
         byte[][] parts = new byte[1 + 2 * entries.size()][];
         int partCount = 0;
         parts[partCount++] = writer.finish();
@@ -98,6 +104,11 @@ public final class RaftMessageCodec {
                         .writeEnum(response.votingState())
                         .writeLong(response.restartEpoch())
                         .writeLong(response.wallMillis());
+            case LogSuffix suffix ->
+                writeHeader(writer, Type.LOG_SUFFIX, message)
+                        .writeLong(suffix.previousIndex())
+                        .writeLong(suffix.previousTerm())
+                        .writeInt(suffix.entries().size());
             case TimeoutNow _ -> writeHeader(writer, Type.TIMEOUT_NOW, message);
             case ReadIndexRequest request ->
                 writeHeader(writer, Type.READ_INDEX_REQUEST, message)
@@ -159,6 +170,10 @@ public final class RaftMessageCodec {
                         reader.readEnum(VOTING_STATES),
                         reader.readLong(),
                         reader.readLong());
+            case LOG_SUFFIX -> {
+                long previousIndex = reader.readLong();
+                yield new LogSuffix(term, previousIndex, reader.readLong(), decodeEntries(term, previousIndex, reader));
+            }
             case TIMEOUT_NOW -> new TimeoutNow(term);
             case READ_INDEX_REQUEST -> new ReadIndexRequest(term, reader.readLong(), reader.readLong());
             case READ_INDEX_RESPONSE ->
@@ -180,15 +195,6 @@ public final class RaftMessageCodec {
         long joinIncarnation = reader.readLong();
         long joinIndex = reader.readLong();
         SkipPoint skipPoint = SkipPoint.decode(reader);
-        LogEntry[] entries = new LogEntry[reader.readCount(LogEntry.HEADER_BYTES)];
-        for (int offset = 0; offset < entries.length; offset++) {
-            LogEntry entry = LogEntry.decode(reader);
-            if (entry.index() != previousIndex + 1 + offset || entry.term() > term) {
-                throw new MalformedMessageException("entry index=%d term=%d, expected index=%d and term<=%d"
-                        .formatted(entry.index(), entry.term(), previousIndex + 1 + offset, term));
-            }
-            entries[offset] = entry;
-        }
         return new AppendRequest(
                 term,
                 round,
@@ -199,6 +205,19 @@ public final class RaftMessageCodec {
                 joinIncarnation,
                 joinIndex,
                 skipPoint,
-                List.of(entries));
+                decodeEntries(term, previousIndex, reader));
+    }
+
+    private static List<LogEntry> decodeEntries(long term, long previousIndex, ByteReader reader) {
+        LogEntry[] entries = new LogEntry[reader.readCount(LogEntry.HEADER_BYTES)];
+        for (int offset = 0; offset < entries.length; offset++) {
+            LogEntry entry = LogEntry.decode(reader);
+            if (entry.index() != previousIndex + 1 + offset || entry.term() > term) {
+                throw new MalformedMessageException("entry index=%d term=%d, expected index=%d and term<=%d"
+                        .formatted(entry.index(), entry.term(), previousIndex + 1 + offset, term));
+            }
+            entries[offset] = entry;
+        }
+        return List.of(entries);
     }
 }

@@ -1,8 +1,11 @@
 package io.cinnabar.consensus;
 
+import io.cinnabar.consensus.RaftMessage.LogSuffix;
 import io.cinnabar.consensus.RaftMessage.VotePhase;
 import io.cinnabar.consensus.RaftMessage.VoteRequest;
 import io.cinnabar.consensus.RaftMessage.VoteResponse;
+import io.cinnabar.storage.LogEntry;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Answers vote and pre-vote requests in every role, and keeps campaigns from colliding. */
@@ -12,6 +15,12 @@ final class Voter {
     /** Until then, the candidate that has this replica's vote is treated like a live leader. */
     private long voteProtectedUntilMillis;
 
+    /** The term of a vote that is not durable yet, or 0. The candidate's time starts when the vote is sent. */
+    private long unsentVoteTerm;
+
+    /** The last term in which each candidate was sent a {@link LogSuffix}, by id. */
+    private final long[] suffixTerms;
+
     private long nextYieldMillis;
 
     private @Nullable RefusedPreVote refusedPreVote;
@@ -20,6 +29,7 @@ final class Voter {
 
     Voter(RaftContext context) {
         this.context = context;
+        suffixTerms = new long[context.replicaCount + 1];
     }
 
     void handleVoteRequest(int from, VoteRequest request) {
@@ -46,11 +56,38 @@ final class Voter {
         }
     }
 
+    void onMetadataSynced() {
+        if (isVoteUnsent() && context.metadata.isDurable()) {
+            unsentVoteTerm = 0;
+            voteProtectedUntilMillis = context.getNowMillis() + context.getGraceMillis() / 2;
+            if (context.getRole() instanceof Follower follower && !follower.hasHeardLeader()) {
+                follower.postponeCampaign(context.drawElectionTimeoutMillis());
+            }
+        }
+    }
+
+    private boolean isVoteUnsent() {
+        return unsentVoteTerm != 0 && unsentVoteTerm == context.metadata.getTerm();
+    }
+
+    private boolean isElectionEnding() {
+        return isVoteUnsent()
+                || context.getNowMillis() < voteProtectedUntilMillis
+                || (context.getRole() instanceof Campaigner campaigner && campaigner.isInGracePeriod());
+    }
+
     private boolean decideVote(int from, VoteRequest request) {
-        boolean hasLeader =
-                context.getRole().getLeaderId() != Raft.NO_REPLICA || context.getNowMillis() < voteProtectedUntilMillis;
+        boolean isLeaderKnown = context.getRole().getLeaderId() != Raft.NO_REPLICA;
+        boolean hasLeader = isLeaderKnown || isElectionEnding();
+        boolean isOpenElection = request.phase() == VotePhase.VOTE && !isLeaderKnown;
+        if (isOpenElection) {
+            context.backoff.recordElection(request.term());
+        }
         int recency = context.log.compareRecency(request.lastIndex(), request.lastTerm());
         if (recency > 0) {
+            if (isOpenElection) {
+                sendLogSuffix(from, request);
+            }
             if (!hasLeader && context.getRole() instanceof Follower follower) {
                 follower.expediteCampaign(context.getStaggerMillis(context.replicaId));
             }
@@ -67,11 +104,27 @@ final class Voter {
         return true;
     }
 
+    /** A refusal can defeat a majority, so it comes with what the candidate lacks, if that extends its log. */
+    private void sendLogSuffix(int candidateId, VoteRequest request) {
+        LogTail log = context.log;
+        if (suffixTerms[candidateId] == request.term() || !log.contains(request.lastIndex(), request.lastTerm())) {
+            return;
+        }
+        suffixTerms[candidateId] = request.term();
+        long sentIndex = request.lastIndex();
+        while (sentIndex < log.getLastIndex()
+                && log.getByteCount(request.lastIndex(), sentIndex) < context.settings.maxInFlightBytes()) {
+            List<LogEntry> entries = log.getEntries(sentIndex + 1, context.settings.maxMessageBytes());
+            context.send(candidateId, new LogSuffix(request.term(), sentIndex, log.getTerm(sentIndex), entries));
+            sentIndex += entries.size();
+        }
+    }
+
     private boolean castVote(int candidateId) {
         MetadataWriter metadata = context.metadata;
         if (metadata.getVotedFor() == Raft.NO_REPLICA && context.getRole().getLeaderId() == Raft.NO_REPLICA) {
             metadata.setTermAndVote(metadata.getTerm(), candidateId);
-            voteProtectedUntilMillis = context.getNowMillis() + context.settings.graceMillis() / 2;
+            unsentVoteTerm = metadata.getTerm();
             context.becomeFollower();
         }
         return metadata.getVotedFor() == candidateId;
@@ -82,14 +135,19 @@ final class Voter {
         if (context.getNowMillis() < nextYieldMillis) {
             return;
         }
-        long delayMillis = context.settings.graceMillis() + context.getStaggerMillis(context.replicaId);
+        long delayMillis = context.backoff.scaleVoteMillis(
+                context.settings.graceMillis() + context.getStaggerMillis(context.replicaId));
         if (context.getRole() instanceof Follower follower) {
             follower.postponeCampaign(delayMillis);
         } else if (context.getRole() instanceof PreCandidate && isPeerPreferred) {
             context.becomeFollower(delayMillis);
+        } else if (context.getRole() instanceof Candidate) {
+            context.suspendCampaigns(delayMillis);
         } else {
             return;
         }
-        nextYieldMillis = context.getNowMillis() + delayMillis + context.settings.electionTimeoutMillis();
+        nextYieldMillis = context.getNowMillis()
+                + delayMillis
+                + context.backoff.scaleMillis(context.settings.electionTimeoutMillis());
     }
 }

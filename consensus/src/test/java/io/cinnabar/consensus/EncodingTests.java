@@ -24,6 +24,7 @@ class EncodingTests {
                 new RaftMessage.AppendResponse(1, 2, 3, 4, 5, VotingState.STALE, true, false, 6),
                 new RaftMessage.VoteRequest(1, RaftMessage.VotePhase.VOTE, 2, 3, 4),
                 new RaftMessage.VoteResponse(1, 2, true, VotingState.CONFIRMED, 3, 4),
+                new RaftMessage.LogSuffix(9, 3, 8, List.of(entry)),
                 new RaftMessage.TimeoutNow(1),
                 new RaftMessage.ReadIndexRequest(1, 2, 3),
                 new RaftMessage.ReadIndexResponse(1, 2, 3, 4),

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicas that return with lost or outdated state. {@link TestHistory} fails any test that loses a committed entry. */
 class RestartTests {
@@ -158,8 +159,9 @@ class RestartTests {
         assertThat(candidate.raft.getRole()).isEqualTo(Role.CANDIDATE);
     }
 
-    @Test
-    void unwitnessedRollbackElectsNoCandidateThatAReachablePeerRefuses() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unwitnessedRollbackElectsNoCandidateThatAReachablePeerRefuses(boolean isSuffixDelivered) {
         TestCluster cluster = new TestCluster(5);
         TestReplica leader = cluster.waitUntilStable();
         List<TestReplica> followers = cluster.getOthers(List.of(leader));
@@ -169,6 +171,7 @@ class RestartTests {
         TestDisk image = victim.disk.createImage();
         cluster.commit(leader);
         holder.isCatchingUp = true;
+        cluster.hold(packet -> packet.message() instanceof RaftMessage.LogSuffix);
 
         cluster.heal();
         cluster.kill(leader);
@@ -177,8 +180,33 @@ class RestartTests {
         assertThat(victim.raft.getVotingState()).isEqualTo(VotingState.UNCONFIRMED);
         assertThat(cluster.getLeader()).isNull();
 
-        holder.isCatchingUp = false;
-        assertThat(cluster.waitUntilStable()).isSameAs(holder);
+        if (isSuffixDelivered) {
+            cluster.hold(_ -> false);
+            cluster.commit(cluster.waitUntilStable()); // The history checks that the leader has the holder's entry.
+        } else {
+            holder.isCatchingUp = false;
+            assertThat(cluster.waitUntilStable()).isSameAs(holder);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("the three that remain cannot be told from an intact majority that never saw the entry")
+    void unwitnessedRollbackLosesNoEntryWhileItsOtherHoldersAreDown() {
+        TestCluster cluster = new TestCluster(5);
+        TestReplica leader = cluster.waitUntilStable();
+        List<TestReplica> followers = cluster.getOthers(List.of(leader));
+        TestReplica victim = followers.get(2);
+        cluster.isolate(followers.subList(0, 2));
+        TestDisk image = victim.disk.createImage();
+        cluster.commit(leader);
+
+        cluster.kill(leader);
+        cluster.kill(followers.get(3));
+        cluster.heal();
+        cluster.restart(victim, image);
+        cluster.run(3_000);
+
+        assertThat(cluster.getLeader()).isNull();
     }
 
     @Test

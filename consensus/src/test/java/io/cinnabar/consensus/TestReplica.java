@@ -25,6 +25,10 @@ final class TestReplica implements RaftOutput {
 
     long wallOffsetMillis;
     int syncMillis = 1;
+
+    /** Added to every sync. A metadata write takes two. */
+    int minSyncMillis;
+
     boolean isPaused;
     boolean isCatchingUp;
     boolean isPullEnabled = true;
@@ -114,7 +118,8 @@ final class TestReplica implements RaftOutput {
     }
 
     private void scheduleWrite(ArrayDeque<Write> writes, Runnable action) {
-        writes.add(new Write(cluster.nowMillis + 1 + cluster.random.nextInt(syncMillis), action));
+        long minMillis = (writes == metadataWrites ? 2L : 1L) * minSyncMillis;
+        writes.add(new Write(cluster.nowMillis + 1 + minMillis + cluster.random.nextInt(syncMillis), action));
     }
 
     @Override
