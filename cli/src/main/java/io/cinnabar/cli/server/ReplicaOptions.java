@@ -41,6 +41,13 @@ final class ReplicaOptions {
     }
 
     Path resolveDataDirectory() {
+        // An unset variable in a template leaves an empty value, which would abandon the data in the default directory.
+        String value = dataDirectory.toString();
+        if (value.isEmpty() || !value.equals(value.strip())) {
+            throw new IllegalArgumentException(
+                    "data-directory='%s' is empty or has surrounding whitespace; '.' selects directory=%s itself"
+                            .formatted(value, directory));
+        }
         return directory.resolve(dataDirectory);
     }
 }

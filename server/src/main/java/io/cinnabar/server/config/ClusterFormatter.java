@@ -37,6 +37,7 @@ public final class ClusterFormatter {
             Path directory, List<ReplicaAddress> addresses, boolean forceTls, InitialState initialState)
             throws IOException {
         ClusterConfiguration cluster = new ClusterConfiguration(UUID.randomUUID(), addresses);
+        cluster.requireDisjointPorts();
         for (int replicaId = 1; replicaId <= cluster.getReplicaCount(); replicaId++) {
             requireAbsent(resolveReplicaDirectory(directory, replicaId));
         }

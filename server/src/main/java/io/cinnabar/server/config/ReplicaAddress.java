@@ -2,6 +2,7 @@ package io.cinnabar.server.config;
 
 import io.cinnabar.client.transport.Addresses;
 import java.net.InetSocketAddress;
+import java.util.Locale;
 
 /** Where a replica listens: clients on {@code port}, peers on the next port, and HTTP on the one after. */
 public record ReplicaAddress(String host, int port) {
@@ -23,6 +24,15 @@ public record ReplicaAddress(String host, int port) {
     public static ReplicaAddress parse(String text, int defaultPort) {
         boolean hasPort = text.lastIndexOf(':') > text.lastIndexOf(']');
         return parse(hasPort ? text : text.strip() + ":" + defaultPort);
+    }
+
+    /** Returns whether both use a port of one host. It looks up no name, since the machines may not exist yet. */
+    boolean overlaps(ReplicaAddress other) {
+        return normalizeHost().equals(other.normalizeHost()) && Math.abs(port - other.port) < PORT_COUNT;
+    }
+
+    private String normalizeHost() {
+        return host.equalsIgnoreCase("localhost") ? "127.0.0.1" : host.toLowerCase(Locale.ROOT);
     }
 
     public InetSocketAddress resolveClientAddress() {

@@ -7,6 +7,7 @@ import io.cinnabar.server.security.ServerSecurity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.stream.Stream;
@@ -23,6 +24,7 @@ public final class ReplicaReplacer {
             throws IOException {
         ClusterConfiguration cluster =
                 CredentialIssuer.open(clusterDirectory).getConfiguration().withAddress(replicaId, address);
+        cluster.requireDisjointPorts();
         CredentialIssuer issuer = new CredentialIssuer(clusterDirectory, cluster);
         boolean needsTls = SecurityFiles.hasCredentials(clusterDirectory) || !ServerSecurity.isLoopback(address.host());
         if (needsTls && !issuer.hasAuthority()) {
@@ -47,18 +49,26 @@ public final class ReplicaReplacer {
                     && !fileReplicaId.strip().equals(String.valueOf(replicaId))) {
                 String addresses = Matcher.quoteReplacement(cluster.formatAddresses());
                 PrivateFiles.writeFile(
-                        file, content.replaceAll("(?m)^\\h*(addresses|replicas)\\h*[=:].*$", "$1=" + addresses));
+                        file.toRealPath(),
+                        content.replaceAll("(?m)^\\h*(addresses|replicas)\\h*[=:].*$", "$1=" + addresses));
             }
         }
     }
 
+    /** Searches two levels, through symbolic links. {@link Files#find} would fail on a link to its own directory. */
     private static List<Path> findFiles(Path directory, String namePattern) throws IOException {
-        try (Stream<Path> files = Files.find(
-                directory,
-                2,
-                (path, attributes) -> attributes.isRegularFile()
-                        && path.getFileName().toString().matches(namePattern))) {
-            return files.toList();
+        List<Path> paths = new ArrayList<>();
+        for (Path path : listDirectory(directory)) {
+            paths.addAll(Files.isDirectory(path) ? listDirectory(path) : List.of(path));
+        }
+        paths.removeIf(path ->
+                !Files.isRegularFile(path) || !path.getFileName().toString().matches(namePattern));
+        return paths;
+    }
+
+    private static List<Path> listDirectory(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.list(directory)) {
+            return paths.toList();
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.cinnabar.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.server.security.ServerSecurity;
@@ -29,6 +30,46 @@ class ClusterFormatterTests {
                 ServerSecurity.load(CredentialIssuer.resolveSecurityDirectory(directory, 1), cluster, 1, 0)) {
             assertThat(security.isTlsEnabled()).isTrue();
         }
+    }
+
+    @Test
+    void replicasWithOverlappingPortsAreRefusedBeforeAnyFileIsWritten() throws IOException {
+        assertThatThrownBy(() -> format("127.0.0.1:7100", "127.0.0.1:7105", "localhost:7103"))
+                .hasMessageContaining("address=127.0.0.1:7105 and address=localhost:7103 overlap");
+        assertThat(root).isEmptyDirectory();
+
+        Path cluster = format("127.0.0.1:7100", "127.0.0.1:7103", "127.0.0.2:7101");
+
+        assertThatThrownBy(() -> ReplicaReplacer.replace(
+                        cluster, 3, ReplicaAddress.parse("127.0.0.1:7105"), root.resolve("successor")))
+                .hasMessageContaining("overlap");
+        assertThat(root.resolve("successor")).doesNotExist();
+    }
+
+    @Test
+    void replaceUpdatesSettingsThroughSymbolicLinks() throws IOException {
+        Path cluster = format("127.0.0.1:7100", "127.0.0.1:7103", "127.0.0.1:7106");
+        Path linkedDirectory = Files.move(cluster.resolve("replica-1"), root.resolve("first"));
+        Files.createSymbolicLink(cluster.resolve("replica-1"), linkedDirectory);
+        Path linkedFile = Files.move(cluster.resolve("replica-2/cinnabar.properties"), root.resolve("second"));
+        Files.createSymbolicLink(cluster.resolve("replica-2/cinnabar.properties"), linkedFile);
+        Files.createSymbolicLink(cluster.resolve("current"), cluster);
+        Path link = Files.createSymbolicLink(root.resolve("production"), cluster);
+
+        ReplicaReplacer.replace(link, 3, ReplicaAddress.parse("127.0.0.1:7200"), root.resolve("successor"));
+
+        assertThat(List.of(
+                        cluster.resolve("client.properties"),
+                        linkedDirectory.resolve("cinnabar.properties"),
+                        linkedFile))
+                .allSatisfy(file -> assertThat(file).content().contains("127.0.0.1:7200"));
+    }
+
+    private Path format(String... addresses) throws IOException {
+        Path cluster = root.resolve("cluster");
+        ClusterFormatter.format(
+                cluster, Stream.of(addresses).map(ReplicaAddress::parse).toList(), false);
+        return cluster;
     }
 
     @Test
