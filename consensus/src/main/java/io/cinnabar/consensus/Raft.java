@@ -69,6 +69,7 @@ public final class Raft {
         switch (message) {
             case AppendRequest request -> {
                 if (isCurrentTerm) {
+                    guard.takeOverIfNeeded();
                     context.followLeader(from).handleAppendRequest(request);
                 } else {
                     guard.announceCounter(from); // Any message deposes the sender, since it carries the term.
@@ -308,6 +309,19 @@ public final class Raft {
      */
     public void markDamaged() {
         guard.markDamaged();
+    }
+
+    /**
+     * Returns, once, the claim to this replica id that must precede the next message. Call it from {@link
+     * RaftOutput#send}, when the disk state that justifies the claim is durable.
+     */
+    public @Nullable ClaimKind pollClaim() {
+        return guard.pollClaim();
+    }
+
+    /** Reports a claim above this process's own. Its maker may have voted and acknowledged, so this disk is stale. */
+    public void onSuperseded() {
+        guard.onSuperseded();
     }
 
     /** Returns whether {@link #markDamaged} was called, in this or an earlier process, and no snapshot has followed. */

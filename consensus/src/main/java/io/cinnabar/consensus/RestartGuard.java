@@ -4,6 +4,8 @@ import io.cinnabar.consensus.RaftMessage.CounterUpdate;
 import io.cinnabar.consensus.RaftMessage.ProbeRequest;
 import io.cinnabar.consensus.RaftMessage.ProbeResponse;
 import io.cinnabar.consensus.RaftMetadata.DiskState;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,11 +22,11 @@ final class RestartGuard {
 
     private final RaftContext context;
     private final MetadataWriter metadata;
-    private final long nonce;
     private final long counterAtStart;
     private final boolean[] hasAnswered;
     private final long[] peerNonces;
 
+    private long nonce;
     private long incarnation;
     private long restartEpoch;
     private int answerCount = 1;
@@ -32,6 +34,11 @@ final class RestartGuard {
     private long graceDeadlineMillis = NEVER;
     private boolean isProbeComplete;
     private boolean isConfirmed;
+
+    /** Whether this process must take its replica id over before it counts, since another may still run with it. */
+    private boolean needsTakeOver;
+
+    private @Nullable ClaimKind pendingClaim;
 
     private long nextProbeMillis;
     private long nextCounterMillis;
@@ -57,6 +64,11 @@ final class RestartGuard {
         } else if (restartState.isCopy() && diskState == DiskState.INTACT) {
             setStale(DiskState.COPY, "its metadata file is a copy");
         }
+        switch (metadata.getDiskState()) {
+            case INTACT -> pendingClaim = ClaimKind.RESUME;
+            case FORCED -> pendingClaim = ClaimKind.TAKE_OVER;
+            default -> needsTakeOver = true;
+        }
     }
 
     VotingState getVotingState() {
@@ -79,6 +91,45 @@ final class RestartGuard {
 
     long getRestartEpoch() {
         return restartEpoch;
+    }
+
+    @Nullable
+    ClaimKind pollClaim() {
+        ClaimKind claim = pendingClaim;
+        pendingClaim = null;
+        return claim;
+    }
+
+    /**
+     * Takes the replica id over, if that is due. It waits for a leader, or for all answers to a copy, because a start
+     * on a wrong directory that never counts must not make the right directory stale.
+     */
+    void takeOverIfNeeded() {
+        if (!needsTakeOver) {
+            return;
+        }
+        needsTakeOver = false;
+        pendingClaim = ClaimKind.TAKE_OVER;
+        // Only an INCARNATION entry or an answer that follows the claim shows that a peer has stored it.
+        incarnation = context.createUniqueId();
+        if (metadata.getDiskState() == DiskState.COPY) {
+            nonce = context.createUniqueId();
+            Arrays.fill(hasAnswered, false);
+            answerCount = 1;
+            for (int peerId : context.peerIds) {
+                probeIfUnanswered(peerId);
+            }
+        }
+    }
+
+    void onSuperseded() {
+        if (metadata.getDiskState() == DiskState.FORCED) {
+            pendingClaim = ClaimKind.TAKE_OVER;
+        } else {
+            becomeStale(
+                    isAwaitingRepair() ? DiskState.DAMAGED : DiskState.STALE,
+                    "another process has claimed its replica id since the disk was written");
+        }
     }
 
     boolean isAwaitingRepair() {
@@ -137,6 +188,9 @@ final class RestartGuard {
         highestWitnessedCounter = Math.max(highestWitnessedCounter, witnessedCounter);
         if (witnessedCounter > counterAtStart) {
             handleRollback(from, witnessedCounter);
+        }
+        if (metadata.getDiskState() == DiskState.COPY && answerCount == context.replicaCount) {
+            takeOverIfNeeded();
         }
         evaluateProbe();
     }
@@ -201,12 +255,15 @@ final class RestartGuard {
 
     private void becomeStale(DiskState diskState, String reason) {
         isConfirmed = false;
+        needsTakeOver = true;
         incarnation = context.createUniqueId();
         // This replica stops refusing candidates, so its answer must not count in an election that has begun.
         restartEpoch = context.createUniqueId();
         setStale(diskState, reason);
         if (context.getRole().getRole() != Role.FOLLOWER) {
             context.becomeFollower();
+        } else if (context.getRole().getLeaderId() != Raft.NO_REPLICA) {
+            takeOverIfNeeded();
         }
     }
 

@@ -118,7 +118,9 @@ public final class Server implements AutoCloseable {
                     configuration.generation(),
                     storage.directory().getMembers(),
                     storage.directory()::writeMembers,
-                    background);
+                    threads.startSerialExecutor("members"),
+                    incarnation.join(),
+                    System::currentTimeMillis);
             ReplicaEnvironment environment = new ReplicaEnvironment(
                     configuration.getIdentity(),
                     stateMachines,

@@ -33,10 +33,19 @@ public record PeerHello(
     }
 
     public long getSenderGeneration() {
+        return getSender().generation();
+    }
+
+    /** Returns whether the sender holds the highest claim that it knows. Without one it counts in no quorum. */
+    public boolean hasClaim() {
+        return getSender().claim().processId() == processId;
+    }
+
+    public Member getSender() {
         if (senderId < 1 || senderId > members.size()) {
             throw new MalformedMessageException("senderId=%d is outside 1..%d".formatted(senderId, members.size()));
         }
-        return members.get(senderId - 1).generation();
+        return members.get(senderId - 1);
     }
 
     public byte[] encode() {

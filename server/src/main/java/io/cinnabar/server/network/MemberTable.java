@@ -1,41 +1,79 @@
 package io.cinnabar.server.network;
 
-import io.cinnabar.protocol.ByteReader;
-import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.consensus.ClaimKind;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.wire.ConnectionError.Code;
 import io.cinnabar.protocol.wire.ConnectionException;
 import io.cinnabar.protocol.wire.Member;
+import io.cinnabar.protocol.wire.PeerHello;
+import io.cinnabar.protocol.wire.ProcessClaim;
 import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.config.ReplicaAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The latest machine of each replica id, which fences replaced machines. Replicas exchange their tables ahead of any
  * message and keep the highest generation, and send no message until that is durable. A successor votes only after a
  * majority of the others has acknowledged an entry from a leader that knows it, so by then every quorum has a replica
- * that refuses the predecessor; see journal/fencing.md. Thread-safe.
+ * that refuses the predecessor; see journal/fencing.md. A {@link ProcessClaim} fences the earlier processes of one
+ * generation in the same way, such as the original of a copied directory. Thread-safe.
  */
 public final class MemberTable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MemberTable.class);
+
     private final ClusterConfiguration configuration;
     private final int replicaId;
     private final long generation;
     private final Consumer<byte[]> store;
     private final Executor background;
+    private final long processId;
+    private final LongSupplier wallClock;
     private final Object storeLock = new Object();
     private volatile List<Member> members;
     private volatile boolean isDurable = true;
     private volatile Runnable changeListener = () -> {};
+    private volatile Runnable supersessionListener = () -> {};
+
+    // Guarded by this.
+    /** The last claim that was made with this directory. It enters {@link #members} only once it is durable. */
+    private ProcessClaim ownClaim;
+
+    private boolean isClaimHeld;
+    private long changeCount;
+    private long refusedProcessId;
+    private String rivalAddress = "unknown";
+
+    MemberTable(
+            ClusterConfiguration configuration,
+            int replicaId,
+            long generation,
+            byte[] stored,
+            Consumer<byte[]> store,
+            Executor background) {
+        this(
+                configuration,
+                replicaId,
+                generation,
+                stored,
+                store,
+                background,
+                ThreadLocalRandom.current().nextLong(),
+                System::currentTimeMillis);
+    }
 
     /**
      * @param generation that of this machine
      * @param stored the last content that {@code store} received, or empty
      * @param store writes durably, with blocking I/O
      * @param background runs {@code store}, and stops the replica if a task throws, as it does for a replaced machine
+     * @param processId random for each start
      * @throws IllegalStateException if {@code stored} records that this machine was replaced
      */
     public MemberTable(
@@ -44,17 +82,28 @@ public final class MemberTable {
             long generation,
             byte[] stored,
             Consumer<byte[]> store,
-            Executor background) {
+            Executor background,
+            long processId,
+            LongSupplier wallClock) {
+        this.processId = processId;
+        this.wallClock = wallClock;
         this.configuration = configuration;
         this.replicaId = replicaId;
         this.generation = generation;
         this.store = store;
         this.background = background;
-        List<Member> initial = decodeMembers(stored);
-        if (initial.get(replicaId - 1).generation() <= generation) {
+        StoredMembers decoded = StoredMembers.decode(stored, configuration);
+        ownClaim = decoded.ownClaim();
+        List<Member> initial = new ArrayList<>(decoded.members());
+        Member own = initial.get(replicaId - 1);
+        if (own.generation() <= generation) {
+            boolean isSuperseded = own.generation() == generation && own.claim().isAbove(ownClaim);
             initial.set(
                     replicaId - 1,
-                    new Member(generation, configuration.getAddress(replicaId).toString()));
+                    new Member(
+                            generation,
+                            configuration.getAddress(replicaId).toString(),
+                            isSuperseded ? own.claim() : ownClaim));
         }
         members = List.copyOf(initial);
         requireNotReplaced();
@@ -72,27 +121,97 @@ public final class MemberTable {
         return members;
     }
 
-    /** Returns whether the table would survive a restart. */
-    boolean isDurable() {
+    public PeerHello createHello(int peerId, int laneIndex) {
+        return new PeerHello(configuration.clusterId(), replicaId, peerId, laneIndex, processId, members);
+    }
+
+    /** Returns whether the table's generations and epochs, and the own claim, would survive a restart. */
+    public boolean isDurable() {
         return isDurable;
     }
 
-    /** Returns whether this machine has a successor. */
-    boolean isReplaced() {
-        return isReplaced(replicaId, generation);
+    /** Returns whether this machine has a successor, or another process runs in the place of this one. */
+    public boolean isReplaced() {
+        ProcessClaim highest = getClaim(replicaId);
+        return isReplaced(replicaId, generation)
+                || (highest.predecessorId() == processId && highest.processId() != processId);
     }
 
-    boolean isReplaced(int memberId, long memberGeneration) {
+    /** Returns whether no message may pass between this process and the one whose last hello this is. */
+    public boolean isFenced(PeerHello hello) {
+        return isReplaced() || isReplaced(hello.senderId(), hello.getSenderGeneration()) || isSuperseded(hello);
+    }
+
+    private boolean isSuperseded(PeerHello hello) {
+        Member known = members.get(hello.senderId() - 1);
+        return hello.hasClaim()
+                && known.generation() == hello.getSenderGeneration()
+                && known.claim().processId() != hello.processId()
+                && known.claim().isAbove(hello.getSender().claim());
+    }
+
+    private ProcessClaim getClaim(int memberId) {
+        return members.get(memberId - 1).claim();
+    }
+
+    private boolean isReplaced(int memberId, long memberGeneration) {
         return members.get(memberId - 1).generation() > memberGeneration;
     }
 
-    /** {@code listener} runs on any thread, when a member changes and again when that is durable. */
-    void setChangeListener(Runnable listener) {
-        changeListener = listener;
+    /**
+     * The listeners run on any thread, and must not block.
+     *
+     * @param onChange runs when a member changes, and again when that is durable
+     * @param onSuperseded runs when this process has lost its claim, or cannot resume the stored one
+     */
+    public void setListeners(Runnable onChange, Runnable onSuperseded) {
+        changeListener = onChange;
+        supersessionListener = onSuperseded;
+    }
+
+    /** Holds back messages until the claim is durable. Announced earlier, it could supersede the next start. */
+    public synchronized void claimReplicaId(ClaimKind kind) {
+        if (isReplaced()) {
+            return;
+        }
+        ProcessClaim known = getClaim(replicaId);
+        boolean isSuperseded = known.isAbove(ownClaim);
+        if (kind == ClaimKind.RESUME && isSuperseded) {
+            supersessionListener.run();
+            return;
+        }
+        ownClaim = kind == ClaimKind.RESUME
+                ? ownClaim.resume(processId)
+                : (isSuperseded ? known : ownClaim).takeOver(processId, wallClock.getAsLong());
+        isClaimHeld = true;
+        markNotDurable();
+        background.execute(this::storeMembers);
     }
 
     /**
-     * Adopts the later generations in the table of an authenticated peer, and the peer's own address.
+     * Is {@link #mergeMembers} for a peer whose claim, if it has one, is the highest.
+     *
+     * @throws ConnectionException if the process or machine at either end has a successor
+     */
+    public synchronized void acceptHello(PeerHello hello) {
+        validateMembers(hello.members());
+        if (isSuperseded(hello)) {
+            String message = "replicaId=%d at address=%s was superseded by a later process, at address=%s"
+                    .formatted(
+                            hello.senderId(),
+                            hello.getSender().address(),
+                            members.get(hello.senderId() - 1).address());
+            if (refusedProcessId != hello.processId()) {
+                refusedProcessId = hello.processId();
+                LOGGER.warn("refused a connection: {}", message);
+            }
+            throw new ConnectionException(Code.REPLACED, message);
+        }
+        mergeMembers(hello.senderId(), hello.members());
+    }
+
+    /**
+     * Adopts the later generations and claims in the table of an authenticated peer, and the peer's own address.
      *
      * @throws ConnectionException if the peer or this machine has a successor
      */
@@ -101,25 +220,40 @@ public final class MemberTable {
         refuseIfReplaced(senderId, announced.get(senderId - 1).generation());
         List<Member> merged = new ArrayList<>(members);
         boolean hasChanged = false;
+        boolean needsStore = false;
         for (int index = 0; index < merged.size(); index++) {
             Member known = merged.get(index);
             Member member = announced.get(index);
             if (member.generation() > known.generation()
                     || (index == senderId - 1 && !member.address().equals(known.address()))) {
-                merged.set(index, member);
+                merged.set(index, member.generation() > known.generation() ? member : member.withClaim(known.claim()));
+                needsStore = true;
+                LOGGER.info(
+                        "replicaId={} now has address={} generation={}",
+                        index + 1,
+                        member.address(),
+                        member.generation());
+            }
+            if (member.generation() == known.generation() && member.claim().isAbove(known.claim())) {
+                merged.set(index, merged.get(index).withClaim(member.claim()));
                 hasChanged = true;
-                LoggerFactory.getLogger(MemberTable.class)
-                        .info(
-                                "replicaId={} now has address={} generation={}",
-                                index + 1,
-                                member.address(),
-                                member.generation());
+                // An ordinary restart of a peer costs no write: its counter reveals an older disk of the same epoch.
+                needsStore |= index == replicaId - 1 || !member.claim().hasSameEpoch(known.claim());
+                rivalAddress = index == replicaId - 1 ? member.address() : rivalAddress;
             }
         }
-        if (hasChanged) {
-            isDurable = false;
+        if (isClaimHeld && merged.get(replicaId - 1).claim().isAbove(ownClaim)) {
+            isClaimHeld = false;
+            supersessionListener.run();
+        }
+        if (needsStore) {
+            markNotDurable();
+        }
+        if (hasChanged || needsStore) {
             members = List.copyOf(merged);
             changeListener.run();
+        }
+        if (needsStore) {
             background.execute(this::storeMembers);
         }
         refuseIfReplaced(replicaId, generation);
@@ -137,12 +271,28 @@ public final class MemberTable {
         }
     }
 
+    private synchronized void markNotDurable() {
+        changeCount++;
+        isDurable = false;
+    }
+
     private void storeMembers() {
         synchronized (storeLock) {
-            List<Member> snapshot = members;
-            store.accept(encodeMembers(snapshot));
+            StoredMembers snapshot;
+            long storedChangeCount;
             synchronized (this) {
-                isDurable = snapshot.equals(members);
+                snapshot = new StoredMembers(members, ownClaim);
+                storedChangeCount = changeCount;
+            }
+            store.accept(snapshot.encode(configuration));
+            synchronized (this) {
+                Member own = members.get(replicaId - 1);
+                if (own.generation() == generation && snapshot.ownClaim().isAbove(own.claim())) {
+                    List<Member> updated = new ArrayList<>(members);
+                    updated.set(replicaId - 1, own.withClaim(snapshot.ownClaim()));
+                    members = List.copyOf(updated);
+                }
+                isDurable = storedChangeCount == changeCount;
             }
         }
         changeListener.run();
@@ -155,10 +305,16 @@ public final class MemberTable {
         }
     }
 
-    private void requireNotReplaced() {
-        if (isReplaced()) {
+    private synchronized void requireNotReplaced() {
+        if (isReplaced(replicaId, generation)) {
             throw new IllegalStateException(describeReplacement(replicaId, generation)
                     + "; this directory cannot run again, so delete it, or run `cinnabar replace` for a new one");
+        }
+        if (isReplaced()) {
+            throw new IllegalStateException(
+                    ("another process, at address=%s, has started as replicaId=%d, perhaps from a"
+                                    + " copy of this directory; run only one of the two")
+                            .formatted(rivalAddress, replicaId));
         }
     }
 
@@ -166,31 +322,5 @@ public final class MemberTable {
         Member successor = members.get(memberId - 1);
         return "replicaId=%d with generation=%d was replaced by the machine at address=%s with generation=%d"
                 .formatted(memberId, memberGeneration, successor.address(), successor.generation());
-    }
-
-    private byte[] encodeMembers(List<Member> snapshot) {
-        ByteWriter writer = new ByteWriter();
-        for (int index = 0; index < snapshot.size(); index++) {
-            snapshot.get(index).encode(writer);
-            writer.writeString(configuration.getAddress(index + 1).toString());
-        }
-        return writer.finish();
-    }
-
-    /** A configured address that the operator has changed since the table was stored overrides the stored one. */
-    private List<Member> decodeMembers(byte[] stored) {
-        ByteReader reader = new ByteReader(stored);
-        List<Member> decoded = new ArrayList<>();
-        for (ReplicaAddress address : configuration.addresses()) {
-            String configured = address.toString();
-            if (stored.length == 0) {
-                decoded.add(new Member(0, configured));
-            } else {
-                Member member = Member.decode(reader);
-                decoded.add(
-                        reader.readString().equals(configured) ? member : new Member(member.generation(), configured));
-            }
-        }
-        return decoded;
     }
 }

@@ -1,6 +1,7 @@
 package io.cinnabar.server.network;
 
 import io.cinnabar.client.transport.Transport;
+import io.cinnabar.consensus.ClaimKind;
 import io.cinnabar.protocol.wire.ConnectionError.Code;
 import io.cinnabar.protocol.wire.ConnectionException;
 import io.cinnabar.protocol.wire.PeerHello;
@@ -19,7 +20,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,11 +38,13 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     private final EventLoop payloadLoop;
     private final EventLoopGroup bulkLoops;
     private final Map<Integer, Peer> peers = new HashMap<>();
-    private final long processId = ThreadLocalRandom.current().nextLong() ^ System.currentTimeMillis();
     private volatile @Nullable PeerListener listener;
     private volatile @Nullable MemberTable memberTable;
     private volatile @Nullable Channel serverChannel;
     private volatile boolean isClosed;
+
+    /** The claim that was requested before {@link #start}. Guarded by this. */
+    private @Nullable ClaimKind earlyClaim;
 
     /** Creates a transport that drops every message until {@link #start}. */
     public NettyPeerTransport(
@@ -69,9 +71,14 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
 
     /** Listens on the peer port of {@code listenAddress}, and dials every peer. */
     public void start(PeerListener peerListener, MemberTable members, ReplicaAddress listenAddress) throws IOException {
-        memberTable = members;
-        members.setChangeListener(() -> peers.values().forEach(Peer::handleMemberChange));
+        members.setListeners(() -> peers.values().forEach(Peer::handleMemberChange), peerListener::onSuperseded);
         listener = peerListener;
+        synchronized (this) {
+            memberTable = members;
+            if (earlyClaim != null) {
+                members.claimReplicaId(earlyClaim);
+            }
+        }
         serverChannel = Transport.listen(listenAddress.resolvePeerAddress(), bulkLoops, new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
@@ -87,6 +94,15 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
      */
     public Executor getControlExecutor() {
         return task -> Transport.tryExecute(controlLoop, task);
+    }
+
+    @Override
+    public synchronized void claimReplicaId(ClaimKind kind) {
+        if (memberTable == null) {
+            earlyClaim = kind;
+        } else {
+            memberTable.claimReplicaId(kind);
+        }
     }
 
     @Override
@@ -140,13 +156,7 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     }
 
     PeerHello createHello(int peerId, int laneIndex) {
-        return new PeerHello(
-                configuration.clusterId(),
-                replicaId,
-                peerId,
-                laneIndex,
-                processId,
-                getMemberTable().getMembers());
+        return getMemberTable().createHello(peerId, laneIndex);
     }
 
     /** Returns the lane that {@code hello} opens, after checking that it comes from that peer and is meant for us. */

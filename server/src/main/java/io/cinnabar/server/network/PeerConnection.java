@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One TCP connection of a {@link Lane}: its handshake and heartbeats. Confined to the channel's event loop. */
 final class PeerConnection extends FramedConnection {
-    static final String FENCED_REASON = "the machine at one end of the connection was replaced";
+    static final String FENCED_REASON = "the machine or process at one end of the connection was replaced";
 
     private static final int TICKS_PER_SILENCE_TIMEOUT = 6;
 
@@ -31,8 +31,10 @@ final class PeerConnection extends FramedConnection {
 
     private @Nullable Future<?> ticker;
     private boolean hasReceivedHello;
-    private long peerProcessId;
-    private long peerGeneration;
+
+    /** The last one that was accepted. */
+    private @Nullable PeerHello peerHello;
+
     private List<Member> announcedMembers = List.of();
 
     /** Counts ticks and not time, so that a process that was paused does not take its own pause for silence. */
@@ -54,12 +56,12 @@ final class PeerConnection extends FramedConnection {
     }
 
     long getPeerProcessId() {
-        return peerProcessId;
+        return peerHello == null ? 0 : peerHello.processId();
     }
 
-    /** Returns whether the machine at either end has a successor. */
+    /** Returns whether the machine or the process at either end has a successor. */
     boolean isFenced() {
-        return lane != null && isFenced(lane);
+        return peerHello != null && transport.getMemberTable().isFenced(peerHello);
     }
 
     /** Repeats the hello if a member has changed since the last one. */
@@ -115,14 +117,13 @@ final class PeerConnection extends FramedConnection {
     private void handleHello(PeerHello hello) {
         Lane target = transport.checkHello(hello, channel);
         try {
-            transport.getMemberTable().mergeMembers(target.peer.id, hello.members());
+            transport.getMemberTable().acceptHello(hello);
         } catch (ConnectionException replaced) {
             // A replaced machine learns of its successor from this table.
             sendHello(target);
             throw replaced;
         }
-        peerProcessId = hello.processId();
-        peerGeneration = hello.getSenderGeneration();
+        peerHello = hello;
         if (dialler == null) {
             moveToEventLoopOf(target, hello.laneIndex() == Lane.EXIT_INDEX);
         } else if (dialler == target) {
@@ -137,7 +138,8 @@ final class PeerConnection extends FramedConnection {
         if (transport.checkHello(hello, channel) != target) {
             throw createUnexpectedFrameError(FrameType.PEER_HELLO);
         }
-        transport.getMemberTable().mergeMembers(target.peer.id, hello.members());
+        transport.getMemberTable().acceptHello(hello);
+        peerHello = hello;
     }
 
     private void sendHello(Lane target) {
@@ -167,13 +169,8 @@ final class PeerConnection extends FramedConnection {
                         }));
     }
 
-    private boolean isFenced(Lane target) {
-        MemberTable table = transport.getMemberTable();
-        return table.isReplaced() || table.isReplaced(target.peer.id, peerGeneration);
-    }
-
     private void joinLane(Lane target) {
-        if (isFenced(target)) {
+        if (isFenced()) {
             abort(new IOException(FENCED_REASON));
             return;
         }

@@ -48,6 +48,11 @@ record PeerMessageRouter(
     }
 
     @Override
+    public void onSuperseded() {
+        core.execute(() -> raftEffects.getRaft().onSuperseded());
+    }
+
+    @Override
     public void onControlMessage(int peerId, byte[] message) {
         ByteReader reader = new ByteReader(message);
         try {

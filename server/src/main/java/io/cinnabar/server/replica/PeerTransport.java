@@ -1,5 +1,6 @@
 package io.cinnabar.server.replica;
 
+import io.cinnabar.consensus.ClaimKind;
 import io.cinnabar.protocol.Bytes;
 
 /**
@@ -30,6 +31,9 @@ public interface PeerTransport {
             }
         }
     }
+
+    /** Announces a claim ahead of every later message. {@link PeerListener#onSuperseded} reports its loss. */
+    default void claimReplicaId(ClaimKind kind) {}
 
     /** Sends on a bulk connection; {@code streamIndex} is taken modulo their number. */
     void sendBulk(int peerId, int streamIndex, byte[] message);

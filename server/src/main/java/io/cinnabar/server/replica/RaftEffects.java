@@ -1,5 +1,6 @@
 package io.cinnabar.server.replica;
 
+import io.cinnabar.consensus.ClaimKind;
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.consensus.RaftMessage;
 import io.cinnabar.consensus.RaftMessage.AppendRequest;
@@ -113,6 +114,10 @@ final class RaftEffects implements RaftOutput {
 
     @Override
     public void send(int to, RaftMessage message) {
+        ClaimKind claim = raft.pollClaim();
+        if (claim != null) {
+            environment.transport().claimReplicaId(claim);
+        }
         RaftMessage sent = message instanceof AppendRequest request ? payloads.insertReferences(to, request) : message;
         environment
                 .transport()

@@ -98,18 +98,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         repairCount = storage.restartState().isDamaged() && !isEmpty ? 1 : 0;
     }
 
-    /** Opens the data directory, with blocking I/O. The caller then calls {@link #tick} and connects the peers. */
-    public static Replica open(ReplicaEnvironment environment, ReplicaSettings settings, ReplicaObserver observer) {
-        ReplicaStorage storage = ReplicaStorage.open(
-                environment.fileSystem(),
-                environment.identity(),
-                settings,
-                environment.stateMachines(),
-                environment.executors().background());
-        return start(environment, settings, storage, observer);
-    }
-
-    /** Is {@link #open} for storage that is already open, and takes ownership of it. */
+    /** Takes ownership of {@code storage}. The caller then calls {@link #tick} and connects the peers. */
     public static Replica start(
             ReplicaEnvironment environment,
             ReplicaSettings settings,

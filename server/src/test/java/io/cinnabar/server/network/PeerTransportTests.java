@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.wire.ConnectionError;
 import io.cinnabar.protocol.wire.ConnectionError.Code;
 import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.FrameType;
 import io.cinnabar.protocol.wire.Member;
 import io.cinnabar.protocol.wire.PeerHello;
+import io.cinnabar.protocol.wire.ProcessClaim;
 import io.cinnabar.server.network.RecordingListener.Delivery;
 import io.cinnabar.server.replica.PeerTransport;
 import java.io.IOException;
@@ -235,6 +237,26 @@ final class PeerTransportTests {
         assertThat(second.readFrame().type()).isEqualTo(FrameType.PEER_HELLO);
         storeTask.run();
         assertThat(second.readFrame().payload()).containsExactly(42);
+    }
+
+    @Test
+    void closesAndRefusesAProcessWhoseCopyAnotherPeerHasMet() throws Exception {
+        cluster = new TestCluster(directory, 3, false);
+        Replica replica = startReplica(1, createSettings(MEBIBYTE, Duration.ofMinutes(10)));
+        ProcessClaim claim = ProcessClaim.NONE.resume(7);
+        List<Member> members = new ArrayList<>(cluster.listMembers());
+        members.set(1, members.get(1).withClaim(claim));
+        PeerHello originalHello = new PeerHello(cluster.configuration.clusterId(), 2, 1, 0, 7, members);
+        sendHello(originalHello);
+        await().until(() -> replica.listener().connectedPeers.contains(2));
+
+        members.set(1, members.get(1).withClaim(claim.takeOver(8, 0)));
+        sendHello(new PeerHello(cluster.configuration.clusterId(), 3, 1, 0, 9, members));
+
+        await().until(() -> !replica.listener().connectedPeers.contains(2));
+        RawConnection refused = sendHello(originalHello);
+        assertThat(PeerHello.decode(refused.readFrame().payload()).members()).isEqualTo(members);
+        assertThat(ConnectionError.decode(refused.readFrame().payload()).code()).isEqualTo(Code.REPLACED);
     }
 
     @Test

@@ -30,7 +30,7 @@ public final class DataDirectory implements AutoCloseable {
     private static final String LOCK_NAME = "lock";
     private static final String IDENTITY_NAME = "identity";
     private static final String MEMBERS_NAME = "members";
-    private static final ChecksummedContent MEMBERS_FORMAT = new ChecksummedContent(0x424d_454d, 1);
+    private static final ChecksummedContent MEMBERS_FORMAT = new ChecksummedContent(0x424d_454d, 2);
 
     /** Its version is that of the whole directory. It equals the latest state format that may be stored. */
     private static final ChecksummedContent FORMAT = new ChecksummedContent(0x4e4e_4943, 4);

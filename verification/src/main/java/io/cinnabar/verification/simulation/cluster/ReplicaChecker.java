@@ -23,6 +23,7 @@ public final class ReplicaChecker implements ReplicaObserver {
     private final BooleanSupplier hasGap;
     private long matchingDigestIndex;
     private boolean wasCorrupted;
+    private boolean wasDuplicated;
     private boolean mayBeDiverged;
     private long corruptionIndex;
     private long checkpointIndex;
@@ -132,6 +133,10 @@ public final class ReplicaChecker implements ReplicaObserver {
         mayBeDiverged = false;
     }
 
+    void onDuplicated() {
+        wasDuplicated = true;
+    }
+
     void onStateCorrupted() {
         context.counters().increment(Counter.DIVERGENCES);
         wasCorrupted = true;
@@ -181,7 +186,7 @@ public final class ReplicaChecker implements ReplicaObserver {
     }
 
     boolean hasHadDataFault() {
-        return wasCorrupted || disk.hasLostSyncedData();
+        return wasCorrupted || wasDuplicated || disk.hasLostSyncedData();
     }
 
     private void checkDamageIsExplained() {

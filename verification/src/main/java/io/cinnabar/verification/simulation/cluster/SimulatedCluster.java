@@ -16,19 +16,35 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedCluster implements AutoCloseable {
     private final SimulationContext context;
     private final List<SimulatedMachine> machines = new ArrayList<>();
+
+    /** The machines, and then the duplicate if there is one. */
+    private final List<SimulatedMachine> endpoints = new ArrayList<>();
+
     private final SimulatedNetwork network;
     private final GapChecker gaps;
 
     public SimulatedCluster(SimulationContext context, int replicaCount, Supplier<MachineProfile> profiles) {
         this.context = context;
-        network = new SimulatedNetwork(context, machines, replicaCount);
+        network = new SimulatedNetwork(context, endpoints, replicaCount + 1);
         gaps = new GapChecker(context, machines, replicaCount);
         context.oracle().setCommitListener(entry -> DurabilityChecker.checkEntry(machines, gaps, entry));
         UUID clusterId = new UUID(context.random().nextLong(), context.random().nextLong());
         for (int replicaId = 1; replicaId <= replicaCount; replicaId++) {
             DirectoryIdentity identity = new DirectoryIdentity(clusterId, replicaId, replicaCount);
-            machines.add(new SimulatedMachine(context, network, gaps, identity, profiles.get()));
+            machines.add(new SimulatedMachine(context, network, gaps, identity, replicaId, profiles.get()));
         }
+        endpoints.addAll(machines);
+    }
+
+    /**
+     * Adds one further machine with the replica id of {@code original} and an empty disk. Its decisions are checked
+     * against the oracle, but it is not among {@link #getMachines}.
+     */
+    public SimulatedMachine addDuplicate(SimulatedMachine original) {
+        SimulatedMachine duplicate =
+                original.createDuplicate(new GapChecker(context, List.of(), machines.size()), machines.size() + 1);
+        endpoints.add(duplicate);
+        return duplicate;
     }
 
     public SimulationContext getContext() {
@@ -75,7 +91,7 @@ public final class SimulatedCluster implements AutoCloseable {
     /** Frees the native memory of the replicas and of the oracle. */
     @Override
     public void close() {
-        machines.forEach(SimulatedMachine::kill);
+        endpoints.forEach(SimulatedMachine::kill);
         context.oracle().close();
     }
 }

@@ -1,9 +1,11 @@
 package io.cinnabar.verification.simulation.cluster;
 
+import io.cinnabar.engine.StateMachine;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.wire.PeerHello;
 import io.cinnabar.server.replica.PeerListener;
 import io.cinnabar.server.replica.Replica;
 import io.cinnabar.server.replica.ReplicaEnvironment;
@@ -20,19 +22,24 @@ import io.cinnabar.verification.simulation.check.Invariant;
 import io.cinnabar.verification.simulation.check.TrackedCommand;
 import io.cinnabar.verification.simulation.check.Violation;
 import java.util.Arrays;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The disk and clocks of one replica, and the process that runs on them, if any. */
 public final class SimulatedMachine {
     private static final long START_WALL_MILLIS = 1_800_000_000_000L;
 
-    private record RunningReplica(Replica replica, SimulatedThreads threads, PeerListener listener) {}
+    private record RunningReplica(
+            Replica replica, SimulatedThreads threads, PeerListener listener, SimulatedFence fence) {}
 
     private final SimulationContext context;
     private final SimulatedNetwork network;
     private final GapChecker gaps;
     private final DirectoryIdentity identity;
+    private final int endpointId;
     private final MemoryFileSystem disk;
     private final ReplicaChecker checker;
     private MachineProfile profile;
@@ -51,7 +58,9 @@ public final class SimulatedMachine {
             SimulatedNetwork network,
             GapChecker gaps,
             DirectoryIdentity identity,
+            int endpointId,
             MachineProfile profile) {
+        this.endpointId = endpointId;
         this.context = context;
         this.network = network;
         this.gaps = gaps;
@@ -65,6 +74,20 @@ public final class SimulatedMachine {
 
     public int getId() {
         return identity.replicaId();
+    }
+
+    /** Returns the id of this machine in the network, which only for a duplicate is not the replica id. */
+    public int getEndpointId() {
+        return endpointId;
+    }
+
+    /** A duplicate may make this disk stale, which counts as a data fault. */
+    SimulatedMachine createDuplicate(GapChecker duplicateGaps, int duplicateEndpointId) {
+        checker.onDuplicated();
+        SimulatedMachine duplicate =
+                new SimulatedMachine(context, network, duplicateGaps, identity, duplicateEndpointId, profile);
+        duplicate.disk.erase();
+        return duplicate;
     }
 
     public MemoryFileSystem getDisk() {
@@ -164,7 +187,7 @@ public final class SimulatedMachine {
             corruptedEnvelope = null;
             ended.threads().stop();
             ended.replica().close();
-            network.onProcessEnded(getId());
+            network.onProcessEnded(endpointId);
         }
         disk.restart();
     }
@@ -240,25 +263,46 @@ public final class SimulatedMachine {
         }
     }
 
+    /** Is {@link #notifyListener} unless the sender is fenced, which it then learns from this process's hello. */
+    void receiveMessage(int fromEndpointId, PeerHello hello, Consumer<PeerListener> action) {
+        notifyListener(listener -> {
+            SimulatedFence fence = requireProcess().fence();
+            if (fence.tryAcceptHello(hello)) {
+                action.accept(listener);
+            } else if (!fence.isReplaced()) {
+                network.sendHello(endpointId, fromEndpointId, fence.createHello(hello.senderId()));
+            }
+        });
+    }
+
     private void openReplica() {
         EventQueue events = context.events();
         long nanoOffset = context.random().nextLong(1_000_000 * EventQueue.SECOND);
         SimulatedThreads threads = new SimulatedThreads(context, profile, disk, this::runTask);
+        Supplier<StateMachine> stateMachines =
+                () -> new InterceptedStateMachine(InventoryStateMachine.create(), this::interceptCommand);
+        LongSupplier wallClock =
+                () -> START_WALL_MILLIS + wallOffsetMillis + events.getNanos() / EventQueue.MILLISECOND;
+        long incarnation = context.random().nextLong();
+        Executor background = threads.getExecutors().background();
+        ReplicaStorage storage = ReplicaStorage.open(disk, identity, profile.settings(), stateMachines, background);
+        SimulatedFence fence = new SimulatedFence(identity, storage.directory(), background, incarnation, wallClock);
         ReplicaEnvironment environment = new ReplicaEnvironment(
                 identity,
-                () -> new InterceptedStateMachine(InventoryStateMachine.create(), this::interceptCommand),
+                stateMachines,
                 disk,
-                network.createTransport(getId()),
+                network.createTransport(endpointId, fence),
                 threads.getExecutors(),
                 () -> nanoOffset + events.getNanos(),
-                () -> START_WALL_MILLIS + wallOffsetMillis + events.getNanos() / EventQueue.MILLISECOND,
+                wallClock,
                 0,
-                context.random().nextLong());
-        Replica replica = Replica.open(environment, profile.settings(), checker);
-        process = new RunningReplica(replica, threads, replica.getPeerListener());
+                incarnation);
+        Replica replica = Replica.start(environment, profile.settings(), storage, checker);
+        process = new RunningReplica(replica, threads, replica.getPeerListener(), fence);
+        fence.start(process.listener()::onSuperseded);
         gaps.observeStart(this, replica.getGapIndex());
         scheduleTick(process, profile.tickNanos());
-        network.onProcessStarted(getId());
+        network.onProcessStarted(endpointId);
     }
 
     private void handleRepair() {
@@ -305,6 +349,13 @@ public final class SimulatedMachine {
     }
 
     private void handleFailure(RuntimeException failure) {
+        if (failure instanceof IllegalStateException
+                && process != null
+                && process.fence().isReplaced()) {
+            context.trace("replica %d: %s", getId(), failure.getMessage());
+            exit();
+            return;
+        }
         Throwable cause = failure instanceof UncertainCommitException ? failure.getCause() : failure;
         String message = String.valueOf(cause);
         boolean isIoError = message.endsWith("Input/output error");

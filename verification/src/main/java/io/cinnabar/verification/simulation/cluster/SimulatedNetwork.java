@@ -1,6 +1,8 @@
 package io.cinnabar.verification.simulation.cluster;
 
+import io.cinnabar.consensus.ClaimKind;
 import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.wire.PeerHello;
 import io.cinnabar.recovery.message.FetchResponse;
 import io.cinnabar.recovery.message.Message.FetchRequest;
 import io.cinnabar.recovery.message.MessageCodec;
@@ -11,11 +13,13 @@ import io.cinnabar.verification.simulation.check.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
  * The links between replicas. It promises less than TCP: it reorders and duplicates messages, and a message may reach
- * a later process than the one it was sent to.
+ * a later process than the one it was sent to. Links join endpoints, whose ids are the replica ids, except that of a
+ * duplicate machine. A message to a replica id goes to every endpoint that has it.
  */
 public final class SimulatedNetwork {
     /** What one direction of a link does with messages. */
@@ -53,13 +57,13 @@ public final class SimulatedNetwork {
     private boolean isBulkBlocked;
     private Noise noise = Noise.NONE;
 
-    /** @param machines by replica id minus 1; the caller may fill the list afterwards */
-    SimulatedNetwork(SimulationContext context, List<SimulatedMachine> machines, int replicaCount) {
+    /** @param machines by endpoint id minus 1; the caller may fill the list afterwards */
+    SimulatedNetwork(SimulationContext context, List<SimulatedMachine> machines, int endpointCount) {
         this.context = context;
         this.machines = machines;
         latencyNanos = context.drawLogUniform(EventQueue.MILLISECOND / 20, 4 * EventQueue.MILLISECOND);
-        bulkFreeNanos = new long[replicaCount + 1];
-        links = new Link[replicaCount + 1][replicaCount + 1];
+        bulkFreeNanos = new long[endpointCount + 1];
+        links = new Link[endpointCount + 1][endpointCount + 1];
         for (Link[] row : links) {
             Arrays.setAll(row, _ -> new Link());
         }
@@ -107,13 +111,13 @@ public final class SimulatedNetwork {
     public void partition(List<SimulatedMachine> side, LinkState state, boolean isOneWay) {
         context.trace(
                 "network: side=%s state=%s isOneWay=%b",
-                side.stream().map(SimulatedMachine::getId).toList(), state, isOneWay);
+                side.stream().map(SimulatedMachine::getEndpointId).toList(), state, isOneWay);
         for (SimulatedMachine inside : side) {
             for (SimulatedMachine outside : machines) {
                 if (!side.contains(outside)) {
-                    setLinkState(inside.getId(), outside.getId(), state);
+                    setLinkState(inside.getEndpointId(), outside.getEndpointId(), state);
                     if (!isOneWay) {
-                        setLinkState(outside.getId(), inside.getId(), state);
+                        setLinkState(outside.getEndpointId(), inside.getEndpointId(), state);
                     }
                 }
             }
@@ -145,45 +149,71 @@ public final class SimulatedNetwork {
         }
     }
 
-    PeerTransport createTransport(int replicaId) {
+    PeerTransport createTransport(int fromId, SimulatedFence fence) {
+        int replicaId = getMachine(fromId).getId();
         return new PeerTransport() {
             @Override
+            public void claimReplicaId(ClaimKind kind) {
+                fence.claimReplicaId(kind);
+            }
+
+            @Override
             public void sendControl(int peerId, byte[] message) {
-                sendOnPath(replicaId, peerId, 0, message);
+                sendToEndpoints(peerId, (toId, hello) -> sendOnPath(fromId, toId, 0, hello, message));
             }
 
             @Override
             public void sendPayloadParts(int peerId, byte[]... parts) {
-                sendOnPath(replicaId, peerId, context.drawDelay(latencyNanos), Bytes.concatenate(parts));
+                byte[] message = Bytes.concatenate(parts);
+                sendToEndpoints(
+                        peerId,
+                        (toId, hello) -> sendOnPath(fromId, toId, context.drawDelay(latencyNanos), hello, message));
             }
 
             @Override
             public void sendBulk(int peerId, int streamIndex, byte[] message) {
-                if (isBulkBlocked) {
-                    return;
-                }
-                long nowNanos = context.events().getNanos();
-                bulkFreeNanos[peerId] = Math.max(nowNanos, bulkFreeNanos[peerId])
-                        + message.length * EventQueue.SECOND / bulkBytesPerSecond;
-                long delayNanos = bulkFreeNanos[peerId]
-                        - nowNanos
-                        + context.drawDelay(latencyNanos)
-                        + (isDetailsRequest(message) ? detailsDelayNanos : 0);
-                send(replicaId, peerId, delayNanos, listener -> listener.onBulkMessage(replicaId, message));
+                sendToEndpoints(peerId, (toId, hello) -> {
+                    if (isBulkBlocked) {
+                        return;
+                    }
+                    long nowNanos = context.events().getNanos();
+                    bulkFreeNanos[toId] = Math.max(nowNanos, bulkFreeNanos[toId])
+                            + message.length * EventQueue.SECOND / bulkBytesPerSecond;
+                    long delayNanos = bulkFreeNanos[toId]
+                            - nowNanos
+                            + context.drawDelay(latencyNanos)
+                            + (isDetailsRequest(message) ? detailsDelayNanos : 0);
+                    send(fromId, toId, delayNanos, hello, listener -> listener.onBulkMessage(replicaId, message));
+                });
+            }
+
+            private void sendToEndpoints(int peerId, BiConsumer<Integer, PeerHello> sender) {
+                fence.sendWhenDurable(peerId, hello -> {
+                    for (SimulatedMachine machine : machines) {
+                        if (machine.getId() == peerId) {
+                            sender.accept(machine.getEndpointId(), hello);
+                        }
+                    }
+                });
             }
         };
     }
 
-    void onProcessStarted(int replicaId) {
-        machines.forEach(peer -> scheduleConnection(replicaId, peer.getId()));
+    void onProcessStarted(int endpointId) {
+        machines.forEach(peer -> scheduleConnection(endpointId, peer.getEndpointId()));
     }
 
-    void onProcessEnded(int replicaId) {
-        machines.forEach(peer -> resetConnection(replicaId, peer.getId()));
+    void onProcessEnded(int endpointId) {
+        machines.forEach(peer -> resetConnection(endpointId, peer.getEndpointId()));
+    }
+
+    /** Sends a hello alone, as the answer to one that was refused. */
+    void sendHello(int fromId, int toId, PeerHello hello) {
+        send(fromId, toId, 0, hello, _ -> {});
     }
 
     /** {@code delayNanos} applies unless the path is limited. */
-    private void sendOnPath(int fromId, int toId, long delayNanos, byte[] message) {
+    private void sendOnPath(int fromId, int toId, long delayNanos, PeerHello hello, byte[] message) {
         Link link = links[fromId][toId];
         long nowNanos = context.events().getNanos();
         link.freeNanos = Math.max(nowNanos, link.freeNanos) + message.length * EventQueue.SECOND / link.bytesPerSecond;
@@ -192,16 +222,17 @@ public final class SimulatedNetwork {
                 fromId,
                 toId,
                 queueNanos > 0 ? queueNanos + latencyNanos : delayNanos,
-                listener -> listener.onControlMessage(fromId, message));
+                hello,
+                listener -> listener.onControlMessage(hello.senderId(), message));
     }
 
     /** A message with a delay of its own may be overtaken. */
-    private void send(int fromId, int toId, long delayNanos, Consumer<PeerListener> receiver) {
+    private void send(int fromId, int toId, long delayNanos, PeerHello hello, Consumer<PeerListener> receiver) {
         Link link = links[fromId][toId];
         if (!link.isConnected || link.state == LinkState.DROPPING) {
             return;
         }
-        Runnable delivery = () -> getMachine(toId).notifyListener(receiver);
+        Runnable delivery = () -> getMachine(toId).receiveMessage(fromId, hello, receiver);
         if (context.drawChance(noise.duplicationProbability())) {
             context.counters().increment(Counter.DUPLICATED_MESSAGES);
             scheduleLate(delivery);
@@ -240,7 +271,7 @@ public final class SimulatedNetwork {
 
     private void scheduleConnection(int firstId, int secondId) {
         context.events().schedule(context.drawDelay(3 * latencyNanos), () -> {
-            if (firstId != secondId
+            if (getMachine(firstId).getId() != getMachine(secondId).getId()
                     && !links[firstId][secondId].isConnected
                     && canConnect(firstId, secondId)
                     && canConnect(secondId, firstId)) {
@@ -261,14 +292,19 @@ public final class SimulatedNetwork {
     private void setDirectionConnected(int fromId, int toId, boolean isConnected) {
         Link link = links[fromId][toId];
         link.isConnected = isConnected;
+        int replicaId = getMachine(fromId).getId();
         if (isConnected) {
-            scheduleInOrder(link, () -> getMachine(toId).notifyListener(listener -> listener.onConnected(fromId)));
-        } else if (link.state == LinkState.OPEN) {
-            scheduleInOrder(link, () -> getMachine(toId).notifyListener(listener -> listener.onDisconnected(fromId)));
+            scheduleInOrder(link, () -> getMachine(toId).notifyListener(listener -> listener.onConnected(replicaId)));
+        } else if (link.state == LinkState.OPEN
+                && machines.stream()
+                        .noneMatch(other ->
+                                other.getId() == replicaId && links[other.getEndpointId()][toId].isConnected)) {
+            scheduleInOrder(
+                    link, () -> getMachine(toId).notifyListener(listener -> listener.onDisconnected(replicaId)));
         }
     }
 
-    private SimulatedMachine getMachine(int replicaId) {
-        return machines.get(replicaId - 1);
+    private SimulatedMachine getMachine(int endpointId) {
+        return machines.get(endpointId - 1);
     }
 }

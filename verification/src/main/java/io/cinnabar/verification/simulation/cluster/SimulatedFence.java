@@ -1,0 +1,88 @@
+package io.cinnabar.verification.simulation.cluster;
+
+import io.cinnabar.consensus.ClaimKind;
+import io.cinnabar.protocol.wire.ConnectionException;
+import io.cinnabar.protocol.wire.PeerHello;
+import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.server.config.ReplicaAddress;
+import io.cinnabar.server.network.MemberTable;
+import io.cinnabar.storage.metadata.DataDirectory;
+import io.cinnabar.storage.metadata.DirectoryIdentity;
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The real {@link MemberTable} of one process. Every message carries a hello, since the network may reorder them. */
+final class SimulatedFence {
+    private final MemberTable table;
+    private final ArrayDeque<Runnable> heldSends = new ArrayDeque<>();
+
+    /** By replica id. Merging an unchanged table for each message would dominate a run's time. */
+    private final @Nullable PeerHello[] acceptedHellos;
+
+    SimulatedFence(
+            DirectoryIdentity identity,
+            DataDirectory directory,
+            Executor background,
+            long processId,
+            LongSupplier wallClock) {
+        ClusterConfiguration cluster = new ClusterConfiguration(
+                identity.clusterId(),
+                IntStream.rangeClosed(1, identity.replicaCount())
+                        .mapToObj(replicaId -> new ReplicaAddress("replica-" + replicaId, 1))
+                        .toList());
+        table = new MemberTable(
+                cluster,
+                identity.replicaId(),
+                0,
+                directory.getMembers(),
+                directory::writeMembers,
+                background,
+                processId,
+                wallClock);
+        acceptedHellos = new PeerHello[identity.replicaCount() + 1];
+    }
+
+    void start(Runnable supersessionListener) {
+        table.setListeners(this::releaseSends, supersessionListener);
+    }
+
+    void claimReplicaId(ClaimKind kind) {
+        table.claimReplicaId(kind);
+    }
+
+    boolean isReplaced() {
+        return table.isReplaced();
+    }
+
+    PeerHello createHello(int peerId) {
+        return table.createHello(peerId, 0);
+    }
+
+    void sendWhenDurable(int peerId, Consumer<PeerHello> sender) {
+        heldSends.add(() -> sender.accept(createHello(peerId)));
+        releaseSends();
+    }
+
+    /** Returns whether the message that follows {@code hello} is delivered. */
+    boolean tryAcceptHello(PeerHello hello) {
+        if (!hello.equals(acceptedHellos[hello.senderId()])) {
+            try {
+                table.acceptHello(hello);
+            } catch (ConnectionException refused) {
+                return false;
+            }
+            acceptedHellos[hello.senderId()] = hello;
+        }
+        return !table.isFenced(hello);
+    }
+
+    private void releaseSends() {
+        while (table.isDurable() && !table.isReplaced() && !heldSends.isEmpty()) {
+            heldSends.remove().run();
+        }
+    }
+}
