@@ -100,6 +100,8 @@ class EndToEndTests {
                         .assertExitCode(ExitCodes.NOT_APPLIED)
                         .getText("/failure/reason"))
                 .isEqualTo("REQUEST_ID_REUSED");
+        assertThat(run("buy 10@ --request-id 1-2-3-4-5").assertExitCode(2).err())
+                .contains("8-4-4-4-12");
     }
 
     @Test

@@ -52,7 +52,7 @@ public interface StateMachine {
     void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result);
 
     /**
-     * For a command with the deadline {@link Envelope#LOOKUP_ONLY}: appends its result and returns true if the state shows
+     * For a command that is a {@link io.cinnabar.protocol.Deadlines#isLookup lookup}: appends its result and returns true if the state shows
      * that it may have been applied before, so that executing it would change nothing. Must not write to a segment.
      */
     default boolean answerWithoutGrowth(byte[] array, int offset, ExecutionContext context, ByteWriter result) {

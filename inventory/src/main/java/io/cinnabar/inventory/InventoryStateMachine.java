@@ -7,6 +7,7 @@ import io.cinnabar.engine.deduplication.DeduplicatingStateMachine;
 import io.cinnabar.engine.details.DetailsConsumer;
 import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.Segment;
+import io.cinnabar.inventory.state.BookingHistory;
 import io.cinnabar.inventory.state.StoredDeparture;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
@@ -91,10 +92,21 @@ public final class InventoryStateMachine implements StateMachine {
             case CANCEL, EXCHANGE -> workspace.readBookingForUpdate(BookingStatus.PURCHASED);
             default -> null;
         };
-        if (cause != null) {
-            encoder.writeRejection(result, cause);
+        if (cause == null || (context.getFormatVersion() >= FormatVersion.FOURTH && canCease(cause))) {
+            return false;
         }
-        return cause != null;
+        encoder.writeRejection(result, cause);
+        return true;
+    }
+
+    /** A rejection that is not stored must hold for every retry. */
+    private boolean canCease(Cause cause) {
+        return switch (cause) {
+            case NOT_PURCHASED -> true;
+            case VERSION_MISMATCH -> workspace.request.expectedVersion > workspace.booking.getVersion();
+            case BOOKING_NOT_FOUND -> workspace.findOutcome() == BookingHistory.Outcome.UNKNOWN;
+            default -> false;
+        };
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.cinnabar.inventory;
 
 import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.ForwardingStateMachine;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.deduplication.DeduplicatingStateMachine;
@@ -15,15 +16,11 @@ import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.inventory.KeyedCommand;
 import io.cinnabar.protocol.inventory.Rejection;
-import java.time.Duration;
 
 /** Unwraps a {@link KeyedCommand}, and decides how long its result is kept. Other requests pass through. */
 final class KeyedStateMachine extends ForwardingStateMachine implements ResultPolicy {
-    // These constants decide the stored bytes, so a change needs a new format version.
-    private static final long MAX_RETENTION_MILLIS = Duration.ofDays(30).toMillis();
-
-    /** Retention halves for each such size of a partition's results, so the memory grows only with the logarithm of the rate. */
-    private static final int RETENTION_HALVING_BYTES = 256 * 1024;
+    /** Ends the receipt of a command that needs no admin role, from format version 4. Decoders ignore it. */
+    private static final byte UNPRIVILEGED_MARKER = -1;
 
     private static final Rejection.Cause[] CAUSES = Rejection.Cause.values();
 
@@ -70,6 +67,8 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
 
     /** Of the keyed command that was executed last. */
     private boolean shouldStoreResult;
+
+    private KeyRetention retention = KeyRetention.GUARDED;
 
     KeyedStateMachine(StateMachine delegate) {
         super(delegate);
@@ -138,6 +137,10 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         } else {
             result.writeBytes(array, contentOffset, offset + Envelope.getLength(array, offset) - contentOffset);
             shouldStoreResult = true;
+            retention = KeyRetention.REJECTED;
+        }
+        if (context.getFormatVersion() < FormatVersion.FOURTH) {
+            retention = KeyRetention.GUARDED;
         }
     }
 
@@ -167,10 +170,19 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         if (!shouldStoreResult) {
             return NOT_STORED;
         }
-        int halvingCount = Math.min(longLivedBytes / RETENTION_HALVING_BYTES, Long.SIZE - 1);
         return getFlag(array, offset, KeyedCommand.LONG_LIVED_OFFSET)
-                ? Math.max(minRetentionEnd, logTime + (MAX_RETENTION_MILLIS >> halvingCount))
+                ? Math.max(minRetentionEnd, logTime + retention.computeMillis(longLivedBytes))
                 : minRetentionEnd;
+    }
+
+    /** The caller states the fingerprint, so the role {@code sell} could store a receipt under that of an admin's command. */
+    @Override
+    public boolean canAnswer(byte[] array, int offset, ByteReader result) {
+        if (!isKeyed(array, offset) || !isAdministrative(array, offset)) {
+            return true;
+        }
+        byte lastByte = result.getArray()[result.getOffset() + result.getRemaining() - 1];
+        return lastByte != UNPRIVILEGED_MARKER || !result.readString().isEmpty() || !result.readBoolean();
     }
 
     private void validateCommand(byte[] array, int offset, int commandOffset, int end) {
@@ -196,14 +208,20 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         boolean isAccepted = reader.readBoolean();
         int resultOffset = result.getLength();
         result.writeString("");
-        if (isAccepted && describer.wrap(array, offset)) {
+        boolean isFourthVersion = context.getFormatVersion() >= FormatVersion.FOURTH;
+        boolean hasReceipt = describer.wrap(array, offset);
+        retention = KeyRetention.select(describer.getRequest(), isAccepted);
+        if (isAccepted && hasReceipt) {
             describer.describeReceipt(reader, context).write(result.writeBoolean(true));
+            if (isFourthVersion && !delegate.isAdministrative(array, offset)) {
+                result.writeByte(UNPRIVILEGED_MARKER);
+            }
         } else {
             result.writeBytes(commandResult.getArray(), 0, commandResult.getLength());
         }
-        // Only hundreds of very long labels exceed the limit. The booking id or version then rejects a retry.
         shouldStoreResult = (isAccepted || !reader.readEnum(CAUSES).isResolvedByCaller())
-                && result.getLength() - resultOffset <= DeduplicatingStateMachine.MAX_RESULT_LENGTH;
+                && (isFourthVersion
+                        || result.getLength() - resultOffset <= DeduplicatingStateMachine.MAX_RESULT_LENGTH);
     }
 
     static boolean isKeyed(byte[] array, int offset) {

@@ -33,6 +33,10 @@ final class ReceiptDescriber {
         };
     }
 
+    Request getRequest() {
+        return request;
+    }
+
     DescribedReceipt describeReceipt(ByteReader receipt, ExecutionContext context) {
         BookingStatus status = receipt.readEnum(STATUSES);
         int version = (int) Varints.read(receipt);

@@ -2,6 +2,7 @@ package io.cinnabar.inventory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.inventory.Command;
@@ -11,28 +12,39 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The retention and the permissions of a {@link KeyedCommand}. */
 class KeyedCommandTests extends InventoryTestBase {
     private static final String MESSAGE = "m".repeat(KeyedCommand.MAX_MESSAGE_LENGTH);
 
-    @Test
-    void retentionHalvesWithEach256KibibytesOfAPartition() {
+    /** A rejection's step is {@code scale} times 256 KiB. */
+    @ParameterizedTest
+    @CsvSource({FormatVersion.THIRD + ", 1", FormatVersion.FOURTH + ", 2"})
+    void retentionHalvesWithEachStepOfAPartitionsResults(int formatVersion, int scale) {
+        inventory.engine.setFormatVersion(formatVersion);
         // Each of these ids selects the same partition, and each result takes a little over 1,000 bytes.
         List<Long> ids = LongStream.iterate(0, id -> id + 1)
                 .filter(id -> KeyedCommand.getHomeSegmentKey(id, 0) == KeyedCommand.getHomeSegmentKey(0, 0))
-                .limit(4000)
+                .limit(4000L * scale)
                 .boxed()
                 .toList();
         ids.forEach(id -> reject(id, true, MESSAGE));
         inventory.now += InventoryHarness.DEADLINE_MILLIS;
         assertThat(ids).allMatch(this::isStored);
         inventory.now += Duration.ofMinutes(11).toMillis();
-        assertThat(List.of(2800, 3600)).map(index -> isStored(ids.get(index))).containsExactly(true, false);
+        assertThat(List.of(2800, 3600))
+                .map(index -> isStored(ids.get(index * scale)))
+                .containsExactly(true, false);
         inventory.now += Duration.ofDays(8).toMillis();
-        assertThat(List.of(400, 600)).map(index -> isStored(ids.get(index))).containsExactly(true, false);
+        assertThat(List.of(400, 600))
+                .map(index -> isStored(ids.get(index * scale)))
+                .containsExactly(true, false);
         inventory.now += Duration.ofDays(21).toMillis();
-        assertThat(List.of(200, 400)).map(index -> isStored(ids.get(index))).containsExactly(true, false);
+        assertThat(List.of(200, 400))
+                .map(index -> isStored(ids.get(index * scale)))
+                .containsExactly(true, false);
     }
 
     @Test

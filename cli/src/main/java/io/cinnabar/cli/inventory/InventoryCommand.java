@@ -28,6 +28,7 @@ abstract class InventoryCommand extends ClientCommand {
         @Option(
                 names = "--request-id",
                 paramLabel = "UUID",
+                converter = Converters.ToRequestId.class,
                 description = "Repeating the command with the same id returns the first result. Default: random.")
         @Nullable
         UUID requestId;

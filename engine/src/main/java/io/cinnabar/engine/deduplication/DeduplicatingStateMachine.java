@@ -7,8 +7,10 @@ import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.ForwardingStateMachine;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.image.Image;
+import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.Segment;
+import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
@@ -21,7 +23,7 @@ import io.cinnabar.protocol.ResultCode;
  * the shared segment, which the delegate must not use.
  */
 public final class DeduplicatingStateMachine extends ForwardingStateMachine {
-    /** Bounds what the delegate appends for a command whose result is stored. */
+    /** Bounds the result in one record. A longer one continues in further records. */
     public static final int MAX_RESULT_LENGTH = 31_990;
 
     private static final int CAPACITY_BYTES = 512 << 20;
@@ -81,14 +83,9 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
         }
         Segment shared = context.getSharedSegment();
         results.reclaim(shared, logTime);
-        int record = results.findRecord(
-                shared,
-                Envelope.getSegmentKey(array, offset, 0),
-                Envelope.getRequestIdHigh(array, offset),
-                Envelope.getRequestIdLow(array, offset),
-                logTime);
+        int record = findRecord(array, offset, 0, context);
         if (record != Image.NULL) {
-            answerRetry(shared, record, policy.getFingerprint(array, offset), Deadlines.getRetentionEnd(field), result);
+            answerRetry(array, offset, record, context, result);
         } else if (Deadlines.isLookup(field)) {
             int codeOffset = result.getLength();
             if (!delegate.answerWithoutGrowth(array, offset, context, result.writeEnum(ResultCode.EXECUTED))) {
@@ -148,31 +145,59 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
         if (retentionEnd == ResultPolicy.NOT_STORED) {
             return;
         }
-        int length = result.getLength() - resultOffset;
-        if (length > MAX_RESULT_LENGTH) {
-            throw new IllegalStateException("a result of length=%d exceeds %d".formatted(length, MAX_RESULT_LENGTH));
-        }
-        ResultRecords.writeHeader(
-                encodedRecord,
-                Envelope.getSegmentKey(array, offset, 0),
-                Envelope.getRequestIdHigh(array, offset),
-                Envelope.getRequestIdLow(array, offset),
-                ResultRecords.packFields(
-                        retentionEnd,
-                        retentionEnd > Deadlines.getRetentionEnd(Envelope.getDeadline(array, offset)),
-                        length),
-                policy.getFingerprint(array, offset));
-        results.append(shared, encodedRecord.writeBytes(result.getArray(), resultOffset, length), logTime);
+        boolean isLongLived = retentionEnd > Deadlines.getRetentionEnd(Envelope.getDeadline(array, offset));
+        int part = 0;
+        do {
+            if (part == Partition.COUNT) {
+                throw new IllegalStateException("a result exceeds %d records".formatted(part));
+            }
+            int length = Math.min(MAX_RESULT_LENGTH, result.getLength() - resultOffset);
+            ResultRecords.writeHeader(
+                    encodedRecord,
+                    getRecordKey(array, offset, part++),
+                    Envelope.getRequestIdHigh(array, offset),
+                    Envelope.getRequestIdLow(array, offset),
+                    ResultRecords.packFields(retentionEnd, isLongLived, length),
+                    policy.getFingerprint(array, offset));
+            results.append(shared, encodedRecord.writeBytes(result.getArray(), resultOffset, length), logTime);
+            resultOffset += length;
+        } while (resultOffset < result.getLength());
     }
 
-    private void answerRetry(Segment shared, int record, int fingerprint, long retentionEnd, ByteWriter result) {
-        if (ResultRecords.getFingerprint(shared.getImage(), record) != fingerprint) {
+    private void answerRetry(byte[] array, int offset, int firstRecord, ExecutionContext context, ByteWriter result) {
+        Segment shared = context.getSharedSegment();
+        if (ResultRecords.getFingerprint(shared.getImage(), firstRecord) != policy.getFingerprint(array, offset)) {
             result.writeEnum(ResultCode.REQUEST_ID_REUSED);
             return;
         }
-        // A copy of this attempt can reach the log until its own deadline, and its caller may repeat it in turn.
-        results.extendRetention(shared, record, retentionEnd);
-        ResultRecords.copyResult(shared.getImage(), record, result.writeEnum(ResultCode.EXECUTED));
+        int codeOffset = result.getLength();
+        int resultOffset = result.writeEnum(ResultCode.EXECUTED).getLength();
+        for (int part = 1, record = firstRecord; record != Image.NULL; part++) {
+            // A copy of this attempt can reach the log until its own deadline, and its caller may repeat it in turn.
+            results.extendRetention(shared, record, Deadlines.getRetentionEnd(Envelope.getDeadline(array, offset)));
+            ResultRecords.copyResult(shared.getImage(), record, result);
+            boolean isRecordFull = result.getLength() - resultOffset == part * MAX_RESULT_LENGTH;
+            record = isRecordFull ? findRecord(array, offset, part, context) : Image.NULL;
+        }
+        ByteReader stored = new ByteReader(result.getArray(), resultOffset, result.getLength() - resultOffset);
+        if (context.getFormatVersion() >= FormatVersion.FOURTH && !policy.canAnswer(array, offset, stored)) {
+            result.truncate(codeOffset);
+            result.writeEnum(ResultCode.REQUEST_ID_REUSED);
+        }
+    }
+
+    private int findRecord(byte[] array, int offset, int part, ExecutionContext context) {
+        return results.findRecord(
+                context.getSharedSegment(),
+                getRecordKey(array, offset, part),
+                Envelope.getRequestIdHigh(array, offset),
+                Envelope.getRequestIdLow(array, offset),
+                context.getLogTime());
+    }
+
+    /** The keys of later parts belong to other partitions, so no command finds such a record as its first. */
+    private static long getRecordKey(byte[] array, int offset, int part) {
+        return Envelope.getSegmentKey(array, offset, 0) + part;
     }
 
     /** Covers the keys and the body, but not the deadline, which a retry through another front end may change. */

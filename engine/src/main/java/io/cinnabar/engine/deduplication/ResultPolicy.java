@@ -1,5 +1,6 @@
 package io.cinnabar.engine.deduplication;
 
+import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
 
@@ -11,6 +12,11 @@ public interface ResultPolicy {
 
     default int getFingerprint(byte[] array, int offset) {
         return DeduplicatingStateMachine.computeFingerprint(array, offset);
+    }
+
+    /** Returns whether {@code result}, which is stored under the command's id and fingerprint, can be its own. */
+    default boolean canAnswer(byte[] array, int offset, ByteReader result) {
+        return true;
     }
 
     /**

@@ -1,0 +1,53 @@
+package io.cinnabar.inventory;
+
+import io.cinnabar.protocol.inventory.Command;
+import java.time.Duration;
+
+/**
+ * How long the result under a caller's key is kept. The time halves for each {@code halvingBytes} of a partition's
+ * results, so the memory grows only with the logarithm of the rate. Results that nothing else guards shrink last.
+ *
+ * <p>These constants decide the stored bytes, so a change needs a new format version.
+ */
+enum KeyRetention {
+    /** The booking id, version or status rejects a late retry. Before format version 4, every result. */
+    GUARDED(30, 256 * 1024),
+
+    /** A late retry could be accepted. There may be as many of these as of sales. */
+    REJECTED(30, 512 * 1024),
+
+    /** A late retry would set a value again. */
+    REPEATABLE(30, 1024 * 1024),
+
+    /** A late retry would delete lines or details that were added since, so the result should outlive its booking. */
+    DESTRUCTIVE(400, 1024 * 1024);
+
+    private final long maxMillis;
+    private final int halvingBytes;
+
+    KeyRetention(int maxDays, int halvingBytes) {
+        this.maxMillis = Duration.ofDays(maxDays).toMillis();
+        this.halvingBytes = halvingBytes;
+    }
+
+    static KeyRetention select(Request command, boolean isAccepted) {
+        return switch (command.opcode) {
+            case HOLD, BUY, PURCHASE, RELEASE -> isAccepted ? GUARDED : REJECTED;
+            case CANCEL -> selectForUpdate(command, isAccepted, command.lineMask == 0 ? GUARDED : DESTRUCTIVE);
+            case EXCHANGE, ERASE_DETAILS -> selectForUpdate(command, isAccepted, DESTRUCTIVE);
+            case EXTEND -> selectForUpdate(command, isAccepted, REPEATABLE);
+            default -> REPEATABLE;
+        };
+    }
+
+    private static KeyRetention selectForUpdate(Request update, boolean isAccepted, KeyRetention withoutVersion) {
+        if (!isAccepted) {
+            return REJECTED;
+        }
+        return update.expectedVersion == Command.ANY_VERSION ? withoutVersion : GUARDED;
+    }
+
+    long computeMillis(int longLivedBytes) {
+        return maxMillis >> Math.min(longLivedBytes / halvingBytes, Long.SIZE - 1);
+    }
+}

@@ -1,0 +1,209 @@
+package io.cinnabar.server.named;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinnabar.client.named.NamedInventory;
+import io.cinnabar.client.named.NamedLineRequest;
+import io.cinnabar.client.named.NamedReceipt;
+import io.cinnabar.client.named.NamedResult;
+import io.cinnabar.client.named.OperationSubmitter;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Operation;
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.Change;
+import io.cinnabar.protocol.inventory.Coach;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.KeyedCommand;
+import io.cinnabar.protocol.inventory.Rejection;
+import io.cinnabar.protocol.inventory.Rejection.Cause;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Which results are stored under a key, for how long, and which requests they answer. */
+class KeyRetentionTests extends NamedInventoryTestBase {
+    private static final DepartureId DEPARTURE = new DepartureId("1", DATE);
+
+    private final Iterator<UUID> keysOfOnePartition = LongStream.iterate(0, low -> low + 1)
+            .filter(low -> KeyedCommand.getHomeSegmentKey(1, low) == KeyedCommand.getHomeSegmentKey(1, 0))
+            .mapToObj(low -> new UUID(1, low))
+            .iterator();
+    private final UUID key = keysOfOnePartition.next();
+
+    @BeforeEach
+    void loadDeparture() {
+        load("1");
+    }
+
+    @Test
+    void aReceiptThatExceedsOneRecordIsStored() {
+        List<String> labels =
+                IntStream.range(0, 64).mapToObj("%048d"::formatted).toList();
+        Coach coach = new Coach("c".repeat(48), "s".repeat(48), Coach.Kind.values()[0], labels);
+        NamedLineRequest[] lines = IntStream.range(0, 8)
+                .mapToObj(index -> {
+                    load("L" + index, "Bern", List.of(coach));
+                    return createLine("L" + index, null, 64);
+                })
+                .toArray(NamedLineRequest[]::new);
+        NamedResult<NamedReceipt> sold = buy(first, key, lines);
+        assertThat(sold.requireValue().addedLines()).hasSize(8);
+
+        // Each retry extends the retention of all records.
+        advanceTime(Duration.ofDays(30).minusMinutes(1));
+        assertThat(buy(second, key, lines)).isEqualTo(sold);
+        advanceTime(Duration.ofMinutes(9));
+        assertThat(buy(second, key, lines)).isEqualTo(sold);
+        assertThatThrownBy(() -> buy(second, key, createLine("1"))).hasMessageContaining("REQUEST_ID_REUSED");
+    }
+
+    @Test
+    void rejectionsAndCommandsOnDeparturesOutliveSalesUnderLoad() {
+        assertUnguardedResultsAreKept(3_700, Duration.ofHours(1));
+    }
+
+    @Test
+    @ExpectedToFail("bounded memory cannot keep every rejection for 30 days")
+    void aRejectionIsKeptForThirtyDaysUnderLoad() {
+        assertUnguardedResultsAreKept(3_700, Duration.ofDays(29));
+    }
+
+    @Test
+    void aLateRetryWithoutAVersionDeletesNothing() {
+        assertLateRetriesDeleteNothing(Duration.ofDays(399));
+    }
+
+    @Test
+    @ExpectedToFail("a command without a version has no guard once its result is gone")
+    void aRetryWithoutAVersionDeletesNothingHoweverLate() {
+        assertLateRetriesDeleteNothing(Duration.ofDays(401));
+    }
+
+    @Test
+    void aRejectionThatCanCeaseIsNotGivenAtTheMemoryLimit() {
+        NamedReceipt held = first.hold(List.of(createLine("1")), 60_000, UUID.randomUUID())
+                .join()
+                .requireValue();
+        BookingReference reference = parseReference(held);
+        first.update(new Command.Extend(reference, 1, 120_000), null).join().requireValue();
+        NamedReceipt cancelled = buy(createLine("1"));
+        cancel(cancelled);
+        isMemoryFull = true;
+
+        for (Command.BookingUpdate update : List.of(
+                new Command.Purchase(reference, 3, DETAILS),
+                new Command.Cancel(reference),
+                new Command.Purchase(new BookingReference(new BookingId(1, 2), DEPARTURE), DETAILS))) {
+            assertThatThrownBy(() -> first.update(update, key).join()).hasMessageContaining("DEADLINE_EXCEEDED");
+        }
+        assertThat(first.update(new Command.Purchase(reference, 1, DETAILS), key)
+                        .join()
+                        .rejection()
+                        .cause())
+                .isEqualTo(Cause.VERSION_MISMATCH);
+        assertThat(first.update(new Command.Cancel(parseReference(cancelled)), key)
+                        .join()
+                        .rejection()
+                        .cause())
+                .isEqualTo(Cause.BOOKING_NOT_FOUND);
+    }
+
+    @Test
+    void theReceiptOfASellerDoesNotAnswerAnAdministrativeCommand() {
+        BookingReference reference = parseReference(buy(createLine("1"), createLine("1")));
+        var request = KeyedCommand.Request.forBooking(7, true);
+        submit(request.createExecution(new Command.Cancel(reference, 1, Set.of(0))), key)
+                .join()
+                .result()
+                .getValue();
+
+        for (Command<?> command :
+                List.of(new Command.EraseDetails(reference, 0), new Command.SetSalesOpen(DEPARTURE, false))) {
+            assertThatThrownBy(
+                            () -> submit(request.createExecution(command), key).join())
+                    .hasMessageContaining("REQUEST_ID_REUSED");
+        }
+    }
+
+    @Test
+    @ExpectedToFail("release 0.1 stored a result under its first departure, where a keyed command does not look")
+    void aResultOfTheFirstReleasesAnswersAKeyedRetry() {
+        Command.SetSalesOpen closing = new Command.SetSalesOpen(DEPARTURE, false);
+        submit(closing, key).join().getValue();
+        operate(new Command.SetSalesOpen(DEPARTURE, true));
+
+        second.operate(closing, key).join().requireValue();
+        assertThat(buy(second, UUID.randomUUID(), createLine("1")).rejection()).isNull();
+    }
+
+    @Test
+    @ExpectedToFail("a retry is answered by executing its whole command from the log")
+    void aRetryDoesNotSubmitErasedDetails() {
+        NamedReceipt sold = buy(first, key, createLine("1")).requireValue();
+        first.update(new Command.EraseDetails(parseReference(sold), 1), null)
+                .join()
+                .requireValue();
+        ByteWriter submitted = new ByteWriter();
+        OperationSubmitter recorder = new OperationSubmitter() {
+            @Override
+            public <R> CompletableFuture<R> submit(Operation<R> operation, UUID requestId) {
+                operation.encode(submitted, 0, 0, 0);
+                return KeyRetentionTests.this.submit(operation, requestId);
+            }
+        };
+
+        buy(new NamedInventory(recorder, 0), key, createLine("1")).requireValue();
+        assertThat(new String(submitted.finish(), ISO_8859_1)).doesNotContain(new String(DETAILS, ISO_8859_1));
+    }
+
+    private void assertUnguardedResultsAreKept(int storedKilobytes, Duration delay) {
+        Rejection rejection = new Rejection(Cause.STOP_NOT_FOUND, 0, null, 0);
+        for (int count = 0; count < storedKilobytes; count++) {
+            submit(
+                            KeyedCommand.Request.forBooking(0, true).createRejection(rejection, "x".repeat(960)),
+                            keysOfOnePartition.next())
+                    .join();
+        }
+        Command.SetSalesOpen closing = new Command.SetSalesOpen(DEPARTURE, false);
+        UUID closingKey = keysOfOnePartition.next();
+        first.operate(closing, closingKey).join().requireValue();
+        NamedResult<NamedReceipt> rejected = buy(first, key, createLine("1"));
+        assertThat(rejected.rejection().cause()).isEqualTo(Cause.SALES_CLOSED);
+        operate(new Command.SetSalesOpen(DEPARTURE, true));
+
+        advanceTime(delay);
+        assertThat(buy(second, key, createLine("1"))).isEqualTo(rejected);
+        assertThat(second.operate(closing, closingKey).join().value()).isEqualTo(Change.UPDATED);
+        assertThat(buy(second, UUID.randomUUID(), createLine("1")).rejection()).isNull();
+    }
+
+    private void assertLateRetriesDeleteNothing(Duration delay) {
+        BookingReference reference = parseReference(buy(createLine("1"), createLine("1")));
+        Command.Cancel cancellation = new Command.Cancel(reference, Command.ANY_VERSION, Set.of(0));
+        Command.EraseDetails erasure = new Command.EraseDetails(reference, Command.ANY_VERSION);
+        UUID erasureKey = UUID.randomUUID();
+        NamedResult<NamedReceipt> cancelled = first.update(cancellation, key).join();
+        NamedResult<NamedReceipt> erased = first.update(erasure, erasureKey).join();
+        // The new line takes the free number 0.
+        first.exchange(reference, 3, Set.of(1), List.of(createLine("1")), DETAILS, null)
+                .join()
+                .requireValue();
+
+        advanceTime(delay);
+        assertThat(second.update(erasure, erasureKey).join()).isEqualTo(erased);
+        assertThat(second.update(cancellation, key).join()).isEqualTo(cancelled);
+        assertThat(second.getBooking(reference).join().requireValue().details()).isEqualTo(DETAILS);
+    }
+}
