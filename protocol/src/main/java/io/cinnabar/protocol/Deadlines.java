@@ -23,7 +23,8 @@ public final class Deadlines {
 
     /** Returns the field for a {@code deadline} that is not negative. Rounds {@code extraRetentionMillis} up. */
     public static long pack(long deadline, long extraRetentionMillis) {
-        return (extraRetentionMillis + MILLIS_PER_SECOND - 1) / MILLIS_PER_SECOND << DEADLINE_BITS | deadline;
+        long seconds = (extraRetentionMillis + MILLIS_PER_SECOND - 1) / MILLIS_PER_SECOND;
+        return (seconds << DEADLINE_BITS) | deadline;
     }
 
     public static long getDeadline(long field) {

@@ -49,7 +49,7 @@ final class IdempotencyKeys {
     /** Runs {@code command} with the request id of the request's key, or with null if it has none. */
     CompletableFuture<Response> runWithOptionalKey(
             Request request, Function<@Nullable UUID, CompletableFuture<Response>> command) {
-        return findKey(request) == null ? command.apply(null) : runWithKey(request, List::of, command::apply);
+        return findKey(request) == null ? command.apply(null) : runWithKey(request, List::of, command);
     }
 
     /**
@@ -60,7 +60,7 @@ final class IdempotencyKeys {
     CompletableFuture<Response> runWithKey(
             Request request,
             Supplier<List<DepartureId>> saleDepartures,
-            Function<UUID, CompletableFuture<Response>> command) {
+            Function<? super UUID, CompletableFuture<Response>> command) {
         String key = findKey(request);
         if (key == null) {
             throw new ProblemException(ProblemType.IDEMPOTENCY_KEY_MISSING);
@@ -104,7 +104,7 @@ final class IdempotencyKeys {
     private CompletableFuture<Response> runIfUsed(
             UUID requestId,
             Supplier<List<DepartureId>> saleDepartures,
-            Function<UUID, CompletableFuture<Response>> command,
+            Function<? super UUID, CompletableFuture<Response>> command,
             Supplier<CompletableFuture<Response>> otherwise) {
         return storedKeys
                 .isUsed(requestId, saleDepartures.get())
