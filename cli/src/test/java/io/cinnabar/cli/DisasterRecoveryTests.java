@@ -121,9 +121,9 @@ class DisasterRecoveryTests {
                 .assertExitCode(0);
 
         Instant logTime = Instant.ofEpochMilli(
-                BackupReader.verify(backup, (done, total) -> {}).point().logTime());
-        assertThat(stored.out()).contains("lacks every sale and other change after " + logTime);
-        assertThat(stored.err()).contains("lacks every sale acknowledged after " + logTime);
+                BackupReader.verify(backup, (done, total) -> {}).completeLogTime());
+        assertThat(stored.out()).contains("may lack any sale or other change from " + logTime);
+        assertThat(stored.err()).contains("may lack any sale acknowledged from " + logTime);
         assertThat(Files.getLastModifiedTime(replica.resolve("data"))).isEqualTo(modificationTime);
     }
 

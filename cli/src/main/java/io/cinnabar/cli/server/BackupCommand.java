@@ -57,8 +57,8 @@ public final class BackupCommand extends ClientCommand {
         printValue(summary, BackupSummary::print);
         if (usesStoredCheckpoint) {
             getErr().printf(
-                            "warning: --stored reads only the files of replica %d, so the backup lacks every sale acknowledged"
-                                    + " after %s, if any, and a cluster restored from it would sell those seats again. For a"
+                            "warning: --stored reads only the files of replica %d, so the backup may lack any sale acknowledged"
+                                    + " from %s on, and a cluster restored from it would sell those seats again. For a"
                                     + " complete backup, start the cluster and omit --stored.%n",
                             replica.replicaId, summary.logTime());
         }

@@ -15,7 +15,7 @@ record BackupSummary(
     BackupSummary(BackupHeader header) {
         this(
                 header.clusterId(),
-                Instant.ofEpochMilli(header.point().logTime()).toString(),
+                Instant.ofEpochMilli(header.completeLogTime()).toString(),
                 header.point().position(),
                 HexFormat.of().toHexDigits(header.digest()),
                 header.stateBytes(),
@@ -33,7 +33,7 @@ record BackupSummary(
         out.printf(
                 "Verified backup of cluster %s at %s: position %,d, digest %s, %,d bytes of state%n",
                 clusterId, logTime, position, digest, stateBytes);
-        out.printf("It lacks every sale and other change after %s (position %,d).%n", logTime, position);
+        out.printf("It may lack any sale or other change from %s on.%n", logTime);
         out.flush();
     }
 }

@@ -45,6 +45,29 @@ public final class ClusterAdministrator {
         }
     }
 
+    /** The leader's status from before a request for a checkpoint, and later statuses. */
+    private record CheckpointRound(ReplicaStatus leader, List<MemberStatus> members) {
+        Optional<ReplicaStatus> findStatus(int replicaId) {
+            return streamAnswers(members)
+                    .filter(status -> status.replicaId() == replicaId)
+                    .findAny();
+        }
+
+        boolean isStored(ReplicaStatus status) {
+            return status.checkpointIndex() > leader.commitIndex();
+        }
+
+        boolean isAgreed(int replicaId) {
+            return findStatus(replicaId)
+                    .filter(this::isStored)
+                    .filter(own -> isMajority(
+                            members,
+                            status -> status.digests().stream()
+                                    .anyMatch(digest -> digest.index() == own.checkpointIndex())))
+                    .isPresent();
+        }
+    }
+
     /** {@code timeout} limits the wait for each action's effect. */
     public ClusterAdministrator(CinnabarClient client, Duration timeout) {
         this.client = client;
@@ -105,33 +128,59 @@ public final class ClusterAdministrator {
 
     /** Returns the ids of the replicas that have not stored a new checkpoint within the timeout. */
     public List<Integer> storeCheckpoint() throws InterruptedException {
+        CheckpointRound round = requestCheckpoint(
+                current -> streamAnswers(current.members()).allMatch(current::isStored),
+                current -> streamAnswers(current.members()).noneMatch(ReplicaStatus::isCheckpointing)
+                        && streamAnswers(current.members())
+                                .anyMatch(status -> status.isFullMember() && !current.isStored(status)));
+        return round.members().stream()
+                .filter(member -> member.status() == null || !round.isStored(member.status()))
+                .map(MemberStatus::replicaId)
+                .toList();
+    }
+
+    /**
+     * Waits until one replica has stored a new checkpoint whose index a majority has a digest for. Returns the leader's
+     * status from before: a checkpoint above its commit index, of at least its term, has every command that was
+     * acknowledged before this call.
+     */
+    public ReplicaStatus storeAgreedCheckpoint(int replicaId) throws InterruptedException {
+        CheckpointRound round = requestCheckpoint(
+                current -> current.isAgreed(replicaId),
+                current -> current.findStatus(replicaId)
+                                .filter(status -> !status.isCheckpointing())
+                                .isPresent()
+                        && isMajority(current.members(), status -> !status.isCheckpointing() && status.isVoting()));
+        if (!round.isAgreed(replicaId)) {
+            throw createTimeoutError("replicaId=%d and a majority did not store a new checkpoint".formatted(replicaId));
+        }
+        return round.leader();
+    }
+
+    /** A replica skips the marker while its previous checkpoint runs, so it is sent again once {@code needsResend}. */
+    private CheckpointRound requestCheckpoint(Predicate<CheckpointRound> isDone, Predicate<CheckpointRound> needsResend)
+            throws InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         for (int attempt = 1; ; attempt++) {
-            long earlierIndex = sendToLeader(AdminRequest.CHECKPOINT);
+            ReplicaStatus leader = sendToLeader(AdminRequest.CHECKPOINT);
             long resendNanos = System.nanoTime() + MIN_RESEND_NANOS;
             boolean mayResend = attempt < MAX_CHECKPOINT_ATTEMPTS;
-            Predicate<ReplicaStatus> isStored = status -> status.checkpointIndex() > earlierIndex;
-            // A replica skips the marker while its previous checkpoint runs. All take one that finds them idle.
-            Predicate<List<MemberStatus>> needsResend = members -> mayResend
-                    && System.nanoTime() - resendNanos >= 0
-                    && streamAnswers(members).noneMatch(ReplicaStatus::isCheckpointing)
-                    && streamAnswers(members)
-                            .filter(status -> status.isFullMember())
-                            .anyMatch(isStored.negate());
             List<MemberStatus> members = pollUntil(
-                    polled -> streamAnswers(polled).allMatch(isStored) || needsResend.test(polled), deadlineNanos);
-            if (!needsResend.test(members) || System.nanoTime() - deadlineNanos >= 0) {
-                return members.stream()
-                        .filter(member -> member.status() == null || !isStored.test(member.status()))
-                        .map(MemberStatus::replicaId)
-                        .toList();
+                    polled -> isDone.test(new CheckpointRound(leader, polled))
+                            || (mayResend
+                                    && System.nanoTime() - resendNanos >= 0
+                                    && needsResend.test(new CheckpointRound(leader, polled))),
+                    deadlineNanos);
+            CheckpointRound round = new CheckpointRound(leader, members);
+            if (isDone.test(round) || System.nanoTime() - deadlineNanos >= 0) {
+                return round;
             }
         }
     }
 
     /** Makes every replica compute its digest at one new position. */
     public DigestComparison compareDigests() throws InterruptedException {
-        long earlierIndex = sendToLeader(AdminRequest.COMPUTE_DIGEST);
+        long earlierIndex = sendToLeader(AdminRequest.COMPUTE_DIGEST).commitIndex();
         List<MemberStatus> members = pollUntil(polled -> findComparison(polled, earlierIndex)
                 .filter(comparison ->
                         comparison.digests().size() == streamAnswers(polled).count())
@@ -167,11 +216,22 @@ public final class ClusterAdministrator {
                 });
     }
 
-    /** Returns a commit index from before the request. */
-    private long sendToLeader(AdminRequest request) throws InterruptedException {
-        ReplicaStatus leader = waitForLeader(status -> true, "no replica is the leader");
+    /** Returns the leader's status from before the request. */
+    private ReplicaStatus sendToLeader(AdminRequest request) throws InterruptedException {
+        ReplicaStatus leader = findConfirmedLeader(
+                        pollUntil(members -> findConfirmedLeader(members).isPresent()))
+                .orElseThrow(() -> createTimeoutError("no replica is the leader of a majority"));
         client.administer(leader.replicaId(), request).join();
-        return leader.commitIndex();
+        return leader;
+    }
+
+    /** While a majority is in the leader's term, no successor has acknowledged anything. */
+    static Optional<ReplicaStatus> findConfirmedLeader(List<MemberStatus> members) {
+        return findLeader(members).filter(leader -> isMajority(members, status -> status.term() == leader.term()));
+    }
+
+    private static boolean isMajority(List<MemberStatus> members, Predicate<ReplicaStatus> condition) {
+        return streamAnswers(members).filter(condition).count() > members.size() / 2;
     }
 
     private ReplicaStatus waitForLeader(Predicate<ReplicaStatus> condition, String problem)

@@ -15,11 +15,21 @@ import java.util.zip.CRC32C;
  *
  * @param clusterId the cluster that the backup was taken from
  * @param isUnauthenticated whether that cluster is known to have run without TLS and tokens; false before version 3
+ * @param completeLogTime the backup has every acknowledged command before it; the time of the point before version 4
  * @param stateBytes the bytes of all images and details
  */
 public record BackupHeader(
-        UUID clusterId, boolean isUnauthenticated, LogPoint point, long digest, int segmentCount, long stateBytes) {
-    static final int LENGTH = 84;
+        UUID clusterId,
+        boolean isUnauthenticated,
+        LogPoint point,
+        long completeLogTime,
+        long digest,
+        int segmentCount,
+        long stateBytes) {
+    /** The length before version 4. */
+    static final int MIN_LENGTH = 84;
+
+    static final int LENGTH = MIN_LENGTH + Long.BYTES;
 
     /** "CNBACKUP" in ASCII. */
     private static final long MAGIC = 0x50554B4341424E43L;
@@ -27,10 +37,14 @@ public record BackupHeader(
     /** From version 3, the upper half of its four bytes holds flags. */
     private static final int VERSION = 4;
 
-    /** Version 4 has the same layout, but its images may follow rules that an earlier release does not know. */
     private static final int FIRST_IMAGE_VERSION = 3;
 
     private static final int UNAUTHENTICATED_FLAG = 1;
+
+    /** Returns the length of a header from its first {@link #MIN_LENGTH} bytes. */
+    static int getLength(byte[] bytes) {
+        return Bytes.getUnsignedShort(bytes, Long.BYTES) == VERSION ? LENGTH : MIN_LENGTH;
+    }
 
     static BackupHeader decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
@@ -43,10 +57,13 @@ public record BackupHeader(
             throw new MalformedMessageException(
                     "it has format version=%d, but this release reads versions 1 to %d".formatted(version, VERSION));
         }
+        UUID clusterId = new UUID(reader.readLong(), reader.readLong());
+        LogPoint point = LogPoint.decode(reader);
         BackupHeader header = new BackupHeader(
-                new UUID(reader.readLong(), reader.readLong()),
+                clusterId,
                 (flags & UNAUTHENTICATED_FLAG) != 0,
-                LogPoint.decode(reader),
+                point,
+                version == VERSION ? reader.readLong() : point.logTime(),
                 reader.readLong(),
                 reader.readInt(),
                 reader.readLong());
@@ -66,13 +83,16 @@ public record BackupHeader(
         writer.writeShort(isUnauthenticated ? UNAUTHENTICATED_FLAG : 0);
         writer.writeLong(clusterId.getMostSignificantBits()).writeLong(clusterId.getLeastSignificantBits());
         point.encode(writer);
-        writer.writeLong(digest).writeInt(segmentCount).writeLong(stateBytes);
+        writer.writeLong(completeLogTime)
+                .writeLong(digest)
+                .writeInt(segmentCount)
+                .writeLong(stateBytes);
         return writer.writeInt(computeChecksum(writer.getArray())).finish();
     }
 
     private static int computeChecksum(byte[] bytes) {
         CRC32C checksum = new CRC32C();
-        checksum.update(bytes, 0, LENGTH - Integer.BYTES);
+        checksum.update(bytes, 0, getLength(bytes) - Integer.BYTES);
         return (int) checksum.getValue();
     }
 }

@@ -9,6 +9,7 @@ import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.snapshot.Digests;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.server.migration.OldBackup;
 import io.cinnabar.storage.checkpoint.Checkpoint;
@@ -65,7 +66,7 @@ public final class BackupReader {
         try (InputStream input = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES)) {
             BackupReader reader = new BackupReader(input, Files.size(file), progress);
             try {
-                byte[] headerBytes = reader.readBytes(BackupHeader.LENGTH);
+                byte[] headerBytes = reader.readHeader();
                 BackupHeader header = BackupHeader.decode(headerBytes);
                 if (BackupHeader.hasOldVersion(headerBytes)) {
                     readOldBackup(file, header, target, progress);
@@ -168,6 +169,14 @@ public final class BackupReader {
         if (missingIds.length > 0) {
             throw new MalformedMessageException("it lacks the details with id=%d".formatted(missingIds[0]));
         }
+    }
+
+    private byte[] readHeader() throws IOException {
+        byte[] start = readBytes(BackupHeader.MIN_LENGTH);
+        return new ByteWriter()
+                .writeBytes(start)
+                .writeBytes(readBytes(BackupHeader.getLength(start) - start.length))
+                .finish();
     }
 
     private byte[] readFrame() throws IOException {

@@ -36,15 +36,22 @@ final class BackupSource implements AutoCloseable {
     private final ByteWriter buffer = new ByteWriter();
     private @Nullable SynchronousEngine engine;
     private LogPoint point;
+    private long completeLogTime;
 
     BackupSource(CheckpointStore store, Checkpoint checkpoint) {
         this.checkpoint = checkpoint;
         storedDetails = new FileDetailsStore(store, checkpoint, Runnable::run, _ -> {});
         point = checkpoint.getPoint();
+        completeLogTime = point.logTime();
     }
 
     LogPoint getPoint() {
         return point;
+    }
+
+    /** Returns the time of the last committed entry. A later one may be from a deposed leader, and proves nothing. */
+    long getCompleteLogTime() {
+        return completeLogTime;
     }
 
     /** Returns the size of the checkpoint, which a replay changes. */
@@ -72,6 +79,7 @@ final class BackupSource implements AutoCloseable {
         } catch (DamagedFileException e) {
             damage = e.getMessage();
         }
+        completeLogTime = point.logTime();
         if (point.index() == opened.committedIndex()) {
             opened.tail().forEach(this::replayEntry);
         }

@@ -65,6 +65,7 @@ final class BackupWriter {
                     clusterId,
                     isUnauthenticated,
                     source.getPoint(),
+                    source.getCompleteLogTime(),
                     writer.digest,
                     writer.segmentCount,
                     writer.stateBytes);

@@ -2,7 +2,9 @@ package io.cinnabar.server.backup;
 
 import io.cinnabar.client.admin.ClusterAdministrator;
 import io.cinnabar.client.admin.MemberStatus;
+import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.admin.StateDigest;
+import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.log.Log;
 import io.cinnabar.storage.log.OpenedLog;
@@ -13,17 +15,26 @@ import java.util.UUID;
 
 /** Takes a backup from the data directory of a replica, which may be running. */
 public record OnlineBackup(UUID clusterId, boolean isUnauthenticated, int replicaId, Path dataDirectory) {
+    /** A later checkpoint, which the peers have not finished, can replace the agreed one before that is pinned. */
+    private static final int MAX_ATTEMPT_COUNT = 5;
 
     /** Backs up every command that was acknowledged before this call, in a state that a majority agrees on. */
     public BackupHeader copyNewCheckpoint(ClusterAdministrator administrator, Path file, BackupProgress progress)
             throws IOException, InterruptedException {
-        if (administrator.storeCheckpoint().contains(replicaId)) {
-            throw new IOException("replicaId=%d did not store a new checkpoint".formatted(replicaId));
-        }
-        try (PinnedCheckpoint pinned = new PinnedCheckpoint(dataDirectory);
-                BackupSource source = pinned.createSource()) {
-            requireAgreement(pinned.getCheckpoint(), administrator.getStatuses());
-            return BackupWriter.write(source, clusterId, isUnauthenticated, file, progress);
+        for (int attempt = 1; ; attempt++) {
+            ReplicaStatus leader = administrator.storeAgreedCheckpoint(replicaId);
+            try (PinnedCheckpoint pinned = new PinnedCheckpoint(dataDirectory);
+                    BackupSource source = pinned.createSource()) {
+                requireNewCheckpoint(source.getPoint(), leader);
+                if (isAgreed(pinned.getCheckpoint(), administrator.getStatuses())) {
+                    return BackupWriter.write(source, clusterId, isUnauthenticated, file, progress);
+                }
+                if (attempt == MAX_ATTEMPT_COUNT) {
+                    throw new IOException(
+                            "no majority of the replicas reports the digest of the checkpoint at index=%d in %s"
+                                    .formatted(source.getPoint().index(), dataDirectory));
+                }
+            }
         }
     }
 
@@ -43,16 +54,28 @@ public record OnlineBackup(UUID clusterId, boolean isUnauthenticated, int replic
         }
     }
 
-    private void requireAgreement(Checkpoint checkpoint, List<MemberStatus> members) throws IOException {
+    private void requireNewCheckpoint(LogPoint point, ReplicaStatus leader) throws IOException {
+        if (point.index() <= leader.commitIndex() || point.term() < leader.term()) {
+            throw new IOException(
+                    ("dataDirectory=%s is not the one that replicaId=%d runs on: its checkpoint has index=%d and term=%d,"
+                                    + " but the cluster had reached index=%d and term=%d")
+                            .formatted(
+                                    dataDirectory,
+                                    replicaId,
+                                    point.index(),
+                                    point.term(),
+                                    leader.commitIndex(),
+                                    leader.term()));
+        }
+    }
+
+    private static boolean isAgreed(Checkpoint checkpoint, List<MemberStatus> members) {
         StateDigest digest = new StateDigest(
                 checkpoint.getPoint().index(), checkpoint.getPoint().position(), checkpoint.getDigest());
         long agreeingCount = members.stream()
                 .map(MemberStatus::status)
                 .filter(status -> status != null && status.digests().contains(digest))
                 .count();
-        if (agreeingCount <= members.size() / 2) {
-            throw new IOException("only %d of %d replicas report the digest of the checkpoint at index=%d in %s"
-                    .formatted(agreeingCount, members.size(), digest.index(), dataDirectory));
-        }
+        return agreeingCount > members.size() / 2;
     }
 }
