@@ -74,7 +74,11 @@ final class LogCatchUp {
 
     /** Pulls and appends entries while the leader cannot supply them. */
     void pull(LogView log) {
-        if (mode == Mode.SUSPENDED || (mode == Mode.FOLLOWING && isAwaitingElection(log))) {
+        if (mode == Mode.SUSPENDED) {
+            return;
+        }
+        if (isAwaitingElection(log)) {
+            setMode(Mode.FOLLOWING);
             return;
         }
         if (!isWithinReach(log)) {
@@ -110,7 +114,7 @@ final class LogCatchUp {
      * Returns whether there is no leader and the log is as long as any peer's committed log. It then lacks only the news
      * of a commit, or loses the election to a peer with a more recent log. A pull would end its campaign.
      */
-    private boolean isAwaitingElection(LogView log) {
+    boolean isAwaitingElection(LogView log) {
         return !log.hasLeader() && sources.getHighestCommitIndex() <= log.syncedIndex();
     }
 

@@ -265,8 +265,9 @@ final class Rejoin {
             isStateUnreadable = false;
         }
         long nextIndex = findFirstMissingIndex(log, state);
-        boolean isPeerAhead =
-                sources.getHighestCommitIndex() > log.commitIndex() && log.leaderId() != context.replicaId();
+        boolean isPeerAhead = sources.getHighestCommitIndex() > log.commitIndex()
+                && log.leaderId() != context.replicaId()
+                && !logCatchUp.isAwaitingElection(log);
         if (!isRepairing() && !isPeerAhead && !log.isBehindLeaderTail() && nextIndex > log.commitIndex()) {
             loadCheckpointIfAbsent(state);
             return new Replaying();

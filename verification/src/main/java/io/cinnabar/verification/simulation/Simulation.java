@@ -13,6 +13,7 @@ import io.cinnabar.verification.simulation.cluster.SimulatedCluster;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import io.cinnabar.verification.simulation.cluster.SimulationContext;
 import io.cinnabar.verification.simulation.fault.FaultInjector;
+import io.cinnabar.verification.simulation.fault.PersistentFaults;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -92,5 +93,11 @@ public final class Simulation {
             cluster.getNetwork().heal();
         }
         ProgressChecker.checkProgress(cluster, cluster.getMachines());
+        if (context.drawChance(0.3)) {
+            List<SimulatedMachine> intact = new PersistentFaults(cluster).injectFaults(faults.countSpareReplicas());
+            context.events().runFor(3 * EventQueue.SECOND);
+            clients.forEach(SimulatedClient::stop); // Slow disks and links need not sustain the load.
+            ProgressChecker.checkSales(cluster, intact);
+        }
     }
 }

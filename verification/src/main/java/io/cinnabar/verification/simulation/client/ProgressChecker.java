@@ -9,6 +9,7 @@ import io.cinnabar.verification.simulation.cluster.SimulatedCluster;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import io.cinnabar.verification.simulation.cluster.SimulationContext;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Checks that a cluster without faults becomes fully healthy. */
@@ -17,13 +18,17 @@ public final class ProgressChecker {
 
     private static final long POLL_NANOS = 50 * EventQueue.MILLISECOND;
     private static final long RETRY_NANOS = EventQueue.SECOND;
+    private static final long SLOW_RETRY_NANOS = 5 * EventQueue.SECOND;
     private static final DepartureId DEPARTURE = Workload.createDepartureId("progress");
 
     private final SimulatedCluster cluster;
     private final SimulationContext context;
     private final long endNanos;
 
-    private ProgressChecker(SimulatedCluster cluster) {
+    private final long retryNanos;
+
+    private ProgressChecker(SimulatedCluster cluster, long retryNanos) {
+        this.retryNanos = retryNanos;
         this.cluster = cluster;
         context = cluster.getContext();
         endNanos = context.events().getNanos() + TIMEOUT_NANOS;
@@ -31,27 +36,34 @@ public final class ProgressChecker {
 
     /** Waits until each of {@code machines} has answered a command and a read, votes, and has the oracle's digest. */
     public static void checkProgress(SimulatedCluster cluster, List<SimulatedMachine> machines) {
-        ProgressChecker checker = new ProgressChecker(cluster);
-        machines.forEach(checker::checkRequests);
+        ProgressChecker checker = new ProgressChecker(cluster, RETRY_NANOS);
+        machines.forEach(machine -> checker.checkRequests(() -> machine));
         checker.checkDigests(machines);
     }
 
-    private void checkRequests(SimulatedMachine machine) {
+    /** Waits until one of {@code machines}, whose disks and links may be slow, has answered a command and a read. */
+    public static void checkSales(SimulatedCluster cluster, List<SimulatedMachine> machines) {
+        ProgressChecker checker = new ProgressChecker(cluster, SLOW_RETRY_NANOS);
+        checker.checkRequests(() -> checker.context.drawElement(machines));
+    }
+
+    private void checkRequests(Supplier<SimulatedMachine> machines) {
         repeatUntilResults(
-                machine,
-                () -> Attempt.sendCommands(
+                machines,
+                machine -> Attempt.sendCommands(
                         context,
                         machine,
                         List.of(context.oracle().trackCommand(Workload.createLoadCommand(DEPARTURE), 10_000))));
         repeatUntilResults(
-                machine, () -> Attempt.sendReads(context, machine, List.of(new Query.GetDeparture(DEPARTURE))));
+                machines, machine -> Attempt.sendReads(context, machine, List.of(new Query.GetDeparture(DEPARTURE))));
     }
 
-    private void repeatUntilResults(SimulatedMachine machine, Supplier<Attempt> sender) {
+    private void repeatUntilResults(Supplier<SimulatedMachine> machines, Function<SimulatedMachine, Attempt> sender) {
         while (true) {
+            SimulatedMachine machine = machines.get();
             if (machine.isServing()) {
-                Attempt attempt = sender.get();
-                if (context.events().runUntil(attempt::isAnswered, RETRY_NANOS) && attempt.hasResults()) {
+                Attempt attempt = sender.apply(machine);
+                if (context.events().runUntil(attempt::isAnswered, retryNanos) && attempt.hasResults()) {
                     return;
                 }
             }
@@ -78,7 +90,7 @@ public final class ProgressChecker {
     private void waitForNextPoll(SimulatedMachine machine, String problem) {
         if (context.events().getNanos() > endNanos) {
             throw Invariant.PROGRESS.createViolation(
-                    "replicaId=%d %s after %d s without faults:%s",
+                    "replicaId=%d %s after %d s without new faults:%s",
                     machine.getId(), problem, TIMEOUT_NANOS / EventQueue.SECOND, cluster.describeReplicas());
         }
         context.events().runFor(POLL_NANOS);

@@ -75,4 +75,8 @@ public record MachineProfile(
                 context.drawLogUniform(100 * MICROSECOND, 10_000 * MICROSECOND),
                 context.drawLogUniform(50 * MICROSECOND, 5000 * MICROSECOND));
     }
+
+    public MachineProfile withDiskNanos(long newDiskNanos) {
+        return new MachineProfile(settings, tickNanos, coreNanos, workerNanos, newDiskNanos, backgroundNanos);
+    }
 }

@@ -107,11 +107,7 @@ public final class FaultInjector {
      */
     public List<SimulatedMachine> cutOffMinority() {
         List<SimulatedMachine> connected = new ArrayList<>(cluster.getMachines());
-        int count = isDivergenceUndetected()
-                ? 0
-                : cluster.getToleratedFaultCount()
-                        - cluster.listMachines(dataFaults::isVictim).size();
-        for (; count > 0; count--) {
+        for (int count = countSpareReplicas(); count > 0; count--) {
             SimulatedMachine machine = drawTarget();
             if (connected.remove(machine)) {
                 List<SimulatedMachine> others = cluster.listMachines(other -> !other.equals(machine));
@@ -120,6 +116,14 @@ public final class FaultInjector {
             }
         }
         return connected;
+    }
+
+    /** Returns how many replicas may fail so that a majority of undamaged ones remains. */
+    public int countSpareReplicas() {
+        return isDivergenceUndetected()
+                ? 0
+                : cluster.getToleratedFaultCount()
+                        - cluster.listMachines(dataFaults::isVictim).size();
     }
 
     private void scheduleFault() {

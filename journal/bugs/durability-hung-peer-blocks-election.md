@@ -1,0 +1,21 @@
+# One hung disk kept four intact replicas from electing a leader
+
+**Found by.** A model-run test of durability.
+
+**How it showed.** Four of five replicas restarted, while the disk of the former leader hung. It still reported a commit
+index one above theirs. They alternated between replay and transfer from it, and sold nothing until it was killed.
+
+**Cause.** `Rejoin.plan` took the peer's higher commit index for missing entries, although the local log held them
+uncommitted. A replica that catches up does not campaign, so all four waited for a source that delivered nothing.
+
+**Fix.** Without a leader, a replica whose synced log is as long as every peer's committed log neither plans a catch-up
+nor continues a pull. A majority stores each committed entry, so every intact majority includes such a replica, and it
+campaigns. The others vote while they catch up.
+
+The simulator's runs now end with faults that persist (`PersistentFaults`): hung disks, cut links, slow syncs and long
+round trips.
+
+**Test.** `HungPeerScenarioTests.formerLeaderWithTheHighestCommitIndexBlocksNoElection` fails without the fix.
+
+**Cost.** Such a replica applies the last committed entries only once there is a leader. It could answer no read before
+that anyway.
