@@ -8,7 +8,8 @@
 The files of an unreadable manifest also counted as empty.
 
 **Fix.** It asks `Recovery`, and those files' lengths come from the disk. Marking the disk as damaged instead would have discarded the log.
+A copied directory had the same problem, because it may not skip. It now starts a repair when its transfer does not fit.
 
-**Test.** `DiskSpaceScenarioTests.transferThatDoesNotFitBesideACheckpointWithADamagedManifestReplacesIt`.
+**Tests.** `DiskSpaceScenarioTests.transferThatDoesNotFit*`.
 
 **Cost.** None known.

@@ -15,10 +15,12 @@ import io.cinnabar.server.network.ClientListenerSettings;
 import io.cinnabar.server.network.MemberTable;
 import io.cinnabar.server.network.NettyPeerTransport;
 import io.cinnabar.server.network.PeerSettings;
+import io.cinnabar.server.replica.CommitWitness;
 import io.cinnabar.server.replica.MemoryLimit;
 import io.cinnabar.server.replica.Replica;
 import io.cinnabar.server.replica.ReplicaEnvironment;
 import io.cinnabar.server.replica.ReplicaStorage;
+import io.cinnabar.server.replica.UnreadableFileRepair;
 import io.cinnabar.server.runtime.MachineMemory;
 import io.cinnabar.server.runtime.ReplicaThreads;
 import io.cinnabar.server.runtime.ResidentMemory;
@@ -30,7 +32,9 @@ import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.GuardedFileSystem;
+import io.cinnabar.storage.file.UnreadableFileException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.RuntimeMXBean;
 import java.security.SecureRandom;
@@ -80,15 +84,14 @@ public final class Server implements AutoCloseable {
                     new DiskFileSystem(configuration.dataDirectory(), reclaimer::tryReclaim),
                     CheckpointStore::isDataFile);
             // The disk and the network stack each take about a tenth of a second to start, so they start together.
-            CompletableFuture<ReplicaStorage> openingStorage = CompletableFuture.supplyAsync(
-                    () -> ReplicaStorage.open(
-                            fileSystem,
-                            configuration.getIdentity(),
-                            configuration.settings(),
-                            stateMachines,
-                            background,
-                            InventoryMigration::new),
-                    background);
+            Supplier<ReplicaStorage> opener = () -> ReplicaStorage.open(
+                    fileSystem,
+                    configuration.getIdentity(),
+                    configuration.settings(),
+                    stateMachines,
+                    background,
+                    InventoryMigration::new);
+            CompletableFuture<ReplicaStorage> openingStorage = CompletableFuture.supplyAsync(opener, background);
 
             CompletableFuture<Long> incarnation =
                     CompletableFuture.supplyAsync(() -> new SecureRandom().nextLong(), background);
@@ -101,14 +104,20 @@ public final class Server implements AutoCloseable {
             closeActions.add(security::close);
             listenAddress =
                     ListenAddresses.chooseAddress(configuration, security.isTlsEnabled(), ServerSecurity::isLoopback);
-            NettyPeerTransport transport = new NettyPeerTransport(
-                    configuration.cluster(),
-                    replicaId,
-                    security,
-                    PeerSettings.DEFAULT.withDialAddresses(configuration.dialAddresses()));
+            NettyPeerTransport transport = createTransport();
             closeActions.addFirst(transport::close);
             RuntimeMXBean runtime = ManagementFactory.getRuntimeMXBean();
-            ReplicaStorage storage = waitForStorage(openingStorage);
+            ReplicaStorage storage;
+            try {
+                storage = waitForStorage(openingStorage);
+            } catch (UnreadableFileException e) {
+                if (configuration.cluster().getReplicaCount() == 1) {
+                    throw e;
+                }
+                storage =
+                        UnreadableFileRepair.reopenStorage(fileSystem, opener, e, () -> waitForPeerCommits(background));
+                openingStorage.obtrudeValue(storage);
+            }
             if (security.isTlsEnabled()) {
                 TlsMarker.createIfAbsent(fileSystem);
             }
@@ -212,6 +221,34 @@ public final class Server implements AutoCloseable {
     public synchronized void close() {
         while (!closeActions.isEmpty()) {
             closeActions.remove().run();
+        }
+    }
+
+    private NettyPeerTransport createTransport() {
+        return new NettyPeerTransport(
+                configuration.cluster(),
+                configuration.replicaId(),
+                security,
+                PeerSettings.DEFAULT.withDialAddresses(configuration.dialAddresses()));
+    }
+
+    /** Listens to the peers without the data directory; see {@link CommitWitness#waitForCommits}. */
+    private boolean waitForPeerCommits(Executor background) {
+        try (NettyPeerTransport transport = createTransport()) {
+            CommitWitness witness = new CommitWitness();
+            MemberTable unstoredMembers = new MemberTable(
+                    configuration.cluster(),
+                    configuration.replicaId(),
+                    configuration.generation(),
+                    new byte[0],
+                    _ -> {},
+                    background,
+                    new SecureRandom().nextLong(),
+                    System::currentTimeMillis);
+            transport.start(witness, unstoredMembers, listenAddress);
+            return witness.waitForCommits();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

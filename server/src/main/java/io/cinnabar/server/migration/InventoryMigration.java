@@ -7,6 +7,7 @@ import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.StorageException;
+import io.cinnabar.storage.file.UnreadableFileException;
 import io.cinnabar.storage.log.OpenedLog;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -38,6 +39,8 @@ public final class InventoryMigration implements Migration {
             if (hasOldCheckpoint(fileSystem)) {
                 point = new OldManifest(fileSystem).getPoint();
             }
+        } catch (UnreadableFileException e) {
+            throw e;
         } catch (DamagedFileException e) {
             damage = e;
         }
@@ -63,6 +66,8 @@ public final class InventoryMigration implements Migration {
         try {
             replayLog(log, conversion);
             checkedConversion.set(conversion);
+        } catch (UnreadableFileException e) {
+            throw e;
         } catch (DamagedFileException e) {
             // The conversion finds it again, and the replica is then repaired from its peers.
         } catch (UncertainReplayException e) {

@@ -2,6 +2,7 @@ package io.cinnabar.server.replica;
 
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.consensus.Role;
+import io.cinnabar.consensus.VotingState;
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.recovery.Recovery;
 import io.cinnabar.storage.EntryType;
@@ -21,6 +22,7 @@ final class Maintenance {
     private final Executor background;
     private final ReplicaStorage storage;
     private final StateHolder state;
+    private final Consumer<String> damageListener;
     private final MarkerScheduler markers;
     private final DiskMonitor disk;
     private final PurgeScheduler purges;
@@ -46,6 +48,7 @@ final class Maintenance {
         background = environment.executors().background();
         this.storage = storage;
         this.state = state;
+        this.damageListener = damageListener;
         markers = new MarkerScheduler(settings.maintenance(), settings.log().retentionBytes(), proposals::propose);
         disk = new DiskMonitor(
                 environment,
@@ -135,7 +138,19 @@ final class Maintenance {
     private void makeRoomForTransfer(Raft raft, Recovery recovery) {
         CheckpointStore store = storage.checkpoints();
         boolean isIncomplete = raft.getGapIndex() > store.getPoint().index() || recovery.isRepairing();
-        if (!isIncomplete || budget.isShortWithout(store.getDiskBytes())) {
+        if (budget.isShortWithout(store.getDiskBytes())) {
+            return;
+        }
+        if (!isIncomplete) {
+            VotingState votingState = raft.getVotingState();
+            boolean mayBeCopy = votingState == VotingState.UNCONFIRMED_COPY || votingState == VotingState.STALE;
+            if (mayBeCopy && raft.isBehindLeaderTail() && raft.getLeaderId() != Raft.NO_REPLICA) {
+                // A copy may not skip, so it must durably stop counting before its checkpoint can go.
+                damageListener.accept("the transfer does not fit beside the checkpoint of a copied directory");
+            }
+            return;
+        }
+        if (!raft.isMetadataDurable()) {
             return;
         }
         Checkpoint checkpoint = store.acquire();

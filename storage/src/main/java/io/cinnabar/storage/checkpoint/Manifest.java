@@ -9,8 +9,6 @@ import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.FileHandle;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.StorageException;
-import io.cinnabar.storage.file.UnreadableFileException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -90,9 +88,7 @@ record Manifest(
         try {
             require(size >= FileSystem.BLOCK_BYTES && size <= MAX_FILE_BYTES, "the size");
             byte[] content = new byte[(int) size];
-            int actualBytes =
-                    UnreadableFileException.readWithRetry(file, 0, () -> file.read(0, ByteBuffer.wrap(content)));
-            require(actualBytes == content.length, "the size");
+            file.readFully(0, content, 0, content.length);
             int checksumOffset = content.length - Integer.BYTES;
             ByteReader reader = new ByteReader(content, 0, checksumOffset);
             int version = decodeVersion(reader);

@@ -35,10 +35,12 @@ public interface FileHandle extends AutoCloseable {
     @Override
     void close();
 
-    /** Fills {@code target}, and throws {@link DamagedFileException} if the file is too short. */
+    /** Fills {@code target}, and throws {@link DamagedFileException} if the file is too short or unreadable. */
     default void readFully(long position, ByteBuffer target) {
         int expectedBytes = target.remaining();
-        int actualBytes = read(position, target);
+        int start = target.position();
+        int actualBytes =
+                UnreadableFileException.readWithRetry(this, position, () -> read(position, target.position(start)));
         if (actualBytes != expectedBytes) {
             throw new DamagedFileException(
                     getPath(),

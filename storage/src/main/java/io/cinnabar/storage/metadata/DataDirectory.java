@@ -28,6 +28,7 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     private static final String LOCK_NAME = "lock";
+    private static final String EMPTY_NAME = "empty.tmp";
     private static final String IDENTITY_NAME = "identity";
     private static final String MEMBERS_NAME = "members";
     private static final ChecksummedContent MEMBERS_FORMAT = new ChecksummedContent(0x424d_454d, 2);
@@ -114,6 +115,16 @@ public final class DataDirectory implements AutoCloseable {
         } catch (RuntimeException e) {
             lock.close();
             throw e;
+        }
+    }
+
+    /** Durably <b>empties a file</b> of a directory that is not open, so that the next start finds it damaged. */
+    public static void emptyFile(FileSystem fileSystem, String name) {
+        try (DirectoryLock _ = fileSystem.lock(LOCK_NAME)) {
+            // Written elsewhere and renamed, since the file's own blocks are bad.
+            fileSystem.create(EMPTY_NAME).close();
+            fileSystem.rename(EMPTY_NAME, name);
+            fileSystem.syncDirectory();
         }
     }
 

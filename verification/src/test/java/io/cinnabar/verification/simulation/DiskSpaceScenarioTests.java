@@ -89,6 +89,20 @@ class DiskSpaceScenarioTests {
         checkRecovery();
     }
 
+    @Test
+    void transferThatDoesNotFitBesideTheCheckpointOfAMovedDirectoryReplacesIt() {
+        replaceBookings();
+        scenario.storeCheckpoint();
+        subject.losePower();
+        disk.restore(disk.copy(), MemoryFileSystem.RestoreMode.REPLACE_DIRECTORY);
+        replaceBookings();
+        disk.setCapacityBytes(2 * STATE_BYTES);
+
+        subject.start();
+
+        checkRecovery();
+    }
+
     /** Leaves all earlier details as garbage. */
     private void replaceBookings() {
         for (int seatIndex = 0; seatIndex < BOOKING_COUNT; seatIndex++) {
