@@ -43,7 +43,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final class Exchange {
         final HttpRequest head;
         Router.@Nullable Match match;
-        Caller caller = Caller.ANONYMOUS;
 
         /** Set if the request was answered before its end; the rest is discarded, and the connection then closed. */
         boolean isRefused;
@@ -153,7 +152,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         HttpRequest head = current.head;
         Router.Match match = server.router().findRoute(head.method().name(), head.uri());
         current.match = match;
-        current.caller = server.accessPolicy().authorize(match.route(), head.headers());
+        server.accessPolicy().authorize(match.route(), head.headers());
         body.begin(HttpUtil.getContentLength(head, 0L), match.route().maxBodyBytes());
         if (HttpUtil.is100ContinueExpected(head)) {
             context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -163,6 +162,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private void execute(ChannelHandlerContext context, Exchange current) {
         decoder.pause();
         isExecuting = true;
+        server.unsentResponseCount().incrementAndGet();
         byte[] bodyBytes = body.finish();
         boolean usesReadThread = Objects.requireNonNull(current.match).route().usesReadThread();
         CompletableFuture<Response> result = usesReadThread
@@ -185,16 +185,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         Router.Match match = Objects.requireNonNull(current.match);
         WorkingMemory memory =
                 new WorkingMemory(server.workingBudget(), !match.route().isReadOnly());
-        Request request = new Request(
-                match.pathParameters(),
-                match.queryParameters(),
-                current.head.headers(),
-                current.caller,
-                bodyBytes,
-                memory,
-                eventLoop);
         CompletableFuture<Response> response;
         try {
+            // The token may have been revoked while the body arrived, or while the request waited for a thread.
+            Caller caller = server.accessPolicy().authorize(match.route(), current.head.headers());
+            Request request = new Request(
+                    match.pathParameters(),
+                    match.queryParameters(),
+                    current.head.headers(),
+                    caller,
+                    bodyBytes,
+                    memory,
+                    eventLoop);
             response = match.route().handler().handle(request);
         } catch (RuntimeException failure) {
             response = CompletableFuture.failedFuture(failure);
@@ -204,16 +206,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     /** {@code response} is a result of {@link #reserveMemory}. */
     private void respond(ChannelHandlerContext context, Exchange current, Response response) {
+        boolean wasExecuted = isExecuting;
         isExecuting = false;
         body.release();
         setTimeout(server.settings().transferTimeout());
         server.listener().onResponse(current.match == null ? null : current.match.route(), response.status());
-        boolean isKeptAlive = !current.isRefused && HttpUtil.isKeepAlive(current.head);
+        boolean isKeptAlive = !current.isRefused && !server.isClosing().get() && HttpUtil.isKeepAlive(current.head);
         context.writeAndFlush(encodeResponse(current.head, response, isKeptAlive))
                 .addListener(written -> {
                     server.responseBudget().release(response.body().length);
                     current.isResponseSent = true;
+                    if (wasExecuted) {
+                        server.unsentResponseCount().decrementAndGet();
+                    }
                     if (isKeptAlive && written.isSuccess()) {
+                        exchange = null;
                         setTimeout(server.settings().idleTimeout());
                         decoder.resume(context);
                     } else {

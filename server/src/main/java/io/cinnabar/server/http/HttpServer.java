@@ -16,7 +16,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Serves routes on a replica's HTTP port. */
@@ -26,6 +28,8 @@ public final class HttpServer implements AutoCloseable {
 
     /** A paused connection keeps the bytes of its last read, so reads are small. */
     private static final RecvByteBufAllocator RECEIVE_BUFFERS = new AdaptiveRecvByteBufAllocator(512, 2048, 16 * 1024);
+
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
     /** Called on the event loops. */
     public interface ResponseListener {
@@ -42,7 +46,9 @@ public final class HttpServer implements AutoCloseable {
             MemoryBudget workingBudget,
             ReadThreads readThreads,
             HttpSettings settings,
-            ResponseListener listener) {}
+            ResponseListener listener,
+            AtomicInteger unsentResponseCount,
+            AtomicBoolean isClosing) {}
 
     private final ReplicaAddress address;
     private final ServerSecurity security;
@@ -56,6 +62,8 @@ public final class HttpServer implements AutoCloseable {
     private final MemoryBudget responseBudget;
 
     private final AtomicInteger connectionCount = new AtomicInteger();
+    private final AtomicInteger unsentResponseCount = new AtomicInteger();
+    private final AtomicBoolean isClosing = new AtomicBoolean();
     private volatile @Nullable Channel serverChannel;
 
     public HttpServer(ReplicaAddress address, ServerSecurity security, HttpSettings settings) {
@@ -78,7 +86,9 @@ public final class HttpServer implements AutoCloseable {
                 new MemoryBudget(settings.maxWorkingBytes()),
                 readThreads,
                 settings,
-                listener);
+                listener,
+                unsentResponseCount,
+                isClosing);
         serverChannel = Transport.listen(address.resolveHttpAddress(), eventLoops, new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
@@ -120,7 +130,17 @@ public final class HttpServer implements AutoCloseable {
 
     @Override
     public void close() {
+        close(CLOSE_TIMEOUT);
+    }
+
+    /** Waits for the responses in progress, since an event loop closes its channels before it runs its last tasks. */
+    void close(Duration timeout) {
+        isClosing.set(true);
         Transport.stopListening(serverChannel);
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (unsentResponseCount.get() > 0 && System.nanoTime() - deadlineNanos < 0) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+        }
         Transport.shutDown(eventLoops);
         Transport.shutDown(readThreads.getEventLoops());
         Transport.shutDown(definitionLoops);

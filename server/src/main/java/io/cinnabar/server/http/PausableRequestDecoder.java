@@ -4,7 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.util.AsciiString;
 import java.util.List;
 
 /**
@@ -15,7 +18,11 @@ final class PausableRequestDecoder extends HttpRequestDecoder {
     private static final int MAX_LINE_BYTES = 4096;
     private static final int MAX_HEADER_BYTES = 8192;
 
+    /** A parsed field takes about 140 bytes besides its text. Trailers count too. */
+    private static final int MAX_FIELD_COUNT = 100;
+
     private boolean isPaused;
+    private int fieldCount;
 
     PausableRequestDecoder() {
         super(new HttpDecoderConfig().setMaxInitialLineLength(MAX_LINE_BYTES).setMaxHeaderSize(MAX_HEADER_BYTES));
@@ -47,6 +54,20 @@ final class PausableRequestDecoder extends HttpRequestDecoder {
         } else {
             super.decode(context, input, output);
         }
+    }
+
+    @Override
+    protected HttpMessage createMessage(String[] initialLine) throws Exception {
+        fieldCount = 0;
+        return super.createMessage(initialLine);
+    }
+
+    @Override
+    protected AsciiString splitHeaderName(byte[] line, int start, int length) {
+        if (++fieldCount > MAX_FIELD_COUNT) {
+            throw new TooLongHttpHeaderException("a request exceeds maxFieldCount=" + MAX_FIELD_COUNT);
+        }
+        return super.splitHeaderName(line, start, length);
     }
 
     @Override

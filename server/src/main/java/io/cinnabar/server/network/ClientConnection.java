@@ -57,6 +57,7 @@ final class ClientConnection extends FramedConnection {
     private long lastRequestNanos = acceptNanos;
     private int inFlightCount;
     private int inFlightBytes;
+    private int adminRequestCount;
     private long commandCost;
     private long readCost;
     private long lastProgressNanos = acceptNanos;
@@ -79,8 +80,10 @@ final class ClientConnection extends FramedConnection {
     @Override
     public void channelRead(ChannelHandlerContext handlerContext, Object message) {
         int byteCount = ((ByteBuf) message).readableBytes();
+        long earlierBytes = getBufferedBytes();
         super.channelRead(handlerContext, message);
-        supervisor.recordBufferedBytes(byteCount);
+        // One byte can allocate the buffer of a whole frame.
+        supervisor.recordBufferedBytes(Math.max(byteCount, getBufferedBytes() - earlierBytes));
     }
 
     @Override
@@ -105,9 +108,10 @@ final class ClientConnection extends FramedConnection {
             acceptsLoad = (frameId & ClientHello.ACCEPTS_LOAD) != 0;
             return;
         }
+        Role role = refreshSession(current).role();
         switch (type) {
-            case COMMANDS, READS -> handleRequests(frameId, type == FrameType.COMMANDS, payload, current.role());
-            case ADMIN -> handleAdminRequest(frameId, payload, current.role());
+            case COMMANDS, READS -> handleRequests(frameId, type == FrameType.COMMANDS, payload, role);
+            case ADMIN -> handleAdminRequest(frameId, payload, role);
             case PING -> supervisor.answerPing(this);
             default -> throw createUnexpectedFrameError(type);
         }
@@ -153,10 +157,9 @@ final class ClientConnection extends FramedConnection {
                 && nowNanos - acceptNanos
                         > context.settings().handshakeTimeout().toNanos()) {
             abort(new IOException("the handshake timed out"));
-        } else if (current != null
-                && current.authenticator() != context.security().getAuthenticator()) {
+        } else if (current != null) {
             try {
-                session = authenticate(current.token());
+                refreshSession(current);
             } catch (ConnectionException revoked) {
                 refuse(revoked);
             }
@@ -182,6 +185,16 @@ final class ClientConnection extends FramedConnection {
         Welcome welcome = new Welcome(
                 context.clusterId(), context.replicaId(), established.role(), getServingState(), announcedMembers);
         writeFrame(FrameType.WELCOME, 0, welcome.encode());
+    }
+
+    /** Authenticates again if the tokens have changed. */
+    private Session refreshSession(Session current) {
+        if (current.authenticator() == context.security().getAuthenticator()) {
+            return current;
+        }
+        Session refreshed = authenticate(current.token());
+        session = refreshed;
+        return refreshed;
     }
 
     private Session authenticate(String token) {
@@ -234,9 +247,21 @@ final class ClientConnection extends FramedConnection {
             String message = "replicaId=%d is outside 0..%d"
                     .formatted(request.argument(), context.listMembers().size());
             sendInvalid(frameId, List.of(new InvalidRequest(0, Refusal.MALFORMED, message)));
+        } else if (adminRequestCount > 0 && !supervisor.hasRoomForAdminRequest()) {
+            // A connection's first request is always admitted, so that a burst of others cannot keep an operator out.
+            writeFrame(
+                    FrameType.REFUSED,
+                    frameId,
+                    new ByteWriter(1).writeEnum(Refusal.OVERLOADED).finish());
         } else {
+            addAdminRequests(1);
             context.handler().administer(request, beginResponse(frameId, false, 1, payload.length)::onStatus);
         }
+    }
+
+    private void addAdminRequests(int count) {
+        adminRequestCount += count;
+        supervisor.addAdminRequests(count);
     }
 
     /** Precedes results, with which it shares a packet. */
@@ -327,7 +352,13 @@ final class ClientConnection extends FramedConnection {
 
         @Override
         public void onRefused(Refusal refusal) {
-            post(FrameType.REFUSED, new ByteWriter(1).writeEnum(refusal));
+            ByteWriter payload = new ByteWriter(1).writeEnum(refusal);
+            if (channel.eventLoop().inEventLoop()) {
+                // As tasks, the refusals of all readable connections would accumulate before any is counted.
+                write(FrameType.REFUSED, payload);
+            } else {
+                post(FrameType.REFUSED, payload);
+            }
         }
 
         void onStatus(ReplicaStatus status) {
@@ -348,6 +379,9 @@ final class ClientConnection extends FramedConnection {
             announceLoadChange();
             writeFrame(type, frameId, payload.getArray(), payload.getLength());
             addToInFlight(-1);
+            if (type == FrameType.STATUS) {
+                addAdminRequests(-1);
+            }
             updateReading();
             supervisor.recordBufferedBytes(payload.getLength());
         }

@@ -24,6 +24,9 @@ final class ConnectionSupervisor {
     /** Connections beyond the limit stay long enough to be told why, but only this many. */
     private static final int MAX_EXCESS_CONNECTION_COUNT = 1024;
 
+    /** Each unanswered admin request holds futures, and then a status of its own. */
+    static final int MAX_ADMIN_REQUEST_COUNT = 1024;
+
     private final ClientListener.Context context;
     private final EventExecutor eventLoop;
     private final RequestValidator validator;
@@ -34,6 +37,7 @@ final class ConnectionSupervisor {
     private ReplicaLoad load = ReplicaLoad.IDLE_FOLLOWER;
     private long reportedBufferedBytes;
     private long addedBytesSinceCheck;
+    private int adminRequestCount;
     private boolean isSweepScheduled;
     private boolean isPollScheduled;
 
@@ -57,6 +61,14 @@ final class ConnectionSupervisor {
     /** Returns the load at the last sweep. */
     ReplicaLoad getLoad() {
         return load;
+    }
+
+    boolean hasRoomForAdminRequest() {
+        return adminRequestCount < MAX_ADMIN_REQUEST_COUNT;
+    }
+
+    void addAdminRequests(int count) {
+        adminRequestCount += count;
     }
 
     void addConnection(Channel channel) {
@@ -95,7 +107,7 @@ final class ConnectionSupervisor {
     }
 
     /** Checks the memory limit by volume too, because requests or results can fill the heap between two sweeps. */
-    void recordBufferedBytes(int byteCount) {
+    void recordBufferedBytes(long byteCount) {
         addedBytesSinceCheck += byteCount;
         ClientListenerSettings settings = context.settings();
         if (addedBytesSinceCheck * settings.threadCount() * CHECKS_PER_MEMORY_LIMIT > settings.maxBufferedBytes()) {

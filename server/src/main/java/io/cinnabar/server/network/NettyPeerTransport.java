@@ -38,6 +38,7 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     private final EventLoop payloadLoop;
     private final EventLoopGroup bulkLoops;
     private final Map<Integer, Peer> peers = new HashMap<>();
+    private final HandshakeLimiter handshakes = new HandshakeLimiter();
     private volatile @Nullable PeerListener listener;
     private volatile @Nullable MemberTable memberTable;
     private volatile @Nullable Channel serverChannel;
@@ -85,6 +86,7 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
                 PeerConnection.attach(channel, NettyPeerTransport.this, null);
             }
         });
+        serverChannel.pipeline().addFirst(handshakes);
         peers.values().forEach(Peer::start);
     }
 
@@ -145,6 +147,10 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
 
     MemberTable getMemberTable() {
         return Objects.requireNonNull(memberTable, "the transport is not started");
+    }
+
+    HandshakeLimiter getHandshakes() {
+        return handshakes;
     }
 
     PeerSettings getSettings() {

@@ -124,7 +124,9 @@ final class PeerConnection extends FramedConnection {
             throw replaced;
         }
         peerHello = hello;
-        if (dialler == null) {
+        if (dialler == null && !transport.getHandshakes().completeHandshake(channel)) {
+            abort(new IOException("too many connections are in their handshake"));
+        } else if (dialler == null) {
             moveToEventLoopOf(target, hello.laneIndex() == Lane.EXIT_INDEX);
         } else if (dialler == target) {
             joinLane(target);

@@ -7,11 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.cinnabar.client.ClientSettings;
 import io.cinnabar.client.transport.Transport;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.config.ReplicaAddress;
+import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.server.security.ServerSecurity;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -180,6 +186,61 @@ class HttpServerTests {
     }
 
     @Test
+    void limitsTheNumberOfHeaderAndTrailerFields() throws IOException {
+        startServer(10, LONG_TIMEOUT);
+        String allowed = "GET /names/a HTTP/1.1\r\n" + "a:b\r\n".repeat(100) + "\r\n";
+        Socket socket = send(allowed + allowed);
+        assertThat(readResponse(socket)).startsWith("HTTP/1.1 200");
+        assertThat(readResponse(socket)).startsWith("HTTP/1.1 200");
+
+        String excess = "a:b\r\n".repeat(101) + "\r\n";
+        assertThat(readResponse(send("GET /names/a HTTP/1.1\r\n" + excess))).startsWith("HTTP/1.1 431");
+        assertThat(readResponse(send(POST + "Transfer-Encoding: chunked\r\n\r\n0\r\n" + excess)))
+                .startsWith("HTTP/1.1 431");
+    }
+
+    @Test
+    void sendsTheResponsesInProgressBeforeItCloses() throws IOException {
+        HttpServer server = startServer(10, LONG_TIMEOUT);
+        Socket socket = send("GET /delayed HTTP/1.1\r\n\r\n");
+        await().until(() -> handledCount.get() == 1);
+
+        Thread closer = Thread.ofPlatform().start(() -> server.close(LONG_TIMEOUT));
+        await().until(() -> closer.getState() == Thread.State.TIMED_WAITING || !closer.isAlive());
+        delayedResponse.complete(createText("done"));
+
+        assertThat(readResponse(socket)).contains("connection: close").endsWith("done");
+        await().until(() -> !closer.isAlive());
+    }
+
+    @Test
+    void refusesARequestWhoseTokenIsRevokedBeforeItsBodyArrives() throws IOException {
+        ClusterConfiguration cluster = new ClusterConfiguration(UUID.randomUUID(), List.of(address));
+        CredentialIssuer.format(directory, cluster, true);
+        String token =
+                ClientSettings.load(directory.resolve("client-sell.properties")).token();
+        ServerSecurity security =
+                ServerSecurity.load(CredentialIssuer.resolveSecurityDirectory(directory, 1), cluster, 1, 0);
+        resources.add(security);
+        startServer(10, LONG_TIMEOUT, security);
+        SslContext tls = SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(directory.resolve("ca.pem").toFile())
+                .build();
+        Socket socket = send(
+                ((JdkSslContext) tls).context().getSocketFactory().createSocket(),
+                POST + "Authorization: Bearer " + token + "\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n");
+        assertThat(readResponse(socket)).startsWith("HTTP/1.1 100");
+
+        CredentialIssuer.open(directory).revokeToken("sell");
+        await().until(() -> security.getAuthenticator().findRole(token) == null);
+        socket.getOutputStream().write("{}".getBytes(UTF_8));
+
+        assertThat(readResponse(socket)).startsWith("HTTP/1.1 401");
+        assertThat(handledCount).hasValue(0);
+    }
+
+    @Test
     void acceptsChunksAfterContinue() throws IOException {
         startServer(10, LONG_TIMEOUT);
         Socket socket = send(POST + "Expect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n");
@@ -294,8 +355,14 @@ class HttpServerTests {
     }
 
     private HttpServer startServer(int maxConnectionCount, Duration timeout) throws IOException {
-        ServerSecurity security =
-                ServerSecurity.load(directory, new ClusterConfiguration(UUID.randomUUID(), List.of(address)), 1, 0);
+        return startServer(
+                maxConnectionCount,
+                timeout,
+                ServerSecurity.load(directory, new ClusterConfiguration(UUID.randomUUID(), List.of(address)), 1, 0));
+    }
+
+    private HttpServer startServer(int maxConnectionCount, Duration timeout, ServerSecurity security)
+            throws IOException {
         HttpServer server = new HttpServer(
                 address,
                 security,
@@ -351,7 +418,10 @@ class HttpServerTests {
     }
 
     private Socket send(String text) throws IOException {
-        Socket socket = new Socket();
+        return send(new Socket(), text);
+    }
+
+    private Socket send(Socket socket, String text) throws IOException {
         resources.add(socket);
         socket.connect(address.resolveHttpAddress());
         socket.setSoTimeout(20_000);

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.wire.ClientHello;
 import io.cinnabar.protocol.wire.ConnectionError;
 import io.cinnabar.protocol.wire.ConnectionError.Code;
@@ -18,11 +19,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -241,6 +245,60 @@ final class ClientListenerTests {
         await().until(() -> cluster.getListener(1).getConnectionCount() == 1);
         small.sendFrame(FrameType.COMMANDS, 1, ONE_COMMAND);
         assertThat(small.readFrame().type()).isEqualTo(FrameType.RESULTS);
+    }
+
+    @Test
+    void boundsUnansweredAdminRequestsButAdmitsTheFirstOfEachConnection() throws IOException {
+        FakeHandler handler = cluster.startListener(
+                1, new ClientListenerSettings(1, 10, MAX_BUFFERED_BYTES, LONG_TIMEOUT, LONG_TIMEOUT));
+        handler.answersAdminRequests = false;
+        ByteWriter request = new ByteWriter();
+        AdminRequest.GET_STATUS.encode(request);
+        RawConnection greedy = cluster.openRawConnection().completeHandshake();
+        for (int frameId = 0; frameId <= ConnectionSupervisor.MAX_ADMIN_REQUEST_COUNT; frameId++) {
+            greedy.sendFrame(FrameType.ADMIN, frameId, request.toByteArray());
+        }
+        greedy.sendFrame(FrameType.PING, 0, new byte[0]);
+        assertThat(greedy.readFrame().type()).isEqualTo(FrameType.REFUSED);
+        assertThat(handler.adminRequests).hasSize(ConnectionSupervisor.MAX_ADMIN_REQUEST_COUNT);
+
+        handler.answersAdminRequests = true;
+        RawConnection operator = cluster.openRawConnection().completeHandshake();
+        for (int frameId = 0; frameId < 2; frameId++) {
+            operator.sendFrame(FrameType.ADMIN, frameId, request.toByteArray());
+            assertThat(operator.readFrame().type()).isEqualTo(FrameType.STATUS);
+        }
+    }
+
+    @Test
+    void countsTheBufferOfAPartialFrameBeforeItReadsTheNextConnection() throws IOException {
+        FakeHandler handler =
+                cluster.startListener(1, new ClientListenerSettings(1, 100, 256 * 1024, LONG_TIMEOUT, LONG_TIMEOUT));
+        List<RawConnection> connections = new ArrayList<>();
+        for (int index = 0; index < 21; index++) {
+            connections.add(cluster.openRawConnection().completeHandshake());
+        }
+        CompletableFuture<Void> allSent = new CompletableFuture<>();
+        List<Integer> connectionCounts = new CopyOnWriteArrayList<>();
+        // This runs on the event loop, which then reads all connections without a sweep between them.
+        handler.behavior = _ -> {
+            allSent.join();
+            connectionCounts.add(cluster.getListener(1).getConnectionCount());
+        };
+        connections.removeFirst().sendFrame(FrameType.COMMANDS, 1, ONE_COMMAND);
+        await().until(() -> handler.batches.size() == 1);
+        byte[] partialFrame = Arrays.copyOf(
+                RawConnection.encodeFrame(FrameType.COMMANDS, 2, new byte[64 * 1024]), Frame.HEADER_BYTES + 1);
+        RawConnection last = connections.removeLast();
+        for (RawConnection connection : connections) {
+            connection.sendBytes(partialFrame);
+        }
+        last.sendFrame(FrameType.COMMANDS, 1, ONE_COMMAND);
+
+        allSent.complete(null);
+
+        await().until(() -> connectionCounts.size() == 2);
+        assertThat(connectionCounts.getLast()).isLessThan(21);
     }
 
     @Test

@@ -21,6 +21,7 @@ final class FakeHandler implements RequestHandler {
     final Queue<AdminRequest> adminRequests = new ConcurrentLinkedQueue<>();
     volatile Consumer<RequestBatch> behavior = FakeHandler::answerBatch;
     volatile boolean isServing = true;
+    volatile boolean answersAdminRequests = true;
     volatile boolean isLeader;
     volatile boolean isLogRateHigh;
     private final int replicaId;
@@ -58,7 +59,11 @@ final class FakeHandler implements RequestHandler {
 
     @Override
     public void administer(AdminRequest request, Consumer<ReplicaStatus> callback) {
+        boolean isAnswered = answersAdminRequests;
         adminRequests.add(request);
+        if (!isAnswered) {
+            return;
+        }
         callback.accept(new ReplicaStatus(
                 replicaId,
                 ReplicaStatus.Role.FOLLOWER,

@@ -95,6 +95,21 @@ final class PeerTransportTests {
     }
 
     @Test
+    void closesTheOldestOfTooManyHandshakesAndStillAcceptsAPeer() throws Exception {
+        cluster = new TestCluster(directory, 3, false);
+        Replica first = startReplica(1, createSettings(MEBIBYTE, Duration.ofHours(1)));
+        List<RawConnection> connections = new ArrayList<>();
+        while (connections.size() <= HandshakeLimiter.MAX_HANDSHAKE_COUNT) {
+            connections.add(cluster.closeLater(
+                    new RawConnection(cluster.configuration.getAddress(1).resolvePeerAddress())));
+        }
+
+        connections.getFirst().assertClosed();
+        openLane(Lane.CONTROL_INDEX, 7);
+        await().until(() -> first.listener().connectedPeers.contains(2));
+    }
+
+    @Test
     void closesASilentConnectionButKeepsAnIdleOne() throws Exception {
         cluster = new TestCluster(directory, 3, false);
         PeerSettings settings = createSettings(MEBIBYTE, Duration.ofMillis(1500));
