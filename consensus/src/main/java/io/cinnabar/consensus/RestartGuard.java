@@ -63,6 +63,8 @@ final class RestartGuard {
             setStale(DiskState.STALE, "its disk is damaged");
         } else if (restartState.isCopy() && diskState == DiskState.INTACT) {
             setStale(DiskState.COPY, "its metadata file is a copy");
+        } else if (restartState.isCopy() && diskState == DiskState.FORCED) {
+            setStale(DiskState.STALE, "it is a copy of a forced directory, and force-vote holds only where it ran");
         }
         switch (metadata.getDiskState()) {
             case INTACT -> pendingClaim = ClaimKind.RESUME;

@@ -48,7 +48,7 @@ public final class ForceVoteCommand implements Callable<Integer> {
         requireReplicaUser();
         DiskFileSystem fileSystem = new DiskFileSystem(replica.resolveDataDirectory());
         DirectoryIdentity identity = replica.getCluster().getIdentity(replica.replicaId);
-        String outcome = "will vote when it starts";
+        String outcome = "will vote when it starts, unless its directory is copied first";
         if (!discardsGap) {
             ReplicaStorage.forceVoting(fileSystem, identity);
         } else if (ReplicaStorage.discardGap(fileSystem, identity)) {

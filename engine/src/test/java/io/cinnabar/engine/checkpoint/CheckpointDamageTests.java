@@ -133,6 +133,43 @@ class CheckpointDamageTests {
     }
 
     @Test
+    void nextCheckpointReplacesChainsWithValidChecksumsAndWrongContent() {
+        try (SimulatedReplica replica = SimulatedReplica.start(disk, history, 1)) {
+            restoreCheckpoint(replica, /* hashError= */ 1, /* keepsDetails= */ true);
+            runScrubPass(replica);
+            scrubReports.clear();
+
+            replica.storeCheckpointAt(401);
+
+            runScrubPass(replica);
+            assertThat(scrubReports).isEmpty();
+        }
+        try (SimulatedReplica restarted = SimulatedReplica.start(disk, history, 1)) {
+            restarted.assertMatchesHistory();
+        }
+    }
+
+    @Test
+    void wrongDigestInTheManifestIsReportedByLoading() {
+        try (SimulatedReplica replica = SimulatedReplica.start(disk, history, 1);
+                Checkpoint base = replica.store.acquire();
+                CheckpointWriter writer = replica.store.createWriter(base, base.getPoint(), FormatVersion.CURRENT)) {
+            for (int number = 0; number < Partition.COUNT; number++) {
+                writer.begin(number, /* isDelta= */ true);
+                writer.finish(
+                        number,
+                        base.getImage(number).length(),
+                        base.getImage(number).hash());
+            }
+            writer.setDetails(base.getDetailsRuns());
+            assertThat(writer.commit(base.getDigest() + 1)).isTrue();
+        }
+        try (SimulatedReplica restarted = SimulatedReplica.start(disk, history, 1)) {
+            assertThat(restarted.failures).singleElement().asString().contains("digest");
+        }
+    }
+
+    @Test
     void scrubFindsThatReferencedDetailsAreAbsent() {
         try (SimulatedReplica replica = SimulatedReplica.start(disk, history, 1)) {
             restoreCheckpoint(replica, /* hashError= */ 0, /* keepsDetails= */ false);
