@@ -54,6 +54,7 @@ public final class SimulatedNetwork {
     private final long latencyNanos;
     private long bulkBytesPerSecond = Long.MAX_VALUE;
     private long detailsDelayNanos;
+    private long extraLatencyNanos;
     private boolean isBulkBlocked;
     private Noise noise = Noise.NONE;
 
@@ -93,6 +94,12 @@ public final class SimulatedNetwork {
     /** Delays each request for details, so that a small state's transfer lasts long enough for clients. */
     public void setDetailsDelayNanos(long delayNanos) {
         detailsDelayNanos = delayNanos;
+    }
+
+    /** Delays every message in each direction. */
+    public void setExtraLatencyNanos(long nanos) {
+        context.trace("network: extraLatencyNanos=%d", nanos);
+        extraLatencyNanos = nanos;
     }
 
     public void setLinkState(int fromId, int toId, LinkState state) {
@@ -247,7 +254,7 @@ public final class SimulatedNetwork {
                 link.heldDeliveries.add(delivery);
             }
         } else if (delayNanos > 0) {
-            context.events().schedule(delayNanos, delivery);
+            context.events().schedule(delayNanos + extraLatencyNanos, delivery);
         } else {
             scheduleInOrder(link, delivery);
         }
@@ -265,7 +272,8 @@ public final class SimulatedNetwork {
 
     private void scheduleInOrder(Link link, Runnable delivery) {
         long nowNanos = context.events().getNanos();
-        link.lastArrivalNanos = Math.max(link.lastArrivalNanos, nowNanos + context.drawDelay(latencyNanos));
+        link.lastArrivalNanos =
+                Math.max(link.lastArrivalNanos, nowNanos + extraLatencyNanos + context.drawDelay(latencyNanos));
         context.events().schedule(link.lastArrivalNanos - nowNanos, delivery);
     }
 

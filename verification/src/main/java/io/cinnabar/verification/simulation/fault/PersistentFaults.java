@@ -43,6 +43,9 @@ public final class PersistentFaults {
             }
         }
         int slownessKind = context.random().nextInt(4);
+        if (slownessKind == 0) {
+            cluster.getNetwork().setExtraLatencyNanos(context.drawLogUniform(100 * MILLISECOND, 600 * MILLISECOND));
+        }
         for (SimulatedMachine machine : intact) {
             if (slownessKind == 1 && context.drawChance(0.7)) {
                 long diskNanos = context.drawLogUniform(100 * MILLISECOND, 400 * MILLISECOND);
