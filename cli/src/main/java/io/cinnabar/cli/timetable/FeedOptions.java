@@ -16,8 +16,8 @@ import java.io.PrintWriter;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,8 @@ public final class FeedOptions {
             names = "--from",
             paramLabel = "DATE",
             converter = DateConverter.class,
-            description = "The first service date. Default: today if the feed is valid, else its first date.")
+            description =
+                    "The first service date. Default: today in agency_timezone if the feed is valid, else its first date.")
     @Nullable
     LocalDate from;
 
@@ -67,7 +68,7 @@ public final class FeedOptions {
     @Option(
             names = "--train-names",
             paramLabel = "CSV",
-            description = "The departure name of single trips, where an import reports them as ambiguous.")
+            description = "Decisions about the trips and departures that an import reports as ambiguous.")
     @Nullable
     Path trainNamesFile;
 
@@ -115,7 +116,7 @@ public final class FeedOptions {
         if (from != null) {
             return new DateRange(from, to != null ? to : from.plusDays(DEFAULT_DAY_COUNT - 1));
         }
-        DateRange suggested = GtfsImport.suggestDates(feed, LocalDate.now(ZoneId.systemDefault()), DEFAULT_DAY_COUNT);
+        DateRange suggested = GtfsImport.suggestDates(feed, Instant.now(), DEFAULT_DAY_COUNT);
         return to == null ? suggested : new DateRange(suggested.first(), to);
     }
 }

@@ -8,7 +8,10 @@ import io.cinnabar.cli.support.Json;
 import io.cinnabar.cli.support.Table;
 import io.cinnabar.client.CinnabarException;
 import io.cinnabar.client.named.OperationSubmitter;
+import io.cinnabar.protocol.inventory.Rejection;
+import io.cinnabar.timetable.gtfs.AssignedNames;
 import io.cinnabar.timetable.gtfs.Timetable;
+import io.cinnabar.timetable.load.ConcurrentChangeException;
 import io.cinnabar.timetable.load.Difference;
 import io.cinnabar.timetable.load.LoadOptions;
 import io.cinnabar.timetable.load.LoadOptions.Policy;
@@ -20,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -97,15 +101,32 @@ public final class ImportCommand extends ClientCommand {
     @Option(
             names = "--reset-omitted",
             description =
-                    "Give loaded departures the defaults of --layouts, --compositions, --close-before and --retire-after if these are omitted.")
+                    "Accept the omission of a flag, or of rows of --train-names that merged trips, with which the departures were loaded.")
     boolean resetsOmitted;
 
     private boolean isLoadStarted;
+
+    private record ConcurrentChange(Rejection.Cause reason, boolean outcomeUnknown, String message) {}
 
     private record Outcome(boolean loaded, @JsonUnwrapped TimetableLoader.Report report) {}
 
     @Override
     protected int run() throws IOException {
+        try {
+            return importFeed();
+        } catch (ConcurrentChangeException e) {
+            if (isJson) {
+                getOut().println(Json.format(Map.of(
+                        "failure",
+                        new ConcurrentChange(
+                                Rejection.Cause.DEPARTURE_CHANGED, isLoadStarted, String.valueOf(e.getMessage())))));
+            }
+            getErr().println("error: " + e.getMessage());
+            return isLoadStarted ? ExitCodes.OUTCOME_UNKNOWN : ExitCodes.NOT_APPLIED;
+        }
+    }
+
+    private int importFeed() throws IOException {
         if (isDryRun && isDiff) {
             throw createUsageError("--dry-run and --diff exclude each other");
         }
@@ -161,8 +182,10 @@ public final class ImportCommand extends ClientCommand {
         }
         if (report.ambiguousCount() > 0) {
             err.println(
-                    "Identify the trips of each ambiguous departure in a CSV file for --train-names, with the columns trip_id and train:"
-                            + " the departure's name if it is that train, or a new name if it is another."
+                    "Decide each ambiguous departure with one of its printed rows, in a CSV file for --train-names with the header "
+                            + String.join(",", AssignedNames.COLUMNS)
+                            + ". Give a trip a new name if it is another train."
+                            + " The row `,*,,separate,` decides the departures of other feeds and of operators."
                             + " If two departures are one train, exchange the bookings of one to the other.");
         }
         if (report.manualCount() > 0) {
@@ -262,7 +285,9 @@ public final class ImportCommand extends ClientCommand {
 
     private void printDifference(Difference difference, PrintWriter out) {
         List<String> changes = difference.changes();
-        int printedCount = isDiff ? changes.size() : Math.min(changes.size(), MAX_PRINTED_CHANGES);
+        // The first changes of an unresolved departure are its reasons and the rows that decide it.
+        int maxCount = difference.kind() == Difference.Kind.CHANGED ? MAX_PRINTED_CHANGES : 2 * MAX_PRINTED_CHANGES;
+        int printedCount = isDiff ? changes.size() : Math.min(changes.size(), maxCount);
         out.println(Table.removeControlCharacters("%-9s %s@%s (%d bookings): %s%s"
                 .formatted(
                         Table.formatConstant(difference.kind()),

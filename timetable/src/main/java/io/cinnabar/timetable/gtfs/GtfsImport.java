@@ -6,6 +6,7 @@ import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.timetable.csv.InputException;
 import io.cinnabar.timetable.itinerary.Itinerary;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
@@ -36,8 +37,9 @@ public final class GtfsImport {
         return new GtfsImport(settings, 1).read(feed);
     }
 
-    /** Returns up to {@code dayCount} dates from {@code today} if the feed is valid then, otherwise from its start. */
-    public static DateRange suggestDates(Feed feed, LocalDate today, int dayCount) {
+    /** Returns up to {@code dayCount} dates from the agency's date at {@code now} if the feed is valid then, else from its start. */
+    public static DateRange suggestDates(Feed feed, Instant now, int dayCount) {
+        LocalDate today = LocalDate.ofInstant(now, readTimeZone(feed));
         DateRange validity = ServiceCalendar.readValidity(feed);
         LocalDate first = today.isBefore(validity.first()) || today.isAfter(validity.last()) ? validity.first() : today;
         return new DateRange(first, Collections.min(List.of(first.plusDays(dayCount - 1L), validity.last())));
@@ -133,7 +135,8 @@ public final class GtfsImport {
                             run,
                             date,
                             new Itinerary(origin + run.shiftSeconds(), run.calls()),
-                            settings.assignedNames().findName(run.tripId(), date)));
+                            settings.assignedNames().findAssignment(run, date),
+                            Train.Merge.NONE));
                 }
             }
         }

@@ -134,10 +134,8 @@ final class OverlappingTrips {
         Train leading = group.getFirst();
         Itinerary itinerary = leading.getItinerary();
         for (Train trip : group.subList(1, group.size())) {
-            Optional<Itinerary> merged = mergeItineraries(
-                    itinerary,
-                    trip.getItinerary(),
-                    trip.getAssignedName() != null && leading.getAssignedName() != null);
+            boolean isDeclared = trip.getAssignedName() != null && leading.getAssignedName() != null;
+            Optional<Itinerary> merged = mergeItineraries(itinerary, trip.getItinerary(), isDeclared);
             if (merged.isEmpty() || merged.get().calls().size() > Limits.MAX_STOPS || areDistinguished(leading, trip)) {
                 reportAmbiguity(leading, trip);
                 return group;
@@ -147,7 +145,10 @@ final class OverlappingTrips {
                     leading.getNumber().isEmpty() && !trip.getNumber().isEmpty() ? trip.getRun() : leading.getRun(),
                     leading.getDate(),
                     itinerary,
-                    leading.getAssignedName() == null ? trip.getAssignedName() : leading.getAssignedName());
+                    leading.getAssignedName() == null ? trip.getAssignment() : leading.getAssignment(),
+                    isDeclared || leading.getMerge() == Train.Merge.BY_NAME
+                            ? Train.Merge.BY_NAME
+                            : Train.Merge.BY_TIMES);
             warnings.add(
                     trip.getRun().location(),
                     "trip_id",
@@ -169,9 +170,9 @@ final class OverlappingTrips {
     private void requireNoAmbiguity() {
         if (!ambiguities.isEmpty()) {
             throw new InputException("""
-                    %d pairs of trips run together on a section without evidently different numbers, follow each other with one number or with a number on only one, or have one assigned name, but differ in their route, times or train category, so each pair may be one train or two:
+                    %d pairs of trips run together on a section without evidently different numbers, are under way at one time with one number, follow each other with one number or with a number on only one, or have one assigned name, but differ in their route, times or train category, so each pair may be one train or two:
                     %s
-                    List both trips in --train-names: with two names if each has its own coaches, with one if they are one train on one route""".formatted(
+                    List both trips in --train-names: with two names if each has its own coaches, with one if they are one train on one route. If the train numbers are in another column, pass --train-column""".formatted(
                             ambiguities.size(),
                             ambiguities.values().stream()
                                     .limit(MAX_REPORTED_PAIRS)

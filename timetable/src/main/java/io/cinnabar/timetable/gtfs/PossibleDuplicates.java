@@ -5,7 +5,13 @@ import io.cinnabar.timetable.itinerary.Alignment;
 import io.cinnabar.timetable.itinerary.Itinerary;
 import io.cinnabar.timetable.itinerary.ItineraryIndex;
 import io.cinnabar.timetable.itinerary.OverlapIndex;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
@@ -21,6 +27,7 @@ final class PossibleDuplicates {
 
     /** {@code hasTrainNumber} accepts a train whose number names one train, and not a line. */
     static void findPairs(List<Train> trains, Predicate<Train> hasTrainNumber, BiConsumer<Train, Train> consumer) {
+        findSimultaneousNumbers(trains.stream().filter(hasTrainNumber).toList(), consumer);
         // The merge has compared the others, which have all times and all plain numbers or none.
         boolean hasNumbers =
                 trains.stream().anyMatch(train -> !train.getNumberKey().isEmpty());
@@ -51,6 +58,30 @@ final class PossibleDuplicates {
                 if (mayBeOneTrain(suspect, train, hasTrainNumber)) {
                     consumer.accept(train, suspect);
                 }
+            }
+        }
+    }
+
+    /** Different stations are no evidence of different trains: each listing may omit stops, or name other platforms. */
+    private static void findSimultaneousNumbers(List<Train> trains, BiConsumer<Train, Train> consumer) {
+        Map<String, List<Train>> runningTrainsByNumber = new HashMap<>();
+        Comparator<Train> byStart =
+                Comparator.comparingLong(train -> train.getItinerary().getStartSeconds());
+        for (Train train : trains.stream().sorted(byStart).toList()) {
+            Set<String> numbers = new LinkedHashSet<>(train.getDigits().listTrainNumbers());
+            numbers.add(train.getNumberKey());
+            for (String number : numbers) {
+                List<Train> running = runningTrainsByNumber.computeIfAbsent(number, _ -> new ArrayList<>());
+                running.removeIf(other -> other.getItinerary().getEndSeconds()
+                        < train.getItinerary().getStartSeconds());
+                for (Train other : running) {
+                    if (!areDistinguished(train, other)
+                            && train.mayHaveNumber(other.getNumber())
+                            && train.getItinerary().runsDuring(other.getItinerary())) {
+                        consumer.accept(other, train);
+                    }
+                }
+                running.add(train);
             }
         }
     }

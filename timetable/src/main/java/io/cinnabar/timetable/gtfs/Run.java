@@ -24,4 +24,9 @@ record Run(
         BitSet days,
         List<Call> calls,
         int shiftSeconds,
-        boolean isRepetition) {}
+        boolean isRepetition) {
+    /** Returns the time of its first departure, as the feed writes it. */
+    int getStartSeconds() {
+        return calls.getFirst().departureSeconds() + shiftSeconds;
+    }
+}

@@ -3,6 +3,7 @@ package io.cinnabar.timetable.gtfs;
 import io.cinnabar.timetable.csv.InputException;
 import io.cinnabar.timetable.csv.NumberDigits;
 import io.cinnabar.timetable.csv.TrainNumbers;
+import io.cinnabar.timetable.gtfs.AssignedNames.Assignment;
 import io.cinnabar.timetable.itinerary.Itinerary;
 import java.time.LocalDate;
 import java.util.function.Predicate;
@@ -10,17 +11,26 @@ import org.jspecify.annotations.Nullable;
 
 /** A physical train of the feed on one service date: a trip, or several trips that overlap. Compared by identity. */
 public final class Train {
+    /** What has made several trips one train. */
+    public enum Merge {
+        NONE,
+        BY_TIMES,
+        BY_NAME
+    }
+
     private final Run run;
     private final LocalDate date;
     private final Itinerary itinerary;
-    private final @Nullable String assignedName;
+    private final @Nullable Assignment assignment;
+    private final Merge merge;
     private String name = "";
 
-    Train(Run run, LocalDate date, Itinerary itinerary, @Nullable String assignedName) {
+    Train(Run run, LocalDate date, Itinerary itinerary, @Nullable Assignment assignment, Merge merge) {
         this.run = run;
         this.date = date;
         this.itinerary = itinerary;
-        this.assignedName = assignedName;
+        this.assignment = assignment;
+        this.merge = merge;
     }
 
     public LocalDate getDate() {
@@ -49,9 +59,34 @@ public final class Train {
         return run.digits();
     }
 
+    /** Returns whether {@code number} is this train's, in any spelling and with or without its category. */
+    public boolean mayHaveNumber(String number) {
+        String key = TrainNumbers.toKey(number);
+        NumberDigits digits = new NumberDigits(number);
+        return !key.isEmpty()
+                && (key.equals(getNumberKey())
+                        || (getDigits().sharesWholeNumber(digits)
+                                && !getDigits().isEvidentlyDifferent(digits)
+                                && TrainNumbers.mayHaveOneCategory(key, getNumberKey())));
+    }
+
     /** Returns the name from the operator's {@link AssignedNames}, which overrides all other evidence. */
     public @Nullable String getAssignedName() {
-        return assignedName;
+        return assignment == null ? null : assignment.name();
+    }
+
+    /** Returns the date of the departure that the operator has assigned, or null if the row gives only its name. */
+    public @Nullable LocalDate getAssignedDate() {
+        return assignment == null ? null : assignment.departureDate();
+    }
+
+    public Merge getMerge() {
+        return merge;
+    }
+
+    @Nullable
+    Assignment getAssignment() {
+        return assignment;
     }
 
     /** Returns the name that the train gets in an empty cluster. */
@@ -65,7 +100,7 @@ public final class Train {
     }
 
     public Train withItinerary(Itinerary newItinerary) {
-        Train train = new Train(run, date, newItinerary, assignedName);
+        Train train = new Train(run, date, newItinerary, assignment, merge);
         train.name = name;
         return train;
     }

@@ -26,14 +26,16 @@ final class TrainNames {
         Map<String, List<Train>> groups = new LinkedHashMap<>();
         Map<String, Train> trainsByName = new HashMap<>();
         for (Train train : trains) {
-            String assignedName = train.getAssignedName();
-            if (assignedName == null) {
+            AssignedNames.Assignment assignment = train.getAssignment();
+            if (assignment == null) {
                 groups.computeIfAbsent(train.getBaseName(), _ -> new ArrayList<>(1))
                         .add(train);
                 continue;
             }
             train.setName(
-                    train.getRun().isRepetition() ? addSuffix(assignedName, formatStartTime(train)) : assignedName);
+                    train.getRun().isRepetition() && !assignment.hasStartTime()
+                            ? addSuffix(assignment.name(), formatStartTime(train))
+                            : assignment.name());
             Train other = trainsByName.put(train.getName(), train);
             if (other != null) {
                 throw train.getRun()

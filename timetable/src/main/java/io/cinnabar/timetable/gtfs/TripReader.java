@@ -75,6 +75,7 @@ final class TripReader {
                 addRuns(tripId, trip, runs);
             }
         });
+        settings.assignedNames().requireKnownStarts(runs);
         return runs;
     }
 
@@ -325,7 +326,7 @@ final class TripReader {
         return parseTime(row, column);
     }
 
-    private static int parseTime(CsvRow row, String column) {
+    static int parseTime(CsvRow row, String column) {
         String text = row.getText(column);
         if (text.isEmpty()) {
             return Call.NO_TIME;
@@ -343,7 +344,7 @@ final class TripReader {
                 + (time.group(3) == null ? 0 : Integer.parseInt(time.group(3)));
     }
 
-    private static String formatTime(int seconds) {
+    static String formatTime(int seconds) {
         return String.format(Locale.ROOT, "%02d:%02d:%02d", seconds / 3600, seconds / 60 % 60, seconds % 60);
     }
 }

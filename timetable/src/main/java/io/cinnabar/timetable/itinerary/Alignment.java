@@ -255,7 +255,7 @@ public final class Alignment {
     }
 
     /** Returns the time between the two stays at the station, which is 0 if they intersect. */
-    private static long computeShift(Itinerary first, int firstIndex, Itinerary second, int secondIndex) {
+    static long computeShift(Itinerary first, int firstIndex, Itinerary second, int secondIndex) {
         Call firstCall = first.calls().get(firstIndex);
         Call secondCall = second.calls().get(secondIndex);
         if (!firstCall.hasTime() || !secondCall.hasTime()) {

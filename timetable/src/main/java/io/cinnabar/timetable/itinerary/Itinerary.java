@@ -81,6 +81,27 @@ public record Itinerary(long originSeconds, List<Call> calls) {
                 && next.calls.stream().skip(1).noneMatch(call -> stations.contains(call.station()));
     }
 
+    /**
+     * Returns whether both are under way at one time, whatever their stations. Neither one that starts where the other
+     * ends nor another day's run of a long train counts.
+     */
+    public boolean runsDuring(Itinerary other) {
+        if (getStartSeconds() > other.getEndSeconds()
+                || other.getStartSeconds() > getEndSeconds()
+                || endsAtStartOf(other)
+                || other.endsAtStartOf(this)) {
+            return false;
+        }
+        Alignment alignment = new Alignment(this, other);
+        return !alignment.hasCommonSection()
+                || alignment.getMinCallShiftSeconds() < Alignment.MAX_OVERLAP_SHIFT_SECONDS;
+    }
+
+    private boolean endsAtStartOf(Itinerary next) {
+        return getEndSeconds() == next.getStartSeconds()
+                && calls.getLast().station().matches(next.calls.getFirst().station());
+    }
+
     /** Returns this followed by {@code next}, for which {@link #isContinuedBy} holds. */
     public Itinerary append(Itinerary next) {
         List<Call> nextCalls = next.rebaseCalls(originSeconds);

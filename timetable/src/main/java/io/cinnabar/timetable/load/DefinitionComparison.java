@@ -8,7 +8,6 @@ import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.Stop;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,17 +26,11 @@ final class DefinitionComparison {
     /** For each old stop, the index of the new stop that is the same call at that station, or -1. */
     private final int[] newStopIndexes;
 
-    DefinitionComparison(DepartureDefinition before, DepartureDefinition after) {
+    DefinitionComparison(DepartureDefinition before, DepartureDefinition after, List<Integer> newStopIndexes) {
         this.before = before;
         this.after = after;
-        this.newStopIndexes = new int[before.stops().size()];
-        Map<String, Integer> searchStarts = new HashMap<>();
-        for (int index = 0; index < newStopIndexes.length; index++) {
-            String code = before.stops().get(index).code();
-            int newIndex = after.findStop(code, searchStarts.getOrDefault(code, 0));
-            newStopIndexes[index] = newIndex;
-            searchStarts.put(code, newIndex < 0 ? after.stops().size() : newIndex + 1);
-        }
+        this.newStopIndexes =
+                newStopIndexes.stream().mapToInt(Integer::intValue).toArray();
     }
 
     Difference describe(List<Booking> bookings, List<Seat> blockedSeats) {
@@ -95,6 +88,7 @@ final class DefinitionComparison {
             }
             addedStops.clear(newStopIndexes[index]);
             Stop newStop = after.stops().get(newStopIndexes[index]);
+            addIfDifferent(changes, subject + " code", oldStop.code(), newStop.code());
             addIfDifferent(changes, subject + " name", oldStop.name(), newStop.name());
             addIfDifferent(changes, subject + " arrival", oldStop.arrivalTime(), newStop.arrivalTime());
             addIfDifferent(changes, subject + " departure", oldStop.departureTime(), newStop.departureTime());

@@ -90,20 +90,38 @@ final class DepartureReader {
     }
 
     CompletableFuture<Contents> readContents(LoadedDeparture loaded) {
-        DepartureId id = loaded.getId();
+        return readContents(loaded, readBookings(loaded), loaded.hasBlockedSeats());
+    }
+
+    /** Includes a first booking or block since the listing. */
+    CompletableFuture<Contents> readCurrentContents(LoadedDeparture loaded) {
+        return readContents(loaded, readBookings(loaded.getId(), null, new ArrayList<>()), true);
+    }
+
+    CompletableFuture<DepartureDefinition> readCurrentDefinition(LoadedDeparture loaded) {
+        return readDeparture(loaded.getId()).thenApply(result -> {
+            if (!result.isAccepted()) {
+                throw new ConcurrentChangeException(loaded.getId());
+            }
+            requireHash(
+                    loaded.getId(),
+                    loaded.getState().definitionHash(),
+                    result.getValue().definitionHash());
+            return result.getValue().definition();
+        });
+    }
+
+    private CompletableFuture<Contents> readContents(
+            LoadedDeparture loaded, CompletableFuture<List<Booking>> pendingBookings, boolean readsBlockedSeats) {
         int expectedHash = loaded.getState().definitionHash();
-        return readDeparture(id)
-                .thenCombine(readBookings(loaded), (result, bookings) -> {
-                    if (!result.isAccepted()) {
-                        throw createConcurrentChangeError(id);
-                    }
-                    requireHash(id, expectedHash, result.getValue().definitionHash());
-                    bookings.forEach(booking ->
-                            booking.lines().forEach(line -> requireHash(id, expectedHash, line.definitionHash())));
-                    return new Contents(result.getValue().definition(), bookings, List.of());
+        return readCurrentDefinition(loaded)
+                .thenCombine(pendingBookings, (definition, bookings) -> {
+                    bookings.forEach(booking -> booking.lines()
+                            .forEach(line -> requireHash(loaded.getId(), expectedHash, line.definitionHash())));
+                    return new Contents(definition, bookings, List.of());
                 })
                 .thenCompose(contents ->
-                        loaded.hasBlockedSeats() ? addBlockedSeats(contents, expectedHash) : completedFuture(contents));
+                        readsBlockedSeats ? addBlockedSeats(contents, expectedHash) : completedFuture(contents));
     }
 
     /** A seat map shows a blocked seat as booked if it is that too, so this reads the first and the last leg. */
@@ -125,7 +143,7 @@ final class DepartureReader {
         DepartureId id = range.departure();
         return submitter.submit(new Query.GetSeatMap(range), null).thenApply(result -> {
             if (!result.isAccepted()) {
-                throw createConcurrentChangeError(id);
+                throw new ConcurrentChangeException(id);
             }
             requireHash(id, expectedHash, result.getValue().definitionHash());
             List<List<SeatMap.State>> coaches = result.getValue().coaches();
@@ -143,12 +161,6 @@ final class DepartureReader {
         return loaded.hasBookings()
                 ? readBookings(loaded.getId(), null, new ArrayList<>())
                 : completedFuture(List.of());
-    }
-
-    static IllegalStateException createConcurrentChangeError(DepartureId id) {
-        return new IllegalStateException(
-                "departure=%s changed during the import, by a sale, an operator or another import; repeat the import"
-                        .formatted(id));
     }
 
     /** Returns nothing for a departure that has reached its retire time since the listing. */
@@ -189,7 +201,7 @@ final class DepartureReader {
 
     private static void requireHash(DepartureId id, int expectedHash, int hash) {
         if (hash != expectedHash) {
-            throw createConcurrentChangeError(id);
+            throw new ConcurrentChangeException(id);
         }
     }
 }

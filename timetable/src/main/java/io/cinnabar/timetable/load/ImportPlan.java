@@ -2,43 +2,51 @@ package io.cinnabar.timetable.load;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.gtfs.Timetable;
 import io.cinnabar.timetable.gtfs.Train;
+import io.cinnabar.timetable.itinerary.Itinerary;
+import io.cinnabar.timetable.itinerary.StopMapping;
 import io.cinnabar.timetable.load.Difference.Kind;
 import io.cinnabar.timetable.load.LoadOptions.Policy;
+import io.cinnabar.timetable.match.Confirmation;
+import io.cinnabar.timetable.match.DecisionRows;
 import io.cinnabar.timetable.match.DefinitionPart;
+import io.cinnabar.timetable.match.FeedScope;
 import io.cinnabar.timetable.match.ImportRecord;
 import io.cinnabar.timetable.match.LoadedDeparture;
 import io.cinnabar.timetable.match.Matching;
+import io.cinnabar.timetable.match.Matching.Ambiguity;
 import io.cinnabar.timetable.match.Matching.Match;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What an import has to send and to report, given a {@link Matching}. Creating it only reads from the cluster. */
 final class ImportPlan {
-    private static final int MAX_NAMED_CANDIDATES = 5;
-
     final List<Load> loads = new ArrayList<>();
     final List<LoadedDeparture> withdrawals = new ArrayList<>();
-    /** Departures that keep their definition although the feed has, or may have, another. */
+    /** Departures that keep their definition, although another train of the feed may have one of their sections. */
     final List<LoadedDeparture> unresolved = new ArrayList<>();
 
     final Map<DepartureId, Difference> differences = new LinkedHashMap<>();
     int unchangedCount;
 
+    private final FeedScope scope;
+    private final Confirmation confirmation;
     private final Timetable timetable;
     private final LoadOptions options;
     private final DateRange dates;
@@ -48,30 +56,49 @@ final class ImportPlan {
      * A departure to send. Its definition is built when it is sent, so that a plan takes little memory.
      *
      * @param mergedDefinition replaces the feed's definition if parts of it are an operator's
+     * @param newStopIndexes for each loaded stop, its new index or -1; empty for a creation
+     * @param gainsSection whether it is created, reopened, extended or moved
+     * @param mayLoseSection whether another train may be, or get a section of, the loaded departure
      */
-    record Load(Match match, @Nullable DepartureDefinition mergedDefinition) {}
+    record Load(
+            Match match,
+            @Nullable DepartureDefinition mergedDefinition,
+            List<Integer> newStopIndexes,
+            boolean gainsSection,
+            boolean mayLoseSection) {
+        boolean isCreation() {
+            return match.loaded() == null || match.loaded().isRetired();
+        }
+
+        LoadedDeparture getLoaded() {
+            return requireNonNull(match.loaded());
+        }
+    }
 
     private record Replacement(Match match, LoadedDeparture loaded, ThreeWayMerge merge, boolean hasNewRecord) {}
 
-    ImportPlan(DepartureReader reader, Timetable timetable, LoadOptions options, Matching matching) {
-        this.timetable = timetable;
+    ImportPlan(DepartureReader reader, FeedScope scope, LoadOptions options, Matching matching) {
+        this.scope = scope;
         this.options = options;
+        timetable = scope.timetable();
         dates = timetable.settings().dates();
-        Pipeline.run(
-                matching.ambiguities().stream(),
-                Pipeline.MANIFEST_WINDOW,
-                ambiguity -> reader.readBookings(ambiguity.departure()),
-                (ambiguity, bookings) -> planAmbiguity(ambiguity, bookings.size()));
+        confirmation = new Confirmation(scope, matching);
         List<Replacement> replacements = new ArrayList<>();
-        matching.matches().stream().filter(this::isImported).forEach(match -> planMatch(match, replacements));
+        matching.matches().stream().filter(match -> match.isIn(dates)).forEach(match -> planMatch(match, replacements));
         Pipeline.run(
                 replacements.stream(),
                 Pipeline.MANIFEST_WINDOW,
                 replacement -> reader.readContents(replacement.loaded()),
                 this::planReplacement);
         Pipeline.run(
+                Stream.concat(matching.ambiguities().stream(), listDoubts(matching).stream()),
+                Pipeline.MANIFEST_WINDOW,
+                ambiguity -> reader.readBookings(ambiguity.departure()),
+                (ambiguity, bookings) -> planAmbiguity(ambiguity, bookings.size()));
+        Pipeline.run(
                 matching.unmatched().stream()
                         .filter(departure -> dates.contains(departure.getId().getServiceDate())
+                                && !differences.containsKey(departure.getId())
                                 && !departure.isRetired()
                                 && !departure.belongsToOtherFeed(options.feedName())),
                 Pipeline.MANIFEST_WINDOW,
@@ -79,21 +106,38 @@ final class ImportPlan {
                 (departure, bookings) -> planAbsence(departure, bookings.size()));
     }
 
-    boolean isImported(Match match) {
-        return match.isIn(dates);
+    DepartureDefinition createDefinition(Load load) {
+        return load.mergedDefinition() == null ? createDefinition(load.match()) : load.mergedDefinition();
     }
 
-    Command.ImportDeparture createCommand(Load load) {
-        Match match = load.match();
-        DepartureDefinition definition = createDefinition(match);
-        return new Command.ImportDeparture(
-                load.mergedDefinition() == null ? definition : load.mergedDefinition(),
-                createRecord(match, definition).format(),
-                match.loaded() == null ? null : match.loaded().getState());
+    String createSource(Load load) {
+        return createRecord(load.match(), createDefinition(load.match())).format();
     }
 
-    DepartureDefinition createDefinition(Match match) {
+    private DepartureDefinition createDefinition(Match match) {
         return timetable.settings().createDefinition(match.train(), match.id());
+    }
+
+    /** Returns the unconfirmed departures that are not replaced, but on whose adjacent dates a train gains a section. */
+    private List<Ambiguity> listDoubts(Matching matching) {
+        Set<LocalDate> gainDates = loads.stream()
+                .filter(Load::gainsSection)
+                .flatMap(load -> load.match().listDates().stream())
+                .collect(Collectors.toSet());
+        Predicate<LoadedDeparture> isNearGain =
+                departure -> !Collections.disjoint(gainDates, departure.listAdjacentDates());
+        return Stream.concat(
+                        matching.matches().stream()
+                                .filter(match -> match.loaded() != null
+                                        && (match.isIn(dates)
+                                                ? match.loaded().isRetired()
+                                                : !scope.isSeparate(match.loaded()))
+                                        && isNearGain.test(match.loaded()))
+                                .flatMap(match -> Stream.ofNullable(confirmation.findDoubt(match))),
+                        matching.unmatched().stream()
+                                .filter(isNearGain)
+                                .flatMap(departure -> Stream.ofNullable(confirmation.findDoubt(departure))))
+                .toList();
     }
 
     private ImportRecord createRecord(Match match, DepartureDefinition definition) {
@@ -101,21 +145,14 @@ final class ImportPlan {
                 options.feedName(), timetable.settings(), match.train(), hasher.computeHashes(definition));
     }
 
-    private void planAmbiguity(Matching.Ambiguity ambiguity, int bookingCount) {
+    private void planAmbiguity(Ambiguity ambiguity, int bookingCount) {
         LoadedDeparture departure = ambiguity.departure();
-        List<Train> trains = ambiguity.trains();
-        String candidates = trains.stream()
-                .limit(MAX_NAMED_CANDIDATES)
-                .map(Train::toString)
-                .collect(Collectors.joining(" or ", "", trains.size() > MAX_NAMED_CANDIDATES ? " or others" : ""));
-        String message = ambiguity.duplicateOf() == null
-                ? "%s may be %s".formatted(departure.getItinerary(), candidates)
-                : "%s may duplicate %s, which is %s"
-                        .formatted(departure.getItinerary(), ambiguity.duplicateOf(), candidates);
         unresolved.add(departure);
-        List<String> messages =
-                Stream.of(message, ambiguity.reason()).filter(Objects::nonNull).toList();
-        report(departure.getId(), Kind.AMBIGUOUS, addManualChanges(messages, departure), bookingCount);
+        report(
+                departure.getId(),
+                Kind.AMBIGUOUS,
+                addManualChanges(DecisionRows.describeAmbiguity(scope, ambiguity), departure),
+                bookingCount);
     }
 
     private static List<String> addManualChanges(List<String> messages, LoadedDeparture departure) {
@@ -130,7 +167,7 @@ final class ImportPlan {
         LoadedDeparture loaded = match.loaded();
         boolean overwrites = options.manualChanges() == Policy.APPLY_FEED;
         if (loaded == null || (loaded.isRetired() && overwrites)) {
-            loads.add(new Load(match, null));
+            loads.add(new Load(match, null, List.of(), true, false));
             return;
         }
         if (loaded.isRetired()) {
@@ -143,42 +180,91 @@ final class ImportPlan {
                 (!record.equals(loaded.getRecord()) || loaded.getState().removedFromTimetable())
                         && (overwrites || !loaded.belongsToOtherFeed(options.feedName()));
         Replacement replacement = new Replacement(match, loaded, merge, hasNewRecord);
-        if (!merge.isEmpty() || isWithdrawn(loaded) || !listNotes(replacement).isEmpty()) {
+        if (!merge.isEmpty() || loaded.isWithdrawn() || !listNotes(replacement).isEmpty()) {
             replacements.add(replacement);
             return;
         }
         unchangedCount++;
         if (hasNewRecord) {
-            loads.add(new Load(match, null));
+            loads.add(new Load(
+                    match,
+                    null,
+                    confirmation.mapStops(loaded, loaded.getItinerary()).getNewIndexes(),
+                    false,
+                    false));
         }
     }
 
     private void planReplacement(Replacement replacement, DepartureReader.Contents contents) {
         Match match = replacement.match();
+        LoadedDeparture loaded = replacement.loaded();
         ThreeWayMerge merge = replacement.merge();
         DepartureDefinition before = contents.definition();
         DepartureDefinition after = DefinitionPart.replaceParts(createDefinition(match), merge.keptParts(), before);
-        Difference difference =
-                new DefinitionComparison(before, after).describe(contents.bookings(), contents.blockedSeats());
+        StopMapping mapping = confirmation.mapStops(loaded, Itinerary.fromStops(after.stops()));
+        Difference difference = new DefinitionComparison(before, after, mapping.getNewIndexes())
+                .describe(contents.bookings(), contents.blockedSeats());
         List<String> changes = new ArrayList<>(listNotes(replacement));
         changes.addAll(difference.changes());
-        if (!merge.disputedParts().isEmpty()) {
-            changes.addFirst("the feed would replace the %s of %s"
-                    .formatted(formatParts(merge.disputedParts()), describeAuthor(replacement.loaded())));
-            unresolved.add(replacement.loaded());
+        boolean mayLoseSection = !confirmation.isEvident(match) || !mapping.keepsEnds();
+        Ambiguity doubt = confirmation.findDoubt(match);
+        String dispute = findDispute(replacement, after, mapping);
+        if (doubt != null) {
+            changes.addAll(0, addManualChanges(DecisionRows.describeAmbiguity(scope, doubt), loaded));
+        }
+        if (dispute != null) {
+            changes.addFirst(dispute);
             report(match.id(), Kind.MANUAL, changes, difference.bookingCount());
+        } else if (difference.kind() == Kind.CONFLICT) {
+            differences.put(match.id(), difference.withChanges(Kind.CONFLICT, changes));
+        } else if (doubt != null) {
+            report(match.id(), Kind.AMBIGUOUS, changes, difference.bookingCount());
+        } else {
+            if (loaded.isWithdrawn()) {
+                changes.addFirst("in the feed again, so its sales reopen");
+            }
+            boolean isChanged = !merge.replacedParts().isEmpty() || loaded.isWithdrawn();
+            differences.put(match.id(), difference.withChanges(isChanged ? Kind.CHANGED : Kind.KEPT, changes));
+            if (!merge.replacedParts().isEmpty() || replacement.hasNewRecord()) {
+                loads.add(new Load(
+                        match,
+                        merge.keptParts().isEmpty() ? null : after,
+                        mapping.getNewIndexes(),
+                        loaded.isWithdrawn() || mapping.gainsSection(),
+                        mayLoseSection));
+            }
             return;
         }
-        if (isWithdrawn(replacement.loaded())) {
-            changes.addFirst("in the feed again, so its sales reopen");
+        if (mayLoseSection) {
+            unresolved.add(loaded);
         }
-        boolean isChanged = !merge.replacedParts().isEmpty() || isWithdrawn(replacement.loaded());
-        differences.put(match.id(), difference.withChanges(isChanged ? difference.kind() : Kind.KEPT, changes));
-        if (difference.kind() == Kind.CONFLICT) {
-            unresolved.add(replacement.loaded());
-        } else if (!merge.replacedParts().isEmpty() || replacement.hasNewRecord()) {
-            loads.add(new Load(match, merge.keptParts().isEmpty() ? null : after));
+    }
+
+    /** Returns why replacing the departure with {@code after} needs a decision about a manual change, or null. */
+    private @Nullable String findDispute(Replacement replacement, DepartureDefinition after, StopMapping mapping) {
+        LoadedDeparture loaded = replacement.loaded();
+        ThreeWayMerge merge = replacement.merge();
+        if (!merge.disputedParts().isEmpty()) {
+            return "the feed would replace the %s of %s"
+                    .formatted(formatParts(merge.disputedParts()), describeAuthor(loaded));
         }
+        Instant retireTime = after.retireTime();
+        if (retireTime != null
+                && merge.replacedParts().contains(DefinitionPart.STOPS)
+                && after.stops().stream()
+                        .flatMap(stop -> Stream.of(stop.arrivalTime(), stop.departureTime()))
+                        .anyMatch(time -> time != null && time.isAfter(retireTime))) {
+            return "its retire_time=%s precedes the feed's times; change it, or pass --overwrite-manual"
+                    .formatted(retireTime);
+        }
+        // A later edition may list the lost section as a new train, which would lack the operator's change.
+        if (!mapping.keepsEnds()
+                && options.manualChanges() != Policy.APPLY_FEED
+                && (loaded.getState().status() == DepartureState.Status.CLOSED
+                        || merge.keptParts().contains(DefinitionPart.COACHES))) {
+            return "it loses its first or last stop, so its closed sales or coaches would not apply to that section; undo the change, or pass --overwrite-manual";
+        }
+        return null;
     }
 
     /** Returns where the departure deliberately stays different from the feed. */
@@ -238,10 +324,6 @@ final class ImportPlan {
         return loaded.getRecord() != null || loaded.isCreatedByOperator()
                 ? "an operator"
                 : "an operator or an import by release 0.1";
-    }
-
-    private static boolean isWithdrawn(LoadedDeparture loaded) {
-        return loaded.getState().status() == DepartureState.Status.WITHDRAWN;
     }
 
     private static String formatParts(Set<DefinitionPart> parts) {

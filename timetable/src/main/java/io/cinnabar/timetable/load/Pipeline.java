@@ -1,5 +1,6 @@
 package io.cinnabar.timetable.load;
 
+import io.cinnabar.client.CinnabarException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -40,7 +41,8 @@ final class Pipeline {
         try {
             return future.join();
         } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+            // A failure of the cluster stays wrapped, as that of any other joined request.
+            throw e.getCause() instanceof RuntimeException cause && !(cause instanceof CinnabarException) ? cause : e;
         }
     }
 }

@@ -42,6 +42,10 @@ public enum DefinitionPart {
         }
     }
 
+    static int hashStops(List<Stop> stops) {
+        return STOPS.computeHash(new DepartureDefinition(FILLER.id(), stops, FILLER.coaches()));
+    }
+
     private int computeHash(DepartureDefinition definition) {
         return replaceParts(FILLER, Set.of(this), definition).computeHash();
     }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,10 +30,13 @@ import org.jspecify.annotations.Nullable;
 final class FinalStateCheck {
     private static final long DAY_SECONDS = 24 * 3600;
 
+    /** Up to this shift, a train is a version of its departure however close another departure is. */
+    private static final long MAX_MINOR_SHIFT_SECONDS = 10 * 60;
+
     private final Timetable timetable;
     private final List<LoadedDeparture> departures;
     private final String feedName;
-    private final boolean isPartialFeed;
+    private final FeedScope scope;
 
     /** Built on first use, because most imports need neither. */
     private @Nullable ItineraryIndex<Train> trainIndex;
@@ -40,11 +44,11 @@ final class FinalStateCheck {
     private @Nullable ItineraryIndex<LoadedDeparture> departureIndex;
 
     /** {@code departures} are all that run at the imported times, whatever their service dates. */
-    FinalStateCheck(Timetable timetable, List<LoadedDeparture> departures, String feedName, boolean isPartialFeed) {
-        this.timetable = timetable;
+    FinalStateCheck(FeedScope scope, List<LoadedDeparture> departures) {
+        this.scope = scope;
         this.departures = departures;
-        this.feedName = feedName;
-        this.isPartialFeed = isPartialFeed;
+        timetable = scope.timetable();
+        feedName = scope.feedName();
     }
 
     /** Returns {@code matching} with ambiguities in place of the matches that violate the invariant. */
@@ -66,12 +70,14 @@ final class FinalStateCheck {
         // The loader keeps other trains off the sections of an ambiguous departure.
         Set<LoadedDeparture> excluded = new HashSet<>();
         matching.ambiguities().forEach(ambiguity -> excluded.add(ambiguity.departure()));
+        // One that the feed lacks is withdrawn, or needs a confirmation.
         matching.unmatched().stream()
-                .filter(departure -> isWithdrawn(departure) && !departure.isProtected())
+                .filter(departure -> scope.isExpected(departure) && !departure.isCancelled())
                 .forEach(excluded::add);
         List<LoadedDeparture> retained = departures.stream()
                 .filter(departure -> (departure.isOnSale() || departure.isProtected())
                         && !excluded.contains(departure)
+                        && !scope.isExcluded(departure)
                         && !followsFeed(departure, matchesByDeparture.get(departure)))
                 .toList();
         if (retained.isEmpty()) {
@@ -81,6 +87,12 @@ final class FinalStateCheck {
                 retained, departure -> departure.getItinerary().withTimeBounds());
         OverlapIndex<LoadedDeparture> overlapIndex =
                 new OverlapIndex<>(retained, LoadedDeparture::listTrainNumbers, LoadedDeparture::getItinerary);
+        Map<Object, List<LoadedDeparture>> retainedByIdentifier = new HashMap<>();
+        retained.forEach(departure -> streamIdentifiers(
+                        departure.listTrainNumbers(), departure.getNumberKeys(), departure.getTripHash())
+                .forEach(value -> retainedByIdentifier
+                        .computeIfAbsent(value, _ -> new ArrayList<>())
+                        .add(departure)));
         Set<String> lineKeys = LineNumbers.findKeys(timetable.trains());
         List<Contradiction> violations = new ArrayList<>();
         for (Match match : matching.matches()) {
@@ -94,11 +106,27 @@ final class FinalStateCheck {
             Set<LoadedDeparture> nearby = new LinkedHashSet<>(
                     index.findNear(train.getItinerary().withTimeBounds(), Matching.MAX_SHIFT_SECONDS));
             nearby.addAll(overlapping);
+            List<LoadedDeparture> namesakes = isUndecidedChange(match)
+                    ? streamIdentifiers(
+                                    train.getDigits().listTrainNumbers(),
+                                    List.of(train.getNumberKey()),
+                                    ImportRecord.hashTripId(train.getTripId()))
+                            .flatMap(value -> retainedByIdentifier.getOrDefault(value, List.of()).stream())
+                            .filter(departure -> departure.getItinerary().getStartSeconds()
+                                            <= train.getItinerary().getEndSeconds()
+                                    && train.getItinerary().getStartSeconds()
+                                            <= departure.getItinerary().getEndSeconds()
+                                    && isSimultaneousNamesake(
+                                            match, departure, lineKeys.contains(train.getNumberKey())))
+                            .toList()
+                    : List.of();
+            nearby.addAll(namesakes);
             for (LoadedDeparture departure : nearby) {
                 boolean isOverlapping = overlapping.contains(departure) && departure.sharesWholeNumber(train);
                 Match departureMatch = matchesByDeparture.get(departure);
                 if (!departure.equals(match.loaded())
-                        && !areEvidentlyDifferent(match, departure, departureMatch, isOverlapping)) {
+                        && (namesakes.contains(departure)
+                                || !areEvidentlyDifferent(match, departure, departureMatch, isOverlapping))) {
                     violations.add(new Contradiction(
                             departure,
                             departureMatch == null ? null : departureMatch.train(),
@@ -110,36 +138,37 @@ final class FinalStateCheck {
         return violations;
     }
 
-    private boolean isWithdrawn(LoadedDeparture unmatched) {
-        return !isPartialFeed
-                && timetable.settings().dates().contains(unmatched.getId().getServiceDate())
-                && timetable.coveredDates().contains(unmatched.getId().getServiceDate())
-                && !unmatched.isCreatedByOperator()
-                && !unmatched.belongsToOtherFeed(feedName);
+    private static Stream<Object> streamIdentifiers(List<String> numbers, List<String> numberKeys, long tripHash) {
+        return Stream.of(numbers, numberKeys, List.of(tripHash))
+                .<Object>flatMap(List::stream)
+                .distinct();
     }
 
-    /**
-     * Returns whether a train of the feed stands for the departure after the import. The former stops and times of a protected
-     * departure count too if it moves far, or loses a stop despite manual changes: another train may take them over.
-     */
+    /** Returns whether a train of the feed stands for the departure after the import. */
     private boolean followsFeed(LoadedDeparture departure, @Nullable Match match) {
-        if (match == null) {
-            return false;
-        }
-        Itinerary itinerary = match.train().getItinerary();
-        if (match.isIn(timetable.settings().dates()) && !departure.isProtected()) {
-            return true;
-        }
-        if (departure.getItinerary().hasCallsOf(itinerary)) {
-            return true;
-        }
-        Alignment alignment = new Alignment(itinerary, departure.getItinerary());
-        return match.isIn(timetable.settings().dates())
-                && !departure.hasManualStops()
-                && (departure.listManualChanges().isEmpty()
-                        || alignment.countCommonCalls()
-                                == departure.getItinerary().calls().size())
-                && alignment.getShiftSeconds() <= Candidate.NEAR_SECONDS;
+        return match != null
+                && ((match.isIn(timetable.settings().dates()) && !departure.hasManualStops())
+                        || departure.getItinerary().hasCallsOf(match.train().getItinerary()));
+    }
+
+    /** Returns whether a new train has the departure's number or trip id while that runs, whatever their stations. */
+    private boolean isSimultaneousNamesake(Match match, LoadedDeparture departure, boolean isLine) {
+        Train train = match.train();
+        boolean isSameTrip = !departure.belongsToOtherFeed(feedName)
+                && departure.getId().getServiceDate().equals(train.getDate())
+                && departure.hasIdentifierOf(train)
+                && departure.getTripHash() == ImportRecord.hashTripId(train.getTripId());
+        return (isSameTrip || (!isLine && departure.mayHaveNumberOf(train)))
+                && train.getItinerary().runsDuring(departure.getItinerary());
+    }
+
+    /** Returns whether the match is no train that the cluster has on sale at these times, and has no decision. */
+    private static boolean isUndecidedChange(Match match) {
+        LoadedDeparture loaded = match.loaded();
+        return match.train().getAssignedName() == null
+                && (loaded == null
+                        || loaded.isWithdrawn()
+                        || !loaded.getItinerary().runsDuring(match.train().getItinerary()));
     }
 
     /** {@code departureMatch} gives {@code departure} its own train, if the feed has one. {@code isOverlapping} means that both are on their common section at one time, with one train number. */
@@ -218,7 +247,7 @@ final class FinalStateCheck {
     private static boolean isCloserVersion(
             Itinerary version, Itinerary itinerary, Itinerary rival, Alignment rivalAlignment, long rivalShiftSeconds) {
         long shiftSeconds = new Alignment(version, itinerary).getShiftSeconds();
-        return shiftSeconds <= Math.max(ContradictoryEvidence.MAX_MINOR_SHIFT_SECONDS, 2 * rivalShiftSeconds)
+        return shiftSeconds <= Math.max(MAX_MINOR_SHIFT_SECONDS, 2 * rivalShiftSeconds)
                 && new Alignment(version, rival).countCommonCalls() >= rivalAlignment.countCommonCalls();
     }
 

@@ -37,13 +37,20 @@ public record ImportRecord(String feedName, String number, long tripHash, List<I
         COMPOSITIONS,
         CLOSE_BEFORE,
         RETIRE_AFTER,
-        ASSIGNED_NAME
+        ASSIGNED_NAME,
+        /** Rows that make several trips one train. */
+        TRAIN_NAMES,
+        TRAIN_COLUMN,
+        ROUTE_TYPES
     }
 
     public static ImportRecord create(String feedName, ImportSettings settings, Train train, List<Integer> partHashes) {
         Set<Input> inputs = listInputs(settings);
         if (train.getAssignedName() != null) {
             inputs.add(Input.ASSIGNED_NAME);
+        }
+        if (train.getMerge() == Train.Merge.BY_NAME) {
+            inputs.add(Input.TRAIN_NAMES);
         }
         return new ImportRecord(feedName, train.getNumber(), hashTripId(train.getTripId()), partHashes, inputs);
     }
@@ -56,7 +63,9 @@ public record ImportRecord(String feedName, String number, long tripHash, List<I
             case COMPOSITIONS -> !settings.rollingStock().hasCompositionsFile();
             case CLOSE_BEFORE -> settings.closeBefore() == null;
             case RETIRE_AFTER -> settings.retireAfter() == null;
-            case ASSIGNED_NAME -> true;
+            case TRAIN_COLUMN -> settings.trainColumn() == null;
+            case ROUTE_TYPES -> settings.routeTypes().equals(ImportSettings.RAIL_ROUTE_TYPES);
+            case ASSIGNED_NAME, TRAIN_NAMES -> true;
         });
         return inputs;
     }

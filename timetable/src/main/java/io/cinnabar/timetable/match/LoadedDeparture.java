@@ -8,6 +8,8 @@ import io.cinnabar.timetable.csv.NumberDigits;
 import io.cinnabar.timetable.csv.TrainNumbers;
 import io.cinnabar.timetable.gtfs.Train;
 import io.cinnabar.timetable.itinerary.Itinerary;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What an import keeps in memory of a departure in the cluster. Compared by identity. */
 public final class LoadedDeparture {
+    /** Precedes the import source of a departure that an operator has declared cancelled. */
+    static final String CANCELLED_PREFIX = "cancelled ";
+
     private final DepartureSummary summary;
     private final Itinerary itinerary;
     private final List<Integer> partHashes;
@@ -33,7 +38,7 @@ public final class LoadedDeparture {
         this.summary = summary;
         this.itinerary = itinerary;
         partHashes = hasher.computeHashes(definition);
-        record = ImportRecord.parse(summary.state().importSource());
+        record = ImportRecord.parse(getSource());
         inputs = record != null ? record.inputs() : inferInputs(definition);
         if (record == null) {
             // The name is a number or a trip id, which may have a suffix.
@@ -67,6 +72,53 @@ public final class LoadedDeparture {
         return getState().status() == DepartureState.Status.RETIRED;
     }
 
+    public boolean isWithdrawn() {
+        return getState().status() == DepartureState.Status.WITHDRAWN;
+    }
+
+    boolean isCancelled() {
+        return getState().status() != DepartureState.Status.OPEN
+                && getState().importSource().startsWith(CANCELLED_PREFIX);
+    }
+
+    /** Returns whether the cluster has ended its sales by time, and it has arrived by this machine's clock too. */
+    boolean hasArrived() {
+        Instant arrivalTime = summary.arrivalTime();
+        return getState().status() == DepartureState.Status.OPEN
+                && !isOnSale()
+                && arrivalTime != null
+                && arrivalTime.isBefore(Instant.now());
+    }
+
+    /** Returns its import source without a cancellation. */
+    public String getSource() {
+        String source = getState().importSource();
+        return source.startsWith(CANCELLED_PREFIX) ? source.substring(CANCELLED_PREFIX.length()) : source;
+    }
+
+    /** Returns the state that it has after an import has closed its sales in order to replace it. */
+    public DepartureState createSuspendedState() {
+        DepartureState state = getState();
+        return new DepartureState(
+                DepartureState.Status.WITHDRAWN,
+                state.definitionHash(),
+                state.origin(),
+                getSource(),
+                state.importedHash(),
+                true,
+                state.delayMinutes());
+    }
+
+    /** Returns its service date and the dates before and after it. */
+    public List<LocalDate> listAdjacentDates() {
+        LocalDate date = getId().getServiceDate();
+        return List.of(date.minusDays(1), date, date.plusDays(1));
+    }
+
+    public String getFeedName() {
+        return record == null ? "" : record.feedName();
+    }
+
     public Itinerary getItinerary() {
         return itinerary;
     }
@@ -95,9 +147,7 @@ public final class LoadedDeparture {
 
     /** A departure that was imported without a feed name belongs to every feed, until a named one loads it. */
     public boolean belongsToOtherFeed(String feedName) {
-        return record != null
-                && !record.feedName().isEmpty()
-                && !record.feedName().equals(feedName);
+        return !getFeedName().isEmpty() && !getFeedName().equals(feedName);
     }
 
     public boolean hasBlockedSeats() {
@@ -109,10 +159,7 @@ public final class LoadedDeparture {
         return hasBookings() || !listManualChanges().isEmpty();
     }
 
-    /**
-     * Returns whether it is protected by something that an operator can undo. Only then may it contradict an assigned
-     * name, because otherwise nothing could resolve the contradiction.
-     */
+    /** Returns whether it is protected by something that an operator can undo. */
     boolean hasRevocableProtection() {
         return hasBookings() || (isProtected() && !isRetired());
     }
@@ -146,6 +193,25 @@ public final class LoadedDeparture {
         int index = DefinitionPart.STOPS.ordinal();
         return isCreatedByOperator()
                 || (record != null && !record.partHashes().get(index).equals(partHashes.get(index)));
+    }
+
+    /** Returns whether the last import gave it the stops of {@code itinerary}, whatever an operator has changed since. */
+    @SuppressWarnings("EnumOrdinal")
+    boolean wasImportedWith(Itinerary itinerary) {
+        return record != null
+                && record.partHashes().get(DefinitionPart.STOPS.ordinal())
+                        == DefinitionPart.hashStops(itinerary.toStops());
+    }
+
+    /** Returns whether {@code train} has its number, or its trip id if either has no number. */
+    boolean hasIdentifierOf(Train train) {
+        return (numberKeys.isEmpty() || train.getNumberKey().isEmpty())
+                ? getTripHash() == ImportRecord.hashTripId(train.getTripId())
+                : numberKeys.contains(train.getNumberKey());
+    }
+
+    boolean mayHaveNumberOf(Train train) {
+        return numbers.stream().anyMatch(train::mayHaveNumber);
     }
 
     /** Returns the keys of the numbers that it may have had in the feed; none if it had no number. */

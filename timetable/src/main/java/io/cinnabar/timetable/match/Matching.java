@@ -3,7 +3,7 @@ package io.cinnabar.timetable.match;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.gtfs.Train;
-import io.cinnabar.timetable.itinerary.Alignment;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -22,9 +22,6 @@ public record Matching(List<Match> matches, List<LoadedDeparture> unmatched, Lis
     /** The largest shift of a train that has changed its number or its service date, or is known by its trip id. */
     public static final long MAX_SHIFT_SECONDS = 3 * 3600;
 
-    /** Above this shift, equal stops belong to the run of another day. */
-    private static final long OTHER_DAY_SHIFT_SECONDS = 12 * 3600;
-
     /** A train and its departure, which is new if {@code loaded} is null. */
     public record Match(
             Train train, DepartureId id, @Nullable LoadedDeparture loaded) {
@@ -33,15 +30,9 @@ public record Matching(List<Match> matches, List<LoadedDeparture> unmatched, Lis
             return dates.contains(train.getDate()) || dates.contains(id.getServiceDate());
         }
 
-        /** Returns whether loading the train would start to sell a section of {@code other} at about its times. */
-        public boolean takesOverSection(LoadedDeparture other) {
-            Alignment alignment = new Alignment(train.getItinerary(), other.getItinerary());
-            if (alignment.getMinCallShiftSeconds() > MAX_SHIFT_SECONDS || loaded == null) {
-                return alignment.getMinCallShiftSeconds() <= MAX_SHIFT_SECONDS;
-            }
-            Alignment before = new Alignment(loaded.getItinerary(), other.getItinerary());
-            return alignment.countCommonCalls() > before.countCommonCalls()
-                    || before.getMinShiftSeconds() > OTHER_DAY_SHIFT_SECONDS;
+        /** Returns the service dates of the train and of the departure. */
+        public List<LocalDate> listDates() {
+            return List.of(train.getDate(), id.getServiceDate());
         }
     }
 

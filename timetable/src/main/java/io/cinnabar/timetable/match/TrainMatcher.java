@@ -25,9 +25,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Matches the trains of a feed with loaded departures, from the strongest evidence to the weakest. A missed match sells
- * a train's seats twice, so a departure that has bookings or an operator's changes is reported as ambiguous while any
- * train could be it. Any other is safe to withdraw, and its train to load again.
+ * Matches the trains of a feed with loaded departures, from the strongest evidence to the weakest. The result is a
+ * proposal: a protected departure also needs a {@link Confirmation}.
  */
 public final class TrainMatcher {
     /** Wide enough to find a call whose dwell time has changed. */
@@ -41,6 +40,7 @@ public final class TrainMatcher {
             .thenComparing(Candidate::isIdentical)
             .thenComparing(Candidate::hasSameName);
 
+    private final FeedScope scope;
     private final Timetable timetable;
     private final List<LoadedDeparture> departures;
     private final String feedName;
@@ -52,30 +52,26 @@ public final class TrainMatcher {
     private final List<Match> matches = new ArrayList<>();
     private final List<Ambiguity> ambiguities = new ArrayList<>();
 
-    private TrainMatcher(
-            Timetable timetable, List<LoadedDeparture> departures, String feedName, boolean isPartialFeed) {
-        this.timetable = timetable;
+    private TrainMatcher(FeedScope scope, List<LoadedDeparture> departures) {
+        this.scope = scope;
         this.departures = departures;
-        this.feedName = feedName;
-        this.isPartialFeed = isPartialFeed;
+        timetable = scope.timetable();
+        feedName = scope.feedName();
+        isPartialFeed = scope.isPartialFeed();
         departures.forEach(departure -> departuresById.put(departure.getId(), departure));
         remainingTrains = new LinkedHashSet<>(timetable.trains());
         remainingDepartures = new LinkedHashSet<>(departures);
+        remainingDepartures.removeIf(scope::isExcluded);
     }
 
-    /**
-     * If {@code isPartialFeed}, a departure that the feed lacks still runs, and stays on sale.
-     *
-     * @param departures those of the compared dates, and those of earlier dates that are still running
-     */
-    public static Matching match(
-            Timetable timetable, List<LoadedDeparture> departures, String feedName, boolean isPartialFeed) {
+    /** {@code departures} are those of the compared dates, and those of earlier dates that are still running. */
+    public static Matching match(FeedScope scope, List<LoadedDeparture> departures) {
         List<LoadedDeparture> compared = departures.stream()
-                .filter(departure ->
-                        timetable.comparedDates().contains(departure.getId().getServiceDate()))
+                .filter(departure -> scope.timetable()
+                        .comparedDates()
+                        .contains(departure.getId().getServiceDate()))
                 .toList();
-        Matching matching = new TrainMatcher(timetable, compared, feedName, isPartialFeed).match();
-        return new FinalStateCheck(timetable, departures, feedName, isPartialFeed).enforceInvariant(matching);
+        return new FinalStateCheck(scope, departures).enforceInvariant(new TrainMatcher(scope, compared).match());
     }
 
     private Matching match() {
@@ -83,21 +79,16 @@ public final class TrainMatcher {
         // A withdrawn departure without bookings or manual changes must not take the train of a departure that is in
         // use.
         Map<Boolean, List<LoadedDeparture>> byObsolescence =
-                departures.stream().collect(Collectors.partitioningBy(TrainMatcher::isObsolete));
+                remainingDepartures.stream().collect(Collectors.partitioningBy(TrainMatcher::isObsolete));
         matchByEvidence(byObsolescence.getOrDefault(false, List.of()));
         matchAdjacentSections();
-        findAmbiguousDepartures();
         remainingTrains.removeIf(train -> !timetable.settings().dates().contains(train.getDate()));
         matchByEvidence(byObsolescence.getOrDefault(true, List.of()));
         nameNewTrains();
         findDuplicateDepartures();
         matches.sort(Comparator.comparing(match -> match.id().getServiceDate()));
-        return DoubleSaleGuard.checkMatching(
-                timetable,
-                departures,
-                new Matching(matches, List.copyOf(remainingDepartures), ambiguities),
-                feedName,
-                isPartialFeed);
+        departures.stream().filter(scope::isExcluded).forEach(remainingDepartures::add);
+        return new Matching(matches, List.copyOf(remainingDepartures), ambiguities);
     }
 
     private void matchAssignedNames() {
@@ -111,11 +102,14 @@ public final class TrainMatcher {
                 Stream.of(0, -1, 1)
                         .map(dayCount ->
                                 new DepartureId(train.getName(), train.getDate().plusDays(dayCount)))
+                        .filter(id -> train.getAssignedDate() == null
+                                || id.getServiceDate().equals(train.getAssignedDate()))
                         .map(id -> departuresById.getOrDefault(id, departuresByKey.get(toKey(id))))
                         .filter(remainingDepartures::contains)
                         .map(departure -> Candidate.compare(train, departure))
-                        .filter(candidate ->
-                                candidate.hasSameDate() || candidate.shiftSeconds() <= Matching.MAX_SHIFT_SECONDS)
+                        .filter(candidate -> candidate.hasSameDate()
+                                || train.getAssignedDate() != null
+                                || candidate.shiftSeconds() <= Matching.MAX_SHIFT_SECONDS)
                         .min(Comparator.comparingLong(Candidate::shiftSeconds))
                         .ifPresent(this::accept);
             }
@@ -294,36 +288,6 @@ public final class TrainMatcher {
         return section.hasCommonSection() && Math.abs(section.shiftSeconds() - shiftSeconds) <= Candidate.NEAR_SECONDS;
     }
 
-    private void findAmbiguousDepartures() {
-        List<Train> trains = streamUndecidedTrains().toList();
-        ItineraryIndex<Train> index = new ItineraryIndex<>(trains, Train::getItinerary);
-        Map<DepartureId, Train> trainsByName = new HashMap<>();
-        trains.forEach(train -> trainsByName.put(new DepartureId(train.getName(), train.getDate()), train));
-        CandidateGraph graph = CandidateGraph.create(remainingDepartures.stream()
-                .filter(departure -> !isReplaceable(departure) && !isObsolete(departure))
-                .flatMap(departure -> Stream.concat(
-                                index.findAlong(departure.getItinerary(), 24 * 3600).stream(),
-                                Stream.ofNullable(trainsByName.get(departure.getId())))
-                        .distinct()
-                        .filter(train -> isAffected(train, departure))
-                        .map(train -> Candidate.compare(train, departure)))
-                .filter(candidate -> (candidate.isSimultaneous() || isInScope(candidate)) && mayBeSame(candidate))
-                .sorted(Comparator.comparingLong(Candidate::shiftSeconds)));
-        graph.streamCandidates().forEach(this::remove);
-        graph.byDeparture()
-                .forEach((departure, candidates) -> ambiguities.add(new Ambiguity(
-                        departure, candidates.stream().map(Candidate::train).toList(), null, null)));
-    }
-
-    private static boolean mayBeSame(Candidate candidate) {
-        return candidate.shiftSeconds() <= Matching.MAX_SHIFT_SECONDS
-                || (candidate.hasSameDate()
-                        && (candidate.hasSameName()
-                                || (candidate.hasCommonSection()
-                                        && (!candidate.departure().hasOtherNumber(candidate.train())
-                                                || candidate.hasSameTripId()))));
-    }
-
     private void nameNewTrains() {
         Set<DepartureId> usedIds = new HashSet<>(departuresById.keySet());
         List<Train> displacedTrains = new ArrayList<>();
@@ -350,13 +314,14 @@ public final class TrainMatcher {
                 .filter(departure -> departure.hasBookings()
                         || departure.hasBlockedSeats()
                         || (isPartialFeed && departure.isOnSale()))
-                .filter(departure -> !departure.getInputs().contains(ImportRecord.Input.ASSIGNED_NAME))
+                .filter(departure ->
+                        !departure.isCancelled() && !departure.getInputs().contains(ImportRecord.Input.ASSIGNED_NAME))
                 .toList();
         ItineraryIndex<LoadedDeparture> index = new ItineraryIndex<>(occupied, LoadedDeparture::getItinerary);
         Set<Match> duplicatingMatches = new HashSet<>();
         for (Match match : occupied.isEmpty() ? List.<Match>of() : matches) {
             for (LoadedDeparture departure :
-                    index.findAlong(match.train().getItinerary(), Matching.MAX_SHIFT_SECONDS)) {
+                    index.findAlong(match.train().getItinerary(), SIMULTANEOUS_WINDOW_SECONDS)) {
                 if (isAffected(match.train(), departure) && isDuplicate(match, departure)) {
                     duplicatingMatches.add(match);
                     remainingDepartures.remove(departure);
@@ -371,13 +336,8 @@ public final class TrainMatcher {
         Candidate candidate = Candidate.compare(match.train(), departure);
         boolean isUnassigned = match.train().getAssignedName() == null;
         // Without a record, a name that is not the train's number may be a trip id.
-        if (candidate.isSimultaneous()
-                && (candidate.hasCompatibleNumber() || (isUnassigned && departure.getRecord() == null))) {
-            return true;
-        }
-        return (isUnassigned || candidate.isSimultaneous())
-                && isInScope(candidate)
-                && match.takesOverSection(departure);
+        return candidate.isSimultaneous()
+                && (candidate.hasCompatibleNumber() || (isUnassigned && departure.getRecord() == null));
     }
 
     /** Returns false if the departure is absent from the feed only because the feed does not describe it. */

@@ -169,8 +169,14 @@ public final class RollingStock {
             rowLabels = IntStream.rangeClosed(1, seatCount)
                     .mapToObj(Integer::toString)
                     .toList();
-        } else if (!row.getText("seat_count").isEmpty()
-                && row.requireInteger("seat_count", 1, Limits.MAX_SEATS_PER_COACH) != rowLabels.size()) {
+        } else if (row.getText("seat_count").isEmpty()) {
+            if (SeatLabels.mayBeMangled(rowLabels, layout == null)) {
+                throw row.createError(
+                        SeatLabels.COLUMN,
+                        "may be a count, a date or a range in words; write a range as 1..12, or confirm the labels with seat_count=%d"
+                                .formatted(rowLabels.size()));
+            }
+        } else if (row.requireInteger("seat_count", 1, Limits.MAX_SEATS_PER_COACH) != rowLabels.size()) {
             throw row.createError("seat_count", "differs from the row's %d labels".formatted(rowLabels.size()));
         }
         labels.addAll(rowLabels);

@@ -18,7 +18,17 @@ final class SeatLabels {
             Pattern.compile("([0-9]{1,4})([A-Za-z]?)" + RANGE_MARK + "([0-9]{1,4})([A-Za-z]?)");
     private static final Pattern LABEL = Pattern.compile("[\\p{L}\\p{N}_]+");
 
+    /** A date's serial number, a date such as 1月12日, a range in words, or a day with the name of a month. */
+    private static final Pattern MANGLED_RANGE = Pattern.compile(
+            "[0-9]{5}|[0-9][\\p{L}_]+[0-9]|[0-9]\\p{L}? \\p{L}+ [0-9]|^\\p{L}+ [0-9]+$|^[0-9]+ \\p{L}+$");
+
     private SeatLabels() {}
+
+    /** Returns whether {@code labels} may be a count or a range that was typed or saved in another form. */
+    static boolean mayBeMangled(List<String> labels, boolean isFirstRow) {
+        return (isFirstRow && labels.size() == 1)
+                || MANGLED_RANGE.matcher(String.join(" ", labels)).find();
+    }
 
     static List<String> parse(CsvRow row) {
         List<String> labels = new ArrayList<>();

@@ -62,6 +62,15 @@ class GtfsImportTests {
     }
 
     @Test
+    void suggestsDatesFromTodayInTheAgencysTimeZone() throws IOException {
+        try (Feed opened = Feed.open(feed.writeDirectory(directory), UTF_8)) {
+            assertThat(GtfsImport.suggestDates(opened, Instant.parse("2026-02-17T02:00:00Z"), 28)
+                            .first())
+                    .hasToString(MONDAY);
+        }
+    }
+
+    @Test
     void importsOnlyRailAndNamesATripWithoutNumberByItsId() throws IOException {
         putTwoStopTrips("rail,daily,t1,10", "a", "08", "night,daily,t2,", "a", "09");
         assertThat(listTrains()).containsExactly("10", "t2");
@@ -72,9 +81,11 @@ class GtfsImportTests {
     @Test
     void separatesTripsWithOneNumberOnOneDateAndMergesIdenticalOnes() throws IOException {
         putTwoStopTrips("rail,daily,t1,10", "a", "08", "rail,daily,t2,10", "b", "09");
+        assertError(feed, "under way at one time with one number");
+        putTwoStopTrips("rail,daily,t1,10", "a", "08", "rail,daily,t2,10", "b", "13");
         assertThat(listTrains()).containsExactly("10-A", "10-B");
-        putTwoStopTrips("rail,daily,t1,10", "a", "08", "rail,daily,t2,10", "a", "09");
-        assertThat(listTrains()).containsExactly("10-0800", "10-0900");
+        putTwoStopTrips("rail,daily,t1,10", "a", "08", "rail,daily,t2,10", "a", "13");
+        assertThat(listTrains()).containsExactly("10-0800", "10-1300");
         putTwoStopTrips("rail,daily,t1,10", "a", "08", "rail,daily,t2,10", "a", "08");
         assertThat(listTrains()).containsExactly("10");
     }

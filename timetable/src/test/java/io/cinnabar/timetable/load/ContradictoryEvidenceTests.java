@@ -32,7 +32,7 @@ class ContradictoryEvidenceTests extends ImportTestBase {
         load(createTrips(before));
         sell("41", "A", "C");
         assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, createTrips(after)))
-                .contains("41: ", "'" + tripId + "'", "renumbered", "--train-names");
+                .contains("41: ", "'" + tripId + "'", "`%s,41,2030-03-04,,`".formatted(tripId), "--train-names");
         harness.trainNames = "trip_id,train\n%s,41".formatted(tripId);
         load(CLOSE_WITHDRAWN, createTrips(after));
         assertThat(harness.getDefinition(createId("41")).stops().getFirst().departureTime())
@@ -53,10 +53,9 @@ class ContradictoryEvidenceTests extends ImportTestBase {
 
     @ParameterizedTest
     @CsvSource({
-        "a/41/08:00 b/43/08:10, a/41/09:00 b/43/08:10",
-        "a/41/08:00 b/43/08:04, a/41/08:03 b/43/08:07",
+        "a/41/08:00 b/43/08:10, a/41/08:30 b/43/08:10",
+        "a/41/08:00 b/43/08:04, a/41/08:02 b/43/08:06",
         "a/41/08:00 b/43/10:00, b/41/08:03 a/43/10:03",
-        "a/41/08:00 b/43/10:00, b/41/06:00 a/43/10:00",
         "a/41/08:00 b/43/10:00, a/41/08:00 b/43/10:00 c/45/08:05"
     })
     void loadsAnOrdinaryEdition(String before, String after) {
@@ -64,6 +63,21 @@ class ContradictoryEvidenceTests extends ImportTestBase {
         sell("41", "A", "C");
         sell("43", "A", "C");
         load(createTrips(after));
+        assertSold("41", "A", "C");
+        assertSold("43", "A", "C");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "a/41/08:00 b/43/08:10, a/41/09:00 b/43/08:10",
+        "a/41/08:00 b/43/08:04, a/41/08:03 b/43/08:07",
+        "a/41/08:00 b/43/10:00, b/41/06:00 a/43/10:00"
+    })
+    void asksAboutATrainThatMovesFarOrBehindAnother(String before, String after) {
+        load(createTrips(before));
+        sell("41", "A", "C");
+        sell("43", "A", "C");
+        loadAfterConfirming(CLOSE_WITHDRAWN, createTrips(after));
         assertSold("41", "A", "C");
         assertSold("43", "A", "C");
     }
@@ -84,7 +98,7 @@ class ContradictoryEvidenceTests extends ImportTestBase {
         assertRefused(createFeedOptions("south"), Kind.AMBIGUOUS, trips);
         harness.trainNames = "trip_id,train\nb,other";
         load(createFeedOptions("south"), trips);
-        harness.trainNames = "trip_id,train";
+        harness.setDecisions(",*,,separate,");
         sell("a", "A", "C");
         load(createFeedOptions("south"), createTrips("b/-/08:06"));
         assertOnSale("a ABC 08:00", "other ABC 08:06");
@@ -113,6 +127,8 @@ class ContradictoryEvidenceTests extends ImportTestBase {
     void loadsAnotherFeedWithOtherNumbersOnTheSameStops() {
         load(NORTH, createTrips("a/41/08:00"));
         sell("41", "A", "C");
+        assertRefused(createFeedOptions("south"), Kind.AMBIGUOUS, createTrips("b/71/08:05"));
+        harness.setDecisions(",*,,separate,");
         load(createFeedOptions("south"), createTrips("b/71/08:05"));
         assertOnSale("41 ABC 08:00", "71 ABC 08:05");
     }

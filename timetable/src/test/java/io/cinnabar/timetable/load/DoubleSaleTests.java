@@ -73,9 +73,11 @@ class DoubleSaleTests extends ImportTestBase {
         harness.stopIdPrefix = "x";
         harness.stopNamePrefix = stopNamePrefix;
         assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "b - A=8:10 B=9:10"))
-                .contains("a: ", "'b'", "stations");
+                .contains("a: ", "'b'");
         assertRefused(KEEP_WITHDRAWN, Kind.AMBIGUOUS, "b - A=8:00 B=9:00");
-        harness.trainNames = "trip_id,train\nb,other";
+        harness.setDecisions("b,other,,,");
+        assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "b - A=8:10 B=9:10");
+        harness.setDecisions("b,other,,,", ",a,,cancelled,");
         load(CLOSE_WITHDRAWN, "b - A=8:10 B=9:10");
         assertOnSale("other xAxB 08:10");
     }
@@ -84,6 +86,9 @@ class DoubleSaleTests extends ImportTestBase {
     void loadsAPartialFeedOfOtherStations() {
         load("a - A=8:00 B=9:00");
         sell("a", "A", "B");
+        assertThat(assertRefused(KEEP_WITHDRAWN, Kind.AMBIGUOUS, "b - C=8:00 D=9:10"))
+                .contains("`,a,2030-03-04,separate,`");
+        harness.setDecisions(",a,2030-03-04,separate,");
         load(KEEP_WITHDRAWN, "b - C=8:00 D=9:10");
         assertOnSale("a AB 08:00", "b CD 08:00");
     }
@@ -115,6 +120,8 @@ class DoubleSaleTests extends ImportTestBase {
         load("a - A=23:50 B=24:50", "b - A=0:10 B=1:10");
         sell("a", "A", "B");
         selectEdition(1);
+        assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "c - A=23:52 B=24:52", "d - A=0:12 B=1:12");
+        harness.setDecisions(",*,2030-03-04,separate,");
         assertThat(load("c - A=23:52 B=24:52", "d - A=0:12 B=1:12").createdCount())
                 .isEqualTo(2);
     }

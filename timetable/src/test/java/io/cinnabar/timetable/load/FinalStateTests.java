@@ -176,7 +176,8 @@ class FinalStateTests extends ImportTestBase {
         load("t 5 A=8:00 B=8:30");
         TimetableLoader loader = harness.compare(CLOSE_WITHDRAWN, "t 6 A=8:05 B=8:35");
         harness.blockSeat(createId("5"), 0);
-        assertThatThrownBy(loader::load).hasMessageContaining("repeat the import");
-        assertOnSale();
+        loader.load();
+        assertThat(describe(loader.getReport(), Kind.CONFLICT)).contains("repeat the import");
+        assertOnSale("5 AB 08:00");
     }
 }

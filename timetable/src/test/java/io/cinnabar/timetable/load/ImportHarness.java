@@ -12,6 +12,7 @@ import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Hashes;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.ResultCode;
+import io.cinnabar.protocol.inventory.Booking;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
@@ -61,6 +62,14 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
     String stopIdPrefix = "";
     String stopNamePrefix = "Station";
 
+    /** The rows of {@code stops.txt} as {@code ID,NAME}; null for the stops A to H. */
+    String stopRows;
+
+    String frequencyRows = "";
+
+    /** Runs before each command of an import. */
+    Runnable beforeImportCommand = () -> {};
+
     private final SynchronousEngine engine = new SynchronousEngine(InventoryStateMachine.create());
     private final Path directory;
     private long requestCount;
@@ -71,6 +80,13 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
 
     @Override
     public <R> CompletableFuture<R> submit(Operation<R> operation, UUID requestId) {
+        if (operation.isCommand()) {
+            beforeImportCommand.run();
+        }
+        return CompletableFuture.completedFuture(execute(operation));
+    }
+
+    <R> R execute(Operation<R> operation) {
         ByteWriter request = new ByteWriter();
         requestCount++;
         operation.encode(request, Hashes.mixBits(requestCount), requestCount, NOW + 1000);
@@ -82,11 +98,7 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
         }
         ByteReader reader = new ByteReader(result.finish());
         assertThat(ResultCode.read(reader)).isEqualTo(ResultCode.EXECUTED);
-        return CompletableFuture.completedFuture(operation.decodeResult(reader));
-    }
-
-    <R> R execute(Operation<R> operation) {
-        return submit(operation, null).join();
+        return operation.decodeResult(reader);
     }
 
     TimetableLoader compare(LoadOptions options, String... trips) {
@@ -105,8 +117,11 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
     /** Buys a seat of the first coach, and returns whether it was free. */
     boolean buy(DepartureId id, String from, String to, int seatIndex) {
         DepartureDefinition definition = getDefinition(id);
-        LineRequest line = new LineRequest.NamedSeats(
-                id, definition.findStop(from, 0), definition.findStop(to, 0), List.of(new Seat(0, seatIndex)));
+        return buy(id, definition.findStop(from, 0), definition.findStop(to, 0), seatIndex);
+    }
+
+    boolean buy(DepartureId id, int fromStop, int toStop, int seatIndex) {
+        LineRequest line = new LineRequest.NamedSeats(id, fromStop, toStop, List.of(new Seat(0, seatIndex)));
         return execute(new Command.Buy(
                         new BookingId(Hashes.mixBits(requestCount), requestCount), List.of(line), new byte[0]))
                 .isAccepted();
@@ -121,6 +136,15 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
 
     DepartureDefinition getDefinition(DepartureId id) {
         return execute(new Query.GetDeparture(id)).getValue().definition();
+    }
+
+    List<Booking> listBookings(DepartureId id) {
+        return execute(new Query.GetManifest(id, null, 1000, false)).getValue().bookings();
+    }
+
+    /** Replaces the rows of {@code --train-names}, which have the columns of an import's message. */
+    void setDecisions(String... rows) {
+        trainNames = "trip_id,train,date,status,start_time\n" + String.join("\n", rows);
     }
 
     List<DepartureSummary> listDepartures() {
@@ -150,7 +174,8 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
                 .forEach(code -> stops.append("%s%c,%s %c\n".formatted(stopIdPrefix, code, stopNamePrefix, code)));
         writeFile("agency.txt", "agency_timezone\nUTC");
         writeFile("routes.txt", "route_id,route_type,route_short_name\nr,2,R1\nq,2,R2");
-        writeFile("stops.txt", stops);
+        writeFile("stops.txt", stopRows == null ? stops : "stop_id,stop_name\n" + stopRows);
+        writeFile("frequencies.txt", "trip_id,start_time,end_time,headway_secs,exact_times\n" + frequencyRows);
         writeFile("trips.txt", tripRows);
         writeFile("stop_times.txt", stopTimes);
         writeFile(

@@ -9,12 +9,15 @@ import io.cinnabar.protocol.inventory.Stop;
 import io.cinnabar.timetable.gtfs.DateRange;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
 abstract class ImportTestBase {
+    private static final Pattern ROW = Pattern.compile("`([^`]+)`");
+
     ImportHarness harness;
 
     @BeforeEach
@@ -47,6 +50,19 @@ abstract class ImportTestBase {
         assertThat(loader.canLoad()).isFalse();
         assertThat(harness.listDepartures()).isEqualTo(before);
         return describe(loader.getReport(), kind);
+    }
+
+    /** Expects a question, answers each with its first printed row, and loads the trips. */
+    void loadAfterConfirming(LoadOptions options, String... trips) {
+        String message = assertRefused(options, Difference.Kind.AMBIGUOUS, trips);
+        harness.setDecisions(
+                message.lines().map(line -> listRows(line).getFirst()).toArray(String[]::new));
+        load(options, trips);
+        harness.setDecisions();
+    }
+
+    static List<String> listRows(String message) {
+        return ROW.matcher(message).results().map(row -> row.group(1)).toList();
     }
 
     static String describe(TimetableLoader.Report report, Difference.Kind kind) {

@@ -55,7 +55,7 @@ class ManualChangeTests extends ImportTestBase {
         assertThat(describe(load(trips), Kind.KEPT))
                 .contains("t1: closed by an operator", "t2: retired by an operator");
         assertOnSale();
-        load(OVERWRITE, trips);
+        loadAfterConfirming(OVERWRITE, trips);
         assertOnSale("t2 AB 12:05");
     }
 
@@ -99,6 +99,21 @@ class ManualChangeTests extends ImportTestBase {
         harness.dates = new DateRange(ImportHarness.DATE.plusDays(1), ImportHarness.DATE.plusDays(7));
         assertThat(harness.compare(DEFAULTS, TRAIN).findOmittedInputs())
                 .containsExactly(ImportRecord.Input.LAYOUTS, ImportRecord.Input.COMPOSITIONS);
+    }
+
+    @Test
+    void asksIfAnOperatorsRetireTimePrecedesTheFeedsTimes() {
+        load(TRAIN);
+        DepartureDefinition definition = harness.getDefinition(createId("412"));
+        harness.execute(new Command.LoadDeparture(new DepartureDefinition(
+                definition.id(),
+                definition.stops(),
+                definition.coaches(),
+                null,
+                definition.stops().getLast().arrivalTime())));
+        assertThat(assertRefused(DEFAULTS, Kind.MANUAL, RETIMED_TRAIN)).contains("retire_time");
+        load(OVERWRITE, RETIMED_TRAIN);
+        assertOnSale("412 AB 08:10");
     }
 
     private void resizeCoach(int seatCount) {

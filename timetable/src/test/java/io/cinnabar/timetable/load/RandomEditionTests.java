@@ -3,10 +3,12 @@ package io.cinnabar.timetable.load;
 import static io.cinnabar.timetable.load.ImportHarness.CLOSE_WITHDRAWN;
 import static io.cinnabar.timetable.load.ImportHarness.DATE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.protocol.inventory.Stop;
+import io.cinnabar.timetable.csv.InputException;
 import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.load.RandomEditions.PhysicalTrain;
 import java.time.Duration;
@@ -15,6 +17,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -58,7 +61,12 @@ class RandomEditionTests extends ImportTestBase {
             String[] trips = editions.createEdition();
             importAndResolve(trips);
             checkDeparturesOnSale();
-            harness.trainNames = "trip_id,train,date";
+            // Only the rows that tell two trips of one number apart are needed again.
+            String rows = harness.trainNames;
+            harness.setDecisions();
+            if (catchThrowable(() -> harness.readTimetable(trips)) instanceof InputException) {
+                harness.trainNames = rows;
+            }
             TimetableLoader.Report repeat =
                     harness.compare(CLOSE_WITHDRAWN, trips).getReport();
             assertThat(repeat.createdCount() + repeat.changedCount() + repeat.countUnresolved())
@@ -71,26 +79,47 @@ class RandomEditionTests extends ImportTestBase {
 
     /** An answer can raise a question about another train, but never the same one again. */
     private void importAndResolve(String[] trips) {
-        Set<PhysicalTrain> namedTrains = new HashSet<>();
-        for (TimetableLoader loader = harness.importTrips(CLOSE_WITHDRAWN, trips);
-                !loader.canLoad();
-                loader = harness.importTrips(CLOSE_WITHDRAWN, trips)) {
-            Set<PhysicalTrain> ambiguousTrains = TRIP_ID.matcher(
-                            describe(loader.getReport(), Difference.Kind.AMBIGUOUS))
-                    .results()
-                    .map(result -> editions.trainsByTripId.get(result.group(1)))
-                    .filter(namedTrains::add)
-                    .collect(Collectors.toSet());
-            assertThat(ambiguousTrains)
-                    .as("new questions in %s", loader.getReport())
-                    .isNotEmpty();
-            editions.trainsByTripId.forEach((tripId, train) -> {
-                for (int day = -2; ambiguousTrains.contains(train) && day <= DAY_COUNT; day++) {
-                    harness.trainNames +=
-                            "\n%s,%s,%s".formatted(tripId, chooseName(train, day), getServiceDate(train, day));
+        Set<String> rows = new LinkedHashSet<>();
+        while (true) {
+            harness.setDecisions(rows.toArray(String[]::new));
+            int rowCount = rows.size();
+            String message;
+            try {
+                TimetableLoader loader = harness.importTrips(CLOSE_WITHDRAWN, trips);
+                if (loader.canLoad()) {
+                    return;
                 }
-            });
+                message = describe(loader.getReport(), Difference.Kind.AMBIGUOUS);
+                loader.getReport().differences().stream()
+                        .filter(difference -> difference.kind() == Difference.Kind.AMBIGUOUS
+                                || difference.kind() == Difference.Kind.CONFLICT)
+                        .forEach(difference ->
+                                decideDeparture(new DepartureId(difference.train(), difference.date()), rows));
+            } catch (InputException e) {
+                message = e.getMessage();
+            }
+            TRIP_ID.matcher(message)
+                    .results()
+                    .forEach(result -> nameTrain(editions.trainsByTripId.get(result.group(1)), rows));
+            assertThat(rows).as("new answers to %s", message).hasSizeGreaterThan(rowCount);
         }
+    }
+
+    private void decideDeparture(DepartureId id, Set<String> rows) {
+        Leg leg = firstLegsOfBookedDepartures.get(id);
+        if (leg != null && leg.train().isRunning) {
+            nameTrain(leg.train(), rows);
+        } else if (leg != null) {
+            rows.add(",%s,%s,cancelled,".formatted(id.getTrain(), id.getServiceDate()));
+        }
+    }
+
+    private void nameTrain(PhysicalTrain train, Set<String> rows) {
+        editions.trainsByTripId.forEach((tripId, other) -> {
+            for (int day = -2; other == train && day <= DAY_COUNT; day++) {
+                rows.add("%s,%s,%s,,".formatted(tripId, chooseName(train, day), getServiceDate(train, day)));
+            }
+        });
     }
 
     private String chooseName(PhysicalTrain train, int day) {

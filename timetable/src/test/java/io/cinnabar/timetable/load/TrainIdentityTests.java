@@ -20,7 +20,7 @@ class TrainIdentityTests extends ImportTestBase {
         sell("t1", "A", "B");
         assertThat(load("t2 - A=8:00 B=9:00", "t1 - A=8:30 B=9:30").unchangedCount())
                 .isEqualTo(2);
-        load("u1 - A=8:05 B=9:05", "u2 - A=8:35 B=9:35");
+        loadAfterConfirming(CLOSE_WITHDRAWN, "u1 - A=8:05 B=9:05", "u2 - A=8:35 B=9:35");
         assertOnSale("t1 AB 08:05", "t2 AB 08:35");
         assertSold("t1", "A", "B");
     }
@@ -30,10 +30,10 @@ class TrainIdentityTests extends ImportTestBase {
         load("t1 - A=8:00 B=9:00 C=10:00", "t2 - F=8:00 B=9:05 C=10:05");
         sell("t1", "A", "C");
         sell("t2", "F", "C");
-        load("u1 - A=8:03 B=9:03 C=10:03", "u2 - F=8:03 B=9:08 C=10:08");
+        loadAfterConfirming(CLOSE_WITHDRAWN, "u1 - A=8:03 B=9:03 C=10:03", "u2 - F=8:03 B=9:08 C=10:08");
         assertOnSale("t1 ABC 08:03", "t2 FBC 08:03");
         // The first train gets the second one's former times from B to C.
-        load("v1 - A=8:08 B=9:08 C=10:08", "v2 - F=8:08 B=9:13 C=10:13");
+        loadAfterConfirming(CLOSE_WITHDRAWN, "v1 - A=8:08 B=9:08 C=10:08", "v2 - F=8:08 B=9:13 C=10:13");
         assertOnSale("t1 ABC 08:08", "t2 FBC 08:08");
     }
 
@@ -57,16 +57,17 @@ class TrainIdentityTests extends ImportTestBase {
         load("u1 26 A=8:00 B=9:00", "u2 26 A=18:00 B=19:00");
         sell("26-1800", "A", "B");
         assertSold("26", "A", "B");
+        harness.setDecisions(",26,,cancelled,");
         load(CLOSE_WITHDRAWN, "v2 26 A=18:10 B=19:10");
         assertOnSale("26-1800 AB 18:10");
         assertSold("26-1800", "A", "B");
     }
 
     @Test
-    void followsAUniqueNumberAcrossAnyShift() {
+    void proposesAUniqueNumberAcrossAnyShift() {
         load("t1 412 A=6:00 B=7:00");
         sell("412", "A", "B");
-        load("u1 412 A=20:00 B=21:00");
+        loadAfterConfirming(CLOSE_WITHDRAWN, "u1 412 A=20:00 B=21:00");
         assertOnSale("412 AB 20:00");
         assertSold("412", "A", "B");
     }
@@ -85,8 +86,8 @@ class TrainIdentityTests extends ImportTestBase {
         load("t1 - A=8:00 B=9:00");
         sell("t1", "A", "B");
         harness.stopIdPrefix = "x";
-        assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.CONFLICT, "u1 - A=8:00 B=9:00"))
-                .contains("t1: stop A removed");
+        assertThat(describe(load("u1 - A=8:00 B=9:00"), Kind.CHANGED)).contains("t1: stop A code A -> xA");
+        assertSold("t1", "xA", "xB");
     }
 
     @Test
@@ -101,12 +102,12 @@ class TrainIdentityTests extends ImportTestBase {
 
     @Test
     void followsAUniqueNumberToTheFirstDateOfTheNextEdition() {
-        load("t1 412 A=23:55 B=24:55", "t2 7 C=23:10 D=23:50", "t3 7 C=23:40 D=24:20");
+        load("t1 412 A=23:55 B=24:55", "t2 7 C=23:10 D=23:35", "t3 7 C=23:40 D=24:05");
         sell("412", "A", "B");
         harness.dates = new DateRange(DATE.plusDays(1), DATE.plusDays(1));
         harness.serviceDates = harness.dates;
         // Number 7 names a line and identifies no train, even if the edition reuses a trip id.
-        String[] trips = {"u1 412 A=0:05 B=1:05", "t3 7 C=0:10 D=0:50", "u3 7 C=0:40 D=1:20"};
+        String[] trips = {"u1 412 A=0:05 B=1:05", "t3 7 C=0:10 D=0:35", "u3 7 C=0:40 D=1:05"};
         assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips))
                 .contains("7-2310: ", "7-2340: ")
                 .doesNotContain("412");
@@ -185,7 +186,7 @@ class TrainIdentityTests extends ImportTestBase {
     void keepsASplitTrainThatOnlyItsFirstTripIdIdentifies() {
         load("t1 - A=8:00 B=9:00 C=10:00");
         sell("t1", "A", "C");
-        load("t1 - A=9:30 B=10:30", "t2 - B=10:30 C=11:30");
+        loadAfterConfirming(CLOSE_WITHDRAWN, "t1 - A=9:30 B=10:30", "t2 - B=10:30 C=11:30");
         assertOnSale("t1 ABC 09:30");
     }
 
@@ -261,7 +262,7 @@ class TrainIdentityTests extends ImportTestBase {
         // The first departure is withdrawn, and must not take the train back while the second has a booking.
         assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "v1 - A=8:00 B=9:00"))
                 .contains("u1: ", "'v1'");
-        harness.trainNames = "trip_id,train\nv1,other";
+        harness.setDecisions("v1,other,,,", ",u1,,cancelled,");
         load(CLOSE_WITHDRAWN, "v1 - A=8:00 B=9:00");
         assertOnSale("other AB 08:00");
     }
@@ -273,7 +274,7 @@ class TrainIdentityTests extends ImportTestBase {
         TimetableLoader loader = harness.importTrips(
                 SKIP_CONFLICTS, "t1 412 A=8:00 B=9:00", "t2 413 B=9:00 C=10:00", "t3 9 E=9:00 F=10:00");
         assertThat(describe(loader.getReport(), Kind.CONFLICT)).contains("413: not loaded", "412@");
-        assertOnSale("412 ABC 08:00", "9 EF 09:00");
+        assertOnSale("412 ABC 08:00");
     }
 
     @Test
@@ -281,8 +282,9 @@ class TrainIdentityTests extends ImportTestBase {
         load("t1 - A=8:00 B=9:00");
         TimetableLoader loader = harness.compare(CLOSE_WITHDRAWN, "u1 - A=12:00 B=13:00");
         sell("t1", "A", "B");
-        assertThatThrownBy(loader::load).hasMessageContaining("t1@2030-03-04 changed during the import");
-        assertOnSale();
+        loader.load();
+        assertThat(describe(loader.getReport(), Kind.CONFLICT)).contains("t1: changed during the import");
+        assertOnSale("t1 AB 08:00");
         assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "u1 - A=12:00 B=13:00"))
                 .contains("t1: ");
     }

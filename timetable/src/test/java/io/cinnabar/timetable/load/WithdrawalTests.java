@@ -54,10 +54,13 @@ class WithdrawalTests extends ImportTestBase {
         LoadOptions north = new LoadOptions("north", Policy.APPLY_FEED, Policy.STOP, false);
         LoadOptions south = new LoadOptions("south", Policy.APPLY_FEED, Policy.STOP, false);
         load(north, FIRST, SECOND);
+        assertRefused(south, Kind.AMBIGUOUS, "t1 1 E=8:00 F=9:00");
+        harness.setDecisions(",1,,separate,");
         load(south, "t1 1 E=8:00 F=9:00");
+        harness.setDecisions();
         load(north, FIRST);
         assertOnSale("1 AB 08:00", "1-0800 EF 08:00");
-        assertThat(assertRefused(south, Kind.MANUAL, "t1 1 E=8:00 F=9:00", "t9 1 A=8:05 B=9:05"))
+        assertThat(assertRefused(south, Kind.MANUAL, "t1 1 E=10:00 F=11:00", "t9 1 A=8:05 B=9:05"))
                 .contains("stops of feed north");
     }
 }

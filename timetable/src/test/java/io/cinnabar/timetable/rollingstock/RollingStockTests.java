@@ -16,6 +16,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RollingStockTests {
     private static final String DEFAULT_COMPOSITION = "*,1,first";
@@ -34,6 +36,21 @@ class RollingStockTests {
                 .containsExactly(
                         Coach.createNumbered("A", "2", 2),
                         new Coach("B", "sleeper", Coach.Kind.BERTHS, List.of("1A", "1B", "2A", "2B", "09", "10", "X")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1月12日", "46034", "60", "1 to 12", "1..4 5A bis 9C", "12 Jan", "1..4 46034"})
+    void refusesLabelsThatMayBeAMangledRange(String labels) {
+        assertError("x,2,,," + labels, "7,A,x", "confirm the labels with seat_count");
+    }
+
+    @Test
+    void acceptsUnusualLabelsWithTheirCount() throws IOException {
+        assertThat(load("x,2,,3,1 W 2", "7,A,x")
+                        .getCoaches(List.of("7"), MONDAY)
+                        .getFirst()
+                        .seatLabels())
+                .containsExactly("1", "W", "2");
     }
 
     @Test

@@ -1,0 +1,180 @@
+package io.cinnabar.timetable.itinerary;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Which call of a train's new itinerary is each call of its old one. Bookings follow this mapping, so an uncertain call
+ * counts as removed. A name outranks a code, because feeds give the ids of stations to other stations.
+ */
+public final class StopMapping {
+    private static final int REMOVED = -1;
+
+    private final Itinerary before;
+    private final Itinerary after;
+    private final List<Integer> newIndexes;
+
+    /** {@code isNameInUse} accepts the names that still denote a station, which therefore was not renamed. */
+    public StopMapping(Itinerary before, Itinerary after, Predicate<String> isNameInUse) {
+        this.before = before;
+        this.after = after;
+        List<Station> oldStations = listStations(before);
+        List<Station> newStations = listStations(after);
+        if (oldStations.equals(newStations)) {
+            newIndexes = IntStream.range(0, oldStations.size()).boxed().toList();
+        } else {
+            newIndexes = new ArrayList<>(Collections.nCopies(oldStations.size(), REMOVED));
+            mapCalls(listOldKeys(oldStations, newStations, isNameInUse), listKeys(newStations));
+        }
+    }
+
+    /** Returns the new index of each old call, or -1. */
+    public List<Integer> getNewIndexes() {
+        return newIndexes;
+    }
+
+    /** Returns whether the old first and last call remain, in that order. */
+    public boolean keepsEnds() {
+        return newIndexes.getFirst() != REMOVED && newIndexes.getFirst() < newIndexes.getLast();
+    }
+
+    /** Returns the larger difference in time at the old first and last call, or {@link Alignment#UNRELATED}. */
+    public long getEndShiftSeconds() {
+        return keepsEnds() ? Math.max(computeShift(0), computeShift(newIndexes.size() - 1)) : Alignment.UNRELATED;
+    }
+
+    /** Returns whether any new call is added, reordered or at another time. */
+    public boolean gainsSection() {
+        int nextIndex = 0;
+        for (int index = 0; index < newIndexes.size(); index++) {
+            if (newIndexes.get(index) != REMOVED) {
+                long shiftSeconds = computeShift(index);
+                if (newIndexes.get(index) != nextIndex++ || (shiftSeconds > 0 && shiftSeconds != Alignment.UNRELATED)) {
+                    return true;
+                }
+            }
+        }
+        return nextIndex < after.calls().size();
+    }
+
+    /** Returns whether both have the same calls at the same times. */
+    public boolean isIdentical() {
+        return newIndexes.size() == after.calls().size() && !gainsSection() && getEndShiftSeconds() == 0;
+    }
+
+    private long computeShift(int oldIndex) {
+        return Alignment.computeShift(before, oldIndex, after, newIndexes.get(oldIndex));
+    }
+
+    /** Gives a renamed station its new key. A code is evidence of that only if the train's other stations keep theirs. */
+    private static List<String> listOldKeys(
+            List<Station> oldStations, List<Station> newStations, Predicate<String> isNameInUse) {
+        List<String> oldKeys = listKeys(oldStations);
+        Set<String> newKeys = Set.copyOf(listKeys(newStations));
+        if (oldStations.stream()
+                .anyMatch(station -> newKeys.contains(toKey(station)) && !newStations.contains(station))) {
+            return oldKeys;
+        }
+        Map<String, String> addedKeysByCode = new HashMap<>();
+        newStations.stream()
+                .filter(station -> !oldKeys.contains(toKey(station)))
+                .forEach(station -> addedKeysByCode.put(station.code(), toKey(station)));
+        return oldStations.stream()
+                .map(station -> newKeys.contains(toKey(station))
+                                || (!station.name().isEmpty() && isNameInUse.test(station.name()))
+                        ? toKey(station)
+                        : addedKeysByCode.getOrDefault(station.code(), toKey(station)))
+                .toList();
+    }
+
+    /** Maps the stations with one call in both itineraries, and then the other calls between each two of those. */
+    private void mapCalls(List<String> oldKeys, List<String> newKeys) {
+        Map<String, List<Integer>> newCalls = groupIndexes(newKeys, 0, newKeys.size());
+        Set<String> uniqueKeys = new HashSet<>();
+        groupIndexes(oldKeys, 0, oldKeys.size()).forEach((key, oldIndexes) -> {
+            List<Integer> candidates = newCalls.getOrDefault(key, List.of());
+            if (oldIndexes.size() == 1 && candidates.size() == 1) {
+                newIndexes.set(oldIndexes.getFirst(), candidates.getFirst());
+                uniqueKeys.add(key);
+            }
+        });
+        removeReorderedCalls();
+        int oldStart = 0;
+        int newStart = 0;
+        for (int oldEnd = 0; oldEnd <= oldKeys.size(); oldEnd++) {
+            int newEnd = oldEnd < oldKeys.size() ? newIndexes.get(oldEnd) : newKeys.size();
+            if (newEnd != REMOVED) {
+                Map<String, List<Integer>> candidates = groupIndexes(newKeys, newStart, newEnd);
+                candidates.keySet().removeIf(uniqueKeys::contains);
+                groupIndexes(oldKeys, oldStart, oldEnd)
+                        .forEach((key, oldIndexes) ->
+                                mapRepeatedCalls(oldIndexes, candidates.getOrDefault(key, List.of())));
+                oldStart = oldEnd + 1;
+                newStart = Math.max(newStart, newEnd + 1);
+            }
+        }
+    }
+
+    /** A call that changes both its order and its time is another visit of its station. */
+    private void removeReorderedCalls() {
+        List<Integer> indexes = List.copyOf(newIndexes);
+        for (int first = 0; first < indexes.size(); first++) {
+            for (int second = first + 1; second < indexes.size(); second++) {
+                if (indexes.get(second) != REMOVED && indexes.get(second) < indexes.get(first)) {
+                    IntStream.of(first, second)
+                            .filter(index -> Alignment.computeShift(before, index, after, indexes.get(index)) != 0)
+                            .forEach(index -> newIndexes.set(index, REMOVED));
+                }
+            }
+        }
+    }
+
+    /** If the count of calls changes, only equal times identify one. */
+    private void mapRepeatedCalls(List<Integer> oldIndexes, List<Integer> candidates) {
+        boolean hasSameCalls = oldIndexes.size() == candidates.size()
+                && (candidates.size() == 1
+                        || IntStream.range(0, candidates.size())
+                                .allMatch(position -> before.calls()
+                                        .get(oldIndexes.get(position))
+                                        .station()
+                                        .equals(after.calls()
+                                                .get(candidates.get(position))
+                                                .station())));
+        for (int position = 0; position < oldIndexes.size(); position++) {
+            int oldIndex = oldIndexes.get(position);
+            List<Integer> matches = hasSameCalls
+                    ? List.of(candidates.get(position))
+                    : candidates.stream()
+                            .filter(newIndex -> Alignment.computeShift(before, oldIndex, after, newIndex) == 0)
+                            .toList();
+            if (matches.size() == 1 && !newIndexes.contains(matches.getFirst())) {
+                newIndexes.set(oldIndex, matches.getFirst());
+            }
+        }
+    }
+
+    private static Map<String, List<Integer>> groupIndexes(List<String> keys, int startIndex, int endIndex) {
+        return IntStream.range(startIndex, endIndex).boxed().collect(Collectors.groupingBy(keys::get));
+    }
+
+    private static List<Station> listStations(Itinerary itinerary) {
+        return itinerary.calls().stream().map(Call::station).toList();
+    }
+
+    private static List<String> listKeys(List<Station> stations) {
+        return stations.stream().map(StopMapping::toKey).toList();
+    }
+
+    /** No name has a line break. */
+    private static String toKey(Station station) {
+        return station.name().isEmpty() ? "\n" + station.code() : station.name();
+    }
+}

@@ -1,0 +1,288 @@
+package io.cinnabar.timetable.load;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinnabar.client.named.OperationSubmitter;
+import io.cinnabar.protocol.inventory.Change;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.DepartureState;
+import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.Rejection;
+import io.cinnabar.protocol.inventory.Result;
+import io.cinnabar.timetable.itinerary.ItineraryIndex;
+import io.cinnabar.timetable.load.Difference.Kind;
+import io.cinnabar.timetable.load.ImportPlan.Load;
+import io.cinnabar.timetable.match.FeedScope;
+import io.cinnabar.timetable.match.LoadedDeparture;
+import io.cinnabar.timetable.match.Matching;
+import io.cinnabar.timetable.match.Matching.Match;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a plan so that no train gains a section before the departure that had it has lost it, wherever the import is
+ * interrupted. Each step awaits its results, and a rejection defers the gains that may depend on it.
+ */
+final class PlanExecutor {
+    /** Three quarters of the client's default limit. */
+    private static final int MAX_IN_FLIGHT_BYTES = 48 << 20;
+
+    int createdCount;
+    int expiredCount;
+
+    private final OperationSubmitter submitter;
+    private final DepartureReader reader;
+    private final FeedScope scope;
+    private final ImportPlan plan;
+    private final Set<Load> pendingLoads;
+
+    /** The departures whose sales this import has closed until it replaces them, with their states. */
+    private final Map<LoadedDeparture, DepartureState> suspendedStates = new LinkedHashMap<>();
+
+    private int checkedUnresolvedCount;
+
+    PlanExecutor(OperationSubmitter submitter, DepartureReader reader, FeedScope scope, ImportPlan plan) {
+        this.submitter = submitter;
+        this.reader = reader;
+        this.scope = scope;
+        this.plan = plan;
+        pendingLoads = new LinkedHashSet<>(plan.loads);
+    }
+
+    void executePlan(boolean closesWithdrawn) {
+        if (closesWithdrawn) {
+            withdrawDepartures();
+        }
+        sendLoads(load -> !load.gainsSection());
+        deferDependentLoads();
+        suspendDepartures();
+        deferDependentLoads();
+        resumeDeferredDepartures();
+        sendLoads(Load::mayLoseSection);
+        deferDependentLoads();
+        sendLoads(load -> !load.isCreation());
+        sendLoads(Load::isCreation);
+    }
+
+    private void withdrawDepartures() {
+        Pipeline.run(
+                plan.withdrawals.stream()
+                        .filter(departure -> !departure.getState().removedFromTimetable()
+                                || departure.isReopened()
+                                || !scope.createWithdrawalSource(departure)
+                                        .equals(departure.getState().importSource())),
+                Pipeline.WINDOW,
+                departure ->
+                        submitter.submit(createSuspension(departure, scope.createWithdrawalSource(departure)), null),
+                (departure, result) -> {
+                    if (!result.isAccepted() && result.getRejection().cause() != Rejection.Cause.DEPARTURE_NOT_FOUND) {
+                        recordRejection(departure.getId(), result.getRejection());
+                        plan.unresolved.add(departure);
+                    }
+                });
+    }
+
+    /** Two departures may exchange sections, so no order of their replacements is safe while they are on sale. */
+    private void suspendDepartures() {
+        List<Load> bookedLoads = new ArrayList<>();
+        Pipeline.run(
+                List.copyOf(pendingLoads).stream()
+                        .filter(load ->
+                                load.mayLoseSection() && load.getLoaded().isOnSale()),
+                Pipeline.WINDOW,
+                load -> submitter.submit(
+                        createSuspension(load.getLoaded(), load.getLoaded().getSource()), null),
+                (load, result) -> {
+                    if (!result.isAccepted()) {
+                        recordRejection(load.match().id(), result.getRejection());
+                        dropLoad(load);
+                        return;
+                    }
+                    suspendedStates.put(load.getLoaded(), load.getLoaded().createSuspendedState());
+                    if (load.getLoaded().isProtected()) {
+                        bookedLoads.add(load);
+                    }
+                });
+        // Their bookings are final now, and may include one on a section that another train is about to gain.
+        Pipeline.run(
+                bookedLoads.stream(),
+                Pipeline.MANIFEST_WINDOW,
+                load -> reader.readCurrentContents(load.getLoaded()),
+                (load, contents) -> {
+                    Difference difference = new DefinitionComparison(
+                                    contents.definition(), plan.createDefinition(load), load.newStopIndexes())
+                            .describe(contents.bookings(), contents.blockedSeats());
+                    if (difference.kind() == Kind.CONFLICT) {
+                        plan.differences.put(load.match().id(), difference);
+                        dropLoad(load);
+                    }
+                });
+    }
+
+    /** Reopens the suspended departures that are not replaced after all. No train has gained a section yet. */
+    private void resumeDeferredDepartures() {
+        Set<LoadedDeparture> deferred = new LinkedHashSet<>(suspendedStates.keySet());
+        pendingLoads.forEach(load -> deferred.remove(load.match().loaded()));
+        Pipeline.run(
+                // An import would erase the origin of an operator's departure.
+                deferred.stream().filter(departure -> !departure.isCreatedByOperator()),
+                Pipeline.MANIFEST_WINDOW,
+                departure -> reader.readCurrentDefinition(departure)
+                        .thenCompose(definition -> submitter.submit(
+                                new Command.ImportDeparture(
+                                        definition, departure.getSource(), suspendedStates.get(departure)),
+                                null)),
+                (departure, result) -> {
+                    if (!result.isAccepted()) {
+                        recordRejection(departure.getId(), result.getRejection());
+                    }
+                });
+    }
+
+    private static Command.SuspendDeparture createSuspension(LoadedDeparture departure, String source) {
+        return new Command.SuspendDeparture(departure.getId(), source, departure.getState(), !departure.isProtected());
+    }
+
+    private void sendLoads(Predicate<Load> isSelected) {
+        List<Load> loads = pendingLoads.stream().filter(isSelected).toList();
+        loads.forEach(pendingLoads::remove);
+        int maxDefinitionBytes = loads.stream()
+                .mapToInt(load -> estimateMaxBytes(plan.createDefinition(load)))
+                .max()
+                .orElse(1);
+        Pipeline.run(
+                loads.stream(),
+                Math.min(Pipeline.WINDOW, MAX_IN_FLIGHT_BYTES / maxDefinitionBytes),
+                load -> submitter.submit(createCommand(load), null),
+                this::recordResult);
+    }
+
+    private Command<Change> createCommand(Load load) {
+        LoadedDeparture loaded = load.match().loaded();
+        DepartureDefinition definition = plan.createDefinition(load);
+        if (loaded == null || loaded.isRetired()) {
+            return new Command.ImportDeparture(
+                    definition, plan.createSource(load), loaded == null ? null : loaded.getState());
+        }
+        return new Command.ReplaceDeparture(
+                definition,
+                plan.createSource(load),
+                suspendedStates.getOrDefault(loaded, loaded.getState()),
+                load.mayLoseSection() && !loaded.isProtected(),
+                load.newStopIndexes());
+    }
+
+    /** Removes the pending gains on the dates around each unresolved departure. Their departures keep their sections. */
+    private void deferDependentLoads() {
+        List<LoadedDeparture> blockers =
+                List.copyOf(plan.unresolved.subList(checkedUnresolvedCount, plan.unresolved.size()));
+        checkedUnresolvedCount = plan.unresolved.size();
+        Map<LocalDate, LoadedDeparture> blockersByDate = new HashMap<>();
+        blockers.forEach(
+                blocker -> blocker.listAdjacentDates().forEach(date -> blockersByDate.putIfAbsent(date, blocker)));
+        // Beyond those dates only the trains near a blocker wait, or one decision would defer every date in turn.
+        while (!blockers.isEmpty()) {
+            ItineraryIndex<LoadedDeparture> index = new ItineraryIndex<>(
+                    blockers, departure -> departure.getItinerary().withTimeBounds());
+            blockers = new ArrayList<>();
+            for (Load load : List.copyOf(pendingLoads)) {
+                LoadedDeparture blocker = findBlocker(load.match(), blockersByDate, index);
+                if (blocker != null) {
+                    pendingLoads.remove(load);
+                    recordConflict(
+                            load.match().id(),
+                            List.of("not loaded, because it may take over a section of " + blocker.getId()),
+                            List.of());
+                    if (load.mayLoseSection()
+                            && (load.getLoaded().isOnSale() || load.getLoaded().isProtected())) {
+                        blockers.add(load.getLoaded());
+                    }
+                }
+            }
+        }
+    }
+
+    private static @Nullable LoadedDeparture findBlocker(
+            Match match, Map<LocalDate, LoadedDeparture> blockersByDate, ItineraryIndex<LoadedDeparture> index) {
+        return Stream.concat(
+                        match.listDates().stream().map(blockersByDate::get).filter(Objects::nonNull),
+                        index
+                                .findAlong(match.train().getItinerary().withTimeBounds(), Matching.MAX_SHIFT_SECONDS)
+                                .stream())
+                .findFirst()
+                .orElse(null);
+    }
+
+    private void recordResult(Load load, Result<Change> result) {
+        if (result.isAccepted()) {
+            createdCount += load.isCreation() ? 1 : 0;
+        } else if (result.getRejection().cause() == Rejection.Cause.RETIRE_TIME_PASSED
+                && (load.isCreation() || !load.getLoaded().isOnSale())) {
+            plan.differences.remove(load.match().id());
+            expiredCount++;
+        } else {
+            recordRejection(load.match().id(), result.getRejection());
+            dropLoad(load);
+        }
+    }
+
+    private void dropLoad(Load load) {
+        pendingLoads.remove(load);
+        if (load.mayLoseSection()) {
+            plan.unresolved.add(requireNonNull(load.match().loaded()));
+        }
+    }
+
+    private void recordRejection(DepartureId id, Rejection rejection) {
+        String description = rejection.cause().getDescription();
+        if (rejection.currentReference() != null) {
+            recordConflict(
+                    id,
+                    List.of(),
+                    List.of(new Difference.Conflict(rejection.currentReference().toString(), description)));
+        } else if (rejection.cause() == Rejection.Cause.DEPARTURE_CHANGED) {
+            recordConflict(
+                    id, List.of("changed during the import, by a sale or an operator; repeat the import"), List.of());
+        } else {
+            recordConflict(id, List.of(description), List.of());
+        }
+    }
+
+    private void recordConflict(DepartureId id, List<String> reasons, List<Difference.Conflict> conflicts) {
+        Difference predicted = plan.differences.get(id);
+        List<String> changes = new ArrayList<>(reasons);
+        changes.addAll(predicted == null ? List.of() : predicted.changes());
+        int bookingCount = predicted == null ? 0 : predicted.bookingCount();
+        plan.differences.put(
+                id,
+                new Difference(
+                        id.getTrain(),
+                        id.getServiceDate(),
+                        Kind.CONFLICT,
+                        changes,
+                        bookingCount,
+                        List.of(),
+                        conflicts));
+    }
+
+    /** Returns the encoded size if every text had its maximum length. */
+    private static int estimateMaxBytes(DepartureDefinition definition) {
+        int labelCount = definition.coaches().stream()
+                .mapToInt(coach -> coach.seatLabels().size() + 2)
+                .sum();
+        return (labelCount + 2 * definition.stops().size()) * Limits.MAX_LABEL_BYTES
+                + definition.stops().size() * Limits.MAX_NAME_BYTES;
+    }
+}

@@ -1,0 +1,158 @@
+package io.cinnabar.timetable.load;
+
+import static io.cinnabar.timetable.load.ImportHarness.CLOSE_WITHDRAWN;
+import static io.cinnabar.timetable.load.ImportHarness.DATE;
+import static io.cinnabar.timetable.load.ImportHarness.DEFAULTS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.Stop;
+import io.cinnabar.timetable.load.Difference.Kind;
+import io.cinnabar.timetable.load.LoadOptions.Policy;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** While a protected departure is not confirmed, no train gains a section on its date or an adjacent one. */
+class ConfirmationTests extends ImportTestBase {
+    private static final String TRIP = "t 100 A=8:00 B=8:30";
+    private static final String OTHER_TRIP = "x 7 E=15:00 F=16:00";
+
+    @ParameterizedTest
+    @CsvSource({
+        "t - A=8:00 B=8:30; o - A=15:00 B=15:30, u - C=8:00 D=8:30; o - A=15:00 B=15:30",
+        "t 26 A=8:00 B=8:30; r 26 B=15:00 A=15:30, t 26 C=8:00 B=8:30; r 26 B=15:00 A=15:30",
+        "t 100 A=8:00 B=8:30, u 200 A=8:40 B=9:10; v 100 A=15:00 B=15:30",
+        "t 100 A=8:00 B=8:30, t 100 A=8:10 B=8:40; u 200 A=8:01 B=8:31",
+        "t 100 A=8:00 B=8:30 C=9:00 D=9:30, t 100 A=8:00 B=8:30 C=9:00; u 200 B=8:30 C=9:00 D=9:30"
+    })
+    void asksAboutABookedTrainThatAnotherMayReplace(String before, String after) {
+        load(before.split("; ", -1));
+        harness.listDepartures().forEach(summary -> harness.buy(summary.id(), 0, 1, 0));
+        assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, after.split("; ", -1)))
+                .contains("cancelled,`");
+    }
+
+    @Test
+    void asksAboutAMistypedNameOfADistantTrain() {
+        load("t1 - A=8:00 B=8:30");
+        sell("t1", "A", "B");
+        harness.setDecisions("u,tl,,,");
+        assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "u - A=8:40 B=9:10");
+    }
+
+    @Test
+    void storesACancellation() {
+        load(TRIP);
+        sell("100", "A", "B");
+        harness.setDecisions(listRows(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, OTHER_TRIP))
+                .getLast());
+        load(CLOSE_WITHDRAWN, OTHER_TRIP);
+        assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, TRIP, OTHER_TRIP))
+                .contains("remove that row");
+        harness.setDecisions();
+        load(OTHER_TRIP, "y 9 E=18:00 F=19:00");
+        load(CLOSE_WITHDRAWN, TRIP);
+        assertSold("100", "A", "B");
+    }
+
+    @Test
+    void asksAboutAWithdrawnDepartureOnceATrainIsAdded() {
+        load(TRIP, OTHER_TRIP);
+        sell("100", "A", "B");
+        load(CLOSE_WITHDRAWN, OTHER_TRIP);
+        assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, OTHER_TRIP, "u 200 A=13:00 B=13:30");
+    }
+
+    @Test
+    void acceptsARowThatMovesADepartureFarAcrossMidnight() {
+        load("t 100 A=23:00 B=23:30");
+        sell("100", "A", "B");
+        selectEdition(1);
+        loadAfterConfirming(CLOSE_WITHDRAWN, "t 100 A=3:00 B=3:30");
+        assertOnSale("100 AB 03:00");
+    }
+
+    @Test
+    void asksNothingAboutUnchangedTrainsOnTheNextDates() {
+        load(TRIP, "u - C=8:00 D=9:00");
+        sell("100", "A", "B");
+        sell("u", "C", "D");
+        selectEdition(1);
+        assertThat(load(TRIP, "u - C=8:00 D=9:00").createdCount()).isEqualTo(2);
+    }
+
+    @Test
+    void asksAboutAnOperatorsDepartureWithoutTimes() {
+        DepartureDefinition definition =
+                harness.readTimetable(TRIP).listDepartures().getFirst();
+        harness.execute(new Command.LoadDeparture(new DepartureDefinition(
+                createId("EXTRA"),
+                List.of(new Stop("A", "Station A"), new Stop("B", "Station B")),
+                definition.coaches())));
+        harness.setDecisions(
+                listRows(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, TRIP)).getLast());
+        assertThat(load(CLOSE_WITHDRAWN, TRIP).createdCount()).isOne();
+    }
+
+    @Test
+    void asksBeforeAClosedDepartureLosesASection() {
+        load(TRIP + " C=9:00");
+        harness.execute(new Command.SetSalesOpen(createId("100"), false));
+        harness.setDecisions("t,100,,,");
+        assertThat(assertRefused(DEFAULTS, Kind.MANUAL, TRIP)).contains("--overwrite-manual");
+        load(new LoadOptions("", Policy.STOP, Policy.APPLY_FEED, false), TRIP);
+    }
+
+    @Test
+    void decidesOneStartOfARepeatedTrip() {
+        harness.frequencyRows = "t,8:00,10:00,1800,1";
+        load("t 100 A=8:00 B=8:20");
+        sell("100-0830", "A", "B");
+        harness.frequencyRows = "t,8:12,10:12,1800,1";
+        loadAfterConfirming(CLOSE_WITHDRAWN, "t 100 A=8:12 B=8:32");
+        assertThat(harness.getDefinition(createId("100-0830"))
+                        .stops()
+                        .getFirst()
+                        .departureTime())
+                .hasToString(DATE + "T08:42:00Z");
+        harness.setDecisions("t,100-0830,,,8:43");
+        assertThatThrownBy(() -> load("t 100 A=8:12 B=8:32")).hasMessageContaining("is no start of the trip");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"u 100 B=8:30 C=9:00 D=9:30", "u IC100 G=8:00 H=10:00"})
+    void refusesOneNumberTwiceAtOneTimeWhateverTheStations(String listing) {
+        String trip = "t 100 A=8:00 C=9:00 E=10:00";
+        assertThatThrownBy(() -> load(trip, listing)).hasMessageContainingAll("'t'", "'u'", "--train-column");
+        load(new LoadOptions("first", Policy.STOP, Policy.STOP, false), trip);
+        assertRefused(new LoadOptions("second", Policy.STOP, Policy.STOP, false), Kind.AMBIGUOUS, listing);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "t,100,,cancelled,|trip_id and start_time must be empty",
+                ",*,,cancelled,|needs status=separate",
+                ",100,,gone,|neither cancelled nor separate",
+                ",100,,,|trip_id",
+                "t,100@2030-03-09,2030-03-04,,|more than one day"
+            })
+    void refusesAnInvalidRow(String row, String expectedMessage) {
+        harness.setDecisions(row);
+        assertThatThrownBy(() -> load(TRIP)).hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    @ExpectedToFail("The feed equals one of two coupled trains, each with its own coaches")
+    void sellsOnceATrainThatIsListedUnderTwoNumbers() {
+        load("t 100 A=8:00 B=8:30 C=9:00", "u 200 B=8:30 C=9:00 D=9:30");
+        sell("100", "B", "C");
+        assertThat(harness.buy(createId("200"), "B", "C", 0)).isFalse();
+    }
+}

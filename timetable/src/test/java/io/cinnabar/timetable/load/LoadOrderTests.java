@@ -1,0 +1,125 @@
+package io.cinnabar.timetable.load;
+
+import static io.cinnabar.timetable.load.ImportHarness.CLOSE_WITHDRAWN;
+import static io.cinnabar.timetable.load.ImportHarness.DATE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinnabar.protocol.inventory.DepartureSummary;
+import io.cinnabar.timetable.gtfs.DateRange;
+import io.cinnabar.timetable.load.Difference.Kind;
+import io.cinnabar.timetable.load.LoadOptions.Policy;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No train gains a section before the departure that had it has lost it. */
+class LoadOrderTests extends ImportTestBase {
+    private static final LoadOptions SKIP_CONFLICTS = new LoadOptions("", Policy.APPLY_FEED, Policy.STOP, true);
+    private static final String THROUGH_TRIP = "t 100 A=8:00 B=8:30 C=9:00";
+    private static final String[] SPLIT_TRIPS = {"u 200 B=8:30 C=9:00", "t 100 A=8:00 B=8:30"};
+
+    @Test
+    void keepsARenumberedDepartureThatGetsItsFirstBookingDuringTheImport() {
+        load("t 101 A=8:00 B=9:00", "x 7 E=8:00 F=9:00");
+        TimetableLoader loader =
+                harness.compare(CLOSE_WITHDRAWN, "n 101 A=6:00 B=7:00", "t 103 A=8:02 B=9:02", "x 7 E=12:00 F=13:00");
+        sell("101", "A", "B");
+        loader.load();
+        assertThat(describe(loader.getReport(), Kind.CONFLICT)).contains("101: changed during the import");
+        assertOnSale("101 AB 08:00", "7 EF 08:00");
+    }
+
+    @Test
+    void extendsNoTrainOverASectionThatIsSoldDuringTheImport() {
+        load(THROUGH_TRIP, "u 200 C=9:00 D=9:30");
+        TimetableLoader loader = harness.compare(CLOSE_WITHDRAWN, "t 100 A=8:00 B=8:30", "u 200 B=8:30 C=9:00 D=9:30");
+        sell("100", "B", "C");
+        loader.load();
+        assertOnSale("100 ABC 08:00", "200 CD 09:00");
+    }
+
+    @Test
+    void rechecksTheBookingsOfDeparturesThatMoveAndExchangeASection() {
+        load(THROUGH_TRIP, "u 200 C=9:00 D=9:30");
+        sell("100", "A", "B");
+        harness.setDecisions("t,100,,,");
+        TimetableLoader loader =
+                harness.compare(CLOSE_WITHDRAWN, "t 100 A=10:00 B=10:30", "u 200 B=10:30 C=11:00 D=11:30");
+        sell("100", "B", "C");
+        loader.load();
+        assertOnSale("100 ABC 08:00", "200 CD 09:00");
+    }
+
+    @Test
+    void keepsASeatThatIsBlockedDuringTheImport() {
+        load(THROUGH_TRIP);
+        harness.layouts = "layout,class,seat_count\nopen,standard,60";
+        TimetableLoader loader = harness.compare(CLOSE_WITHDRAWN, THROUGH_TRIP);
+        harness.blockSeat(createId("100"), 70);
+        loader.load();
+        assertThat(loader.getReport().conflictCount()).isOne();
+        assertThat(harness.listDepartures()).allMatch(DepartureSummary::hasBlockedSeats);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void sellsASectionOnceAfterAnInterruption(int commandCount) {
+        load(THROUGH_TRIP, "u 200 C=9:00 D=9:30");
+        String[] trips = {"u 200 B=8:30 C=9:00 D=9:30", "t 100 A=7:55 B=8:25"};
+        AtomicInteger remainingCount = new AtomicInteger(commandCount);
+        harness.beforeImportCommand = () -> {
+            if (remainingCount.getAndDecrement() == 0) {
+                throw new CancellationException();
+            }
+        };
+        assertThatThrownBy(() -> load(trips)).isInstanceOf(CancellationException.class);
+        assertThat(harness.listDepartures())
+                .filteredOn(summary -> summary.salesOpen()
+                        && harness.getDefinition(summary.id()).stops().size() == 3)
+                .hasSizeLessThan(2);
+        load(trips);
+        assertOnSale("100 AB 07:55", "200 BCD 08:30");
+    }
+
+    @Test
+    void reopensNoTrainBesideASkippedConflict() {
+        load(SPLIT_TRIPS);
+        load(CLOSE_WITHDRAWN, THROUGH_TRIP);
+        assertThroughTrainAloneAfterSkipping(SPLIT_TRIPS);
+    }
+
+    @Test
+    void createsNoDistantTrainBesideASkippedConflict() {
+        load(THROUGH_TRIP);
+        assertThroughTrainAloneAfterSkipping("t 100 A=12:00 B=12:30", "u 200 B=12:30 C=13:00");
+    }
+
+    @Test
+    void retimesNoTrainBesideASkippedConflict() {
+        load(THROUGH_TRIP, "u 200 B=15:00 C=15:30");
+        sell("100", "B", "C");
+        harness.importTrips(SKIP_CONFLICTS, SPLIT_TRIPS);
+        assertOnSale("100 ABC 08:00", "200 BC 15:00");
+    }
+
+    @Test
+    void loadsTheDatesThatAreNotAdjacentToASkippedConflict() {
+        harness.dates = new DateRange(DATE, DATE.plusDays(2));
+        load(THROUGH_TRIP);
+        sell("100", "B", "C");
+        harness.importTrips(SKIP_CONFLICTS, SPLIT_TRIPS);
+        assertThat(harness.listDepartures())
+                .filteredOn(summary -> summary.id().getTrain().equals("200"))
+                .extracting(summary -> summary.id().getServiceDate())
+                .containsExactly(DATE.plusDays(2));
+    }
+
+    private void assertThroughTrainAloneAfterSkipping(String... trips) {
+        sell("100", "B", "C");
+        harness.importTrips(SKIP_CONFLICTS, trips);
+        assertOnSale("100 ABC 08:00");
+    }
+}

@@ -1,0 +1,46 @@
+package io.cinnabar.timetable.load;
+
+import static io.cinnabar.timetable.load.ImportHarness.DATE;
+import static io.cinnabar.timetable.load.ImportHarness.DEFAULTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.timetable.gtfs.DateRange;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OmittedInputTests extends ImportTestBase {
+    private static final String[] LISTINGS = {"t 100 A=8:00 B=8:30 C=9:00", "u 200 B=8:30 C=9:00 D=9:30"};
+
+    @Test
+    void findsTheInputsOfADateThatTheEditionLacks() {
+        harness.trainColumn = "run_code";
+        load(LISTINGS[0]);
+        selectEdition(1);
+        harness.trainColumn = null;
+        harness.layouts = null;
+        harness.compositions = null;
+        assertThat(listOmittedInputs(LISTINGS[0])).containsExactly("LAYOUTS", "COMPOSITIONS", "TRAIN_COLUMN");
+    }
+
+    @Test
+    void findsOmittedRowsThatMergedTrips() {
+        harness.setDecisions("t,100,,,", "u,100,,,");
+        load(LISTINGS);
+        assertThat(listOmittedInputs(LISTINGS)).isEmpty();
+        harness.setDecisions("t,100,,,");
+        assertThat(listOmittedInputs(LISTINGS)).containsExactly("TRAIN_NAMES");
+        harness.setDecisions();
+        harness.dates = new DateRange(DATE.plusDays(1), DATE.plusDays(7));
+        assertThat(listOmittedInputs(LISTINGS)).containsExactly("TRAIN_NAMES");
+        selectEdition(1);
+        assertThat(listOmittedInputs(LISTINGS)).containsExactly("TRAIN_NAMES");
+        harness.setDecisions("t,100,,,", "u,100,,,");
+        assertThat(listOmittedInputs(LISTINGS)).isEmpty();
+    }
+
+    private List<String> listOmittedInputs(String... trips) {
+        return harness.compare(DEFAULTS, trips).findOmittedInputs().stream()
+                .map(Enum::name)
+                .toList();
+    }
+}
