@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -111,6 +112,7 @@ public final class CsvFile {
         InputException closestError =
                 new InputException("%s is empty; expected the columns %s".formatted(fileName, requiredColumns));
         int fewestMissingCount = Integer.MAX_VALUE;
+        List<String> earlierLines = new ArrayList<>();
         for (int lineNumber = 1; lineNumber <= MAX_LINES_ABOVE_HEADER + 1 && lines.find(); lineNumber++) {
             Location location = new Location(fileName, lineNumber);
             if (lines.end(1) == buffer.length) {
@@ -125,20 +127,55 @@ public final class CsvFile {
                 if (missing.isEmpty()) {
                     IOUtils.skipFully(reader, lines.end());
                     columns.requireDistinct(location);
-                    return new Header(lineNumber, delimiter, columns);
+                    Header header = new Header(lineNumber, delimiter, columns);
+                    requireNoRowAbove(earlierLines, header);
+                    return header;
                 }
                 if (missing.size() < fewestMissingCount) {
                     fewestMissingCount = missing.size();
-                    closestError = location.createError("header", line, "lacks the columns " + missing);
+                    closestError = location.createError(
+                            "header",
+                            line,
+                            "lacks the columns " + missing
+                                    + (line.contains("\"") ? ", or has an unclosed quote or a line break" : ""));
                 }
             }
+            earlierLines.add(line);
         }
         throw closestError;
     }
 
+    /** Returns the cells of {@code line} up to its last value, or none if it is a title with an unbalanced quote. */
     private static Columns splitHeader(String line, char delimiter) {
-        // No column name contains a quote or a delimiter, so a title with an unbalanced quote needs no special case.
-        return new Columns(List.of(line.replace("\"", "").split(Pattern.quote(String.valueOf(delimiter)))));
+        try (CSVParser parser = CSVParser.parse(line, createFormat(delimiter))) {
+            List<String> cells =
+                    new ArrayList<>(parser.stream().flatMap(CSVRecord::stream).toList());
+            while (!cells.isEmpty() && cells.getLast().isEmpty()) {
+                cells.removeLast();
+            }
+            return new Columns(cells);
+        } catch (IOException | UncheckedIOException e) {
+            return new Columns(List.of());
+        }
+    }
+
+    /** Sorting a file moves rows above its header. With one required column, a row cannot be told from a title. */
+    private void requireNoRowAbove(List<String> earlierLines, Header header) {
+        for (int index = 0; index < earlierLines.size() && requiredColumns.size() > 1; index++) {
+            List<String> cells =
+                    splitHeader(earlierLines.get(index), header.delimiter()).getNames();
+            if (requiredColumns.stream()
+                    .map(header.columns()::findIndex)
+                    .allMatch(columnIndex -> columnIndex < cells.size()
+                            && !cells.get(columnIndex).isEmpty())) {
+                throw new Location(fileName, index + 1)
+                        .createError(
+                                "row",
+                                earlierLines.get(index),
+                                "is above the header in line %d; move it below, or delete it"
+                                        .formatted(header.lineNumber()));
+            }
+        }
     }
 
     /** Returns false for an empty row, and for a repeated header such as concatenated files have. */

@@ -21,7 +21,7 @@ public final class CsvRow {
     private static final Pattern DATE =
             Pattern.compile("([0-9]{4})(?:([0-9]{2})([0-9]{2})(?:\\.0)?|[-/.]([0-9]{1,2})[-/.]([0-9]{1,2}))");
 
-    private static final Pattern REMARK_COLUMN = Pattern.compile("|#.*|(?:note|comment|remark|description)s?");
+    private static final Pattern REMARK_COLUMN = Pattern.compile("#.*|(?:note|comment|remark|description)s?");
 
     private final Location location;
     private final Columns columns;

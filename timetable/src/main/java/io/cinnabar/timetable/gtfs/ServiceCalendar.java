@@ -36,8 +36,13 @@ final class ServiceCalendar {
 
     private ServiceCalendar() {}
 
-    /** Returns, by service id, the indexes in {@code dates} on which the service runs. */
-    static Map<String, BitSet> readServices(Feed feed, DateRange dates, Warnings warnings) {
+    /**
+     * Returns, by service id, the indexes in {@code dates} on which the service runs.
+     *
+     * @param addedServices gets the first row of each service that has no weekly dates, but is added to {@code dates}
+     */
+    static Map<String, BitSet> readServices(
+            Feed feed, DateRange dates, Warnings warnings, Map<String, CsvRow> addedServices) {
         if (!feed.hasFile(CALENDAR_FILE) && !feed.hasFile(EXCEPTIONS_FILE)) {
             throw new InputException("the feed has neither %s nor %s".formatted(CALENDAR_FILE, EXCEPTIONS_FILE));
         }
@@ -69,7 +74,9 @@ final class ServiceCalendar {
             int type = row.requireInteger("exception_type", EXCEPTION_ADDED, EXCEPTION_REMOVED);
             BitSet days = services.computeIfAbsent(serviceId, _ -> new BitSet());
             if (dates.contains(date)) {
-                if (type == EXCEPTION_REMOVED && !weeklyServices.contains(serviceId)) {
+                if (type == EXCEPTION_ADDED && !weeklyServices.contains(serviceId)) {
+                    addedServices.putIfAbsent(serviceId, row);
+                } else if (!weeklyServices.contains(serviceId)) {
                     similarServices.requireNoSimilarId(row, "service_id");
                     warnings.add(
                             row.getLocation(),

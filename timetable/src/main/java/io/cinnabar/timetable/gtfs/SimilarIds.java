@@ -15,6 +15,8 @@ import java.util.regex.Pattern;
 final class SimilarIds {
     private static final Pattern NUMBER_PADDING = Pattern.compile("^0+(?=\\d)|(?<=\\d)[.,]0+$");
 
+    private static final Pattern ROUNDED_NUMBER = Pattern.compile("[0-9][.,][0-9]+[Ee]\\+[0-9]+");
+
     private final String fileName;
     private final Set<String> knownIds;
     private final Map<String, String> knownIdsByFoldedId = new HashMap<>();
@@ -25,8 +27,12 @@ final class SimilarIds {
         this.knownIds = knownIds;
     }
 
-    /** Throws if the unknown id in {@code column} differs from a known one only in case or in the padding of a number. */
+    /** Throws if the unknown id in {@code column} differs from a known one only in case or in the padding of a number, or is rounded. */
     void requireNoSimilarId(CsvRow row, String column) {
+        if (ROUNDED_NUMBER.matcher(row.getText(column)).matches()) {
+            throw row.createError(
+                    column, "is not in %s, and may be a number that a spreadsheet has rounded".formatted(fileName));
+        }
         if (knownIdsByFoldedId.isEmpty()) {
             knownIds.forEach(id -> knownIdsByFoldedId.put(foldId(id), id));
         }

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the trips that have an imported route type and run on the given dates, with their calls and repetitions. */
@@ -62,7 +63,15 @@ final class TripReader {
     }
 
     List<Run> readRuns(ImportSettings settings, DateRange dates) {
-        readTrips(readRoutes(settings.trainColumn()), ServiceCalendar.readServices(feed, dates, warnings), settings);
+        Map<String, CsvRow> addedServices = new LinkedHashMap<>();
+        readTrips(
+                readRoutes(settings.trainColumn()),
+                ServiceCalendar.readServices(feed, dates, warnings, addedServices),
+                settings);
+        Set<String> usedServices = trips.values().stream().map(Trip::serviceId).collect(Collectors.toSet());
+        SimilarIds similarServices = new SimilarIds("trips.txt", usedServices);
+        addedServices.keySet().removeAll(usedServices);
+        addedServices.values().forEach(row -> similarServices.requireNoSimilarId(row, "service_id"));
         settings.assignedNames().requireKnownTrips(trips.keySet());
         Stations stations = new Stations(feed);
         feed.readFile(
@@ -116,6 +125,7 @@ final class TripReader {
 
     private void readTrips(Map<String, Route> routes, Map<String, BitSet> services, ImportSettings settings) {
         BitSet noDays = new BitSet();
+        SimilarIds similarServices = new SimilarIds("the calendar", services.keySet());
         feed.readFile("trips.txt", List.of("route_id", "service_id", "trip_id"), row -> {
             String tripId = row.requireText("trip_id");
             String routeId = row.requireText("route_id");
@@ -132,6 +142,7 @@ final class TripReader {
                 trainNumbers.add(number.isEmpty() ? Labels.toLabel(tripId) : number);
                 days = services.getOrDefault(serviceId, noDays);
                 if (!services.containsKey(serviceId)) {
+                    similarServices.requireNoSimilarId(row, "service_id");
                     warnings.add(
                             row.getLocation(), "service_id", serviceId, "is in no calendar, so the trip never runs");
                 }
@@ -207,6 +218,13 @@ final class TripReader {
         int end = requireTime(row, "end_time");
         if (end < start) {
             throw row.createError("end_time", "is before start_time=" + row.getText("start_time"));
+        }
+        if (end == start) {
+            warnings.add(
+                    row.getLocation(),
+                    "trip_id",
+                    tripId,
+                    "has an end_time equal to its start_time, so this interval has no departures");
         }
         int headway = row.requireInteger("headway_secs", 1, 1000 * 3600);
         repetitionCount += Math.ceilDiv(end - start, headway);

@@ -59,6 +59,9 @@ record ServiceDays(LocalDate first, LocalDate last, Set<DayOfWeek> weekdays) {
                         .filter(day -> name.length() >= 2 && day.name().startsWith(name))
                         .findFirst()
                         .orElseThrow(() -> row.createError("weekdays", "is not a list such as 'Fri Sat Sun'"))));
+        if (weekdays.isEmpty()) {
+            throw row.createError("weekdays", "has no day; leave it empty for all days");
+        }
         return weekdays;
     }
 }

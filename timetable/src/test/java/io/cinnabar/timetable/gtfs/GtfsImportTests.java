@@ -71,6 +71,31 @@ class GtfsImportTests {
     }
 
     @Test
+    void readsTheColumnsAfterAQuotedNameWithADelimiter() throws IOException {
+        feed.put("trips.txt", "route_id,service_id,trip_id,\"note, long\",trip_short_name,x\nrail,daily,t1,,10,99");
+        assertThat(listTrains()).containsExactly("10");
+    }
+
+    @Test
+    void refusesARowAboveTheHeader() {
+        assertError(
+                feed.put("calendar_dates.txt", "daily,20260216,2\nservice_id,date,exception_type"),
+                "is above the header in line 2");
+    }
+
+    @Test
+    void refusesARespelledServiceId() {
+        feed.put("calendar.txt", FeedBuilder.CALENDAR_HEADER + "007,1,1,1,1,1,1,1,20260101,20261231");
+        assertError(feed.putTrips("rail,007.0,t1,10"), "which spells it '007'");
+        feed.putTrips("rail,007,t1,10");
+        assertError(
+                feed.put("calendar_dates.txt", "service_id,date,exception_type\n7,20260216,1"),
+                "which spells it '007'");
+        assertError(
+                feed.put("calendar_dates.txt", "service_id,date,exception_type\n1.23457E+13,20260216,2"), "rounded");
+    }
+
+    @Test
     void importsOnlyRailAndNamesATripWithoutNumberByItsId() throws IOException {
         putTwoStopTrips("rail,daily,t1,10", "a", "08", "night,daily,t2,", "a", "09");
         assertThat(listTrains()).containsExactly("10", "t2");

@@ -54,6 +54,18 @@ class RollingStockTests {
     }
 
     @Test
+    void refusesAValueInAColumnWithoutAName() {
+        assertThatThrownBy(() -> loadCompositions("train,coach,layout,,note\n7,A,first,2026-07-05,"))
+                .hasMessageContaining("is not one of");
+    }
+
+    @Test
+    void refusesWeekdaysWithoutADay() {
+        assertThatThrownBy(() -> loadCompositions("train,coach,layout,weekdays\n7,A,first,\",\""))
+                .hasMessageContaining("weekdays");
+    }
+
+    @Test
     void prefersTheTrainThenItsNumberThenTheDefault() throws IOException {
         RollingStock stock = load("small,2,,2,", "7,A,small\n7-0800,B,small\n99,C,sleeper\n*,D,first");
         assertThat(stock.getCoaches(List.of("7-0800", "7"), MONDAY))
