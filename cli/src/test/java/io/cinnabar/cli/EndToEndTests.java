@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The command line against a real cluster. Each test has a service date of its own. */
+/** The command line against a real cluster. Each test has a service date that is adjacent to no other. */
 @Timeout(120)
 class EndToEndTests {
     private static final String TRAIN_10 = "10,08:00:00,A,1\n10,09:00:00,B,2\n10,10:00:00,C,3\n";
@@ -44,7 +44,7 @@ class EndToEndTests {
 
     private static InProcessCluster cluster;
 
-    private final LocalDate date = LocalDate.of(2096, 2, 1).plusDays(DAY_COUNTER.getAndIncrement());
+    private final LocalDate date = LocalDate.of(2096, 2, 1).plusDays(2L * DAY_COUNTER.getAndIncrement());
 
     @BeforeAll
     static void startCluster() throws IOException {
@@ -267,7 +267,7 @@ class EndToEndTests {
         assertThat(succeed("departure 10@").getText("/stops/0/departure_time")).endsWith("T08:00:00Z");
 
         String reference = succeed("buy 20@").getText("/reference");
-        assertThat(importFeed(TRAIN_10.replace("08:00", "07:00"), "--skip-conflicts")
+        assertThat(importFeed(TRAIN_10.replace("10,08:00:00,A,1\n", ""), "--skip-conflicts")
                         .assertExitCode(ExitCodes.REJECTED)
                         .err())
                 .contains("1 withdrawn departures are on sale");

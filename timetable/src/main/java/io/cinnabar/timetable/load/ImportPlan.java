@@ -45,6 +45,9 @@ final class ImportPlan {
     final Map<DepartureId, Difference> differences = new LinkedHashMap<>();
     int unchangedCount;
 
+    /** Questions about departures that only lose stops, which matters only if another train gains a section. */
+    private final Map<LoadedDeparture, Ambiguity> shortenedDoubts = new LinkedHashMap<>();
+
     private final FeedScope scope;
     private final Confirmation confirmation;
     private final Timetable timetable;
@@ -118,7 +121,7 @@ final class ImportPlan {
         return timetable.settings().createDefinition(match.train(), match.id());
     }
 
-    /** Returns the unconfirmed departures that are not replaced, but on whose adjacent dates a train gains a section. */
+    /** Returns the other unconfirmed departures on whose adjacent dates a train gains a section, and drops their loads. */
     private List<Ambiguity> listDoubts(Matching matching) {
         Set<LocalDate> gainDates = loads.stream()
                 .filter(Load::gainsSection)
@@ -126,7 +129,10 @@ final class ImportPlan {
                 .collect(Collectors.toSet());
         Predicate<LoadedDeparture> isNearGain =
                 departure -> !Collections.disjoint(gainDates, departure.listAdjacentDates());
-        return Stream.concat(
+        shortenedDoubts.keySet().removeIf(isNearGain.negate());
+        loads.removeIf(load -> shortenedDoubts.containsKey(load.match().loaded()));
+        return Stream.of(
+                        shortenedDoubts.values().stream(),
                         matching.matches().stream()
                                 .filter(match -> match.loaded() != null
                                         && (match.isIn(dates)
@@ -137,6 +143,7 @@ final class ImportPlan {
                         matching.unmatched().stream()
                                 .filter(isNearGain)
                                 .flatMap(departure -> Stream.ofNullable(confirmation.findDoubt(departure))))
+                .flatMap(doubts -> doubts)
                 .toList();
     }
 
@@ -209,6 +216,15 @@ final class ImportPlan {
         boolean mayLoseSection = !confirmation.isEvident(match) || !mapping.keepsEnds();
         Ambiguity doubt = confirmation.findDoubt(match);
         String dispute = findDispute(replacement, after, mapping);
+        boolean gainsSection = loaded.isWithdrawn() || mapping.gainsSection();
+        if (doubt != null
+                && dispute == null
+                && difference.kind() != Kind.CONFLICT
+                && !gainsSection
+                && merge.replacedParts().contains(DefinitionPart.STOPS)) {
+            shortenedDoubts.put(loaded, doubt);
+            doubt = null;
+        }
         if (doubt != null) {
             changes.addAll(0, addManualChanges(DecisionRows.describeAmbiguity(scope, doubt), loaded));
         }
@@ -230,7 +246,7 @@ final class ImportPlan {
                         match,
                         merge.keptParts().isEmpty() ? null : after,
                         mapping.getNewIndexes(),
-                        loaded.isWithdrawn() || mapping.gainsSection(),
+                        gainsSection,
                         mayLoseSection));
             }
             return;

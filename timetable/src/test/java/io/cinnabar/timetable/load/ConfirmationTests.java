@@ -46,6 +46,14 @@ class ConfirmationTests extends ImportTestBase {
     }
 
     @Test
+    void shortensABookedTrainIfNoTrainGainsASection() {
+        load(TRIP + " C=9:00");
+        sell("100", "A", "B");
+        load(TRIP);
+        assertOnSale("100 AB 08:00");
+    }
+
+    @Test
     void storesACancellation() {
         load(TRIP);
         sell("100", "A", "B");
