@@ -37,6 +37,7 @@ restarts. There the two intact disks must elect a leader. Replicas 1 and 2 have 
 go on too. So both sides sell. `BLOCK_LEVEL_CLONE` is that variant of the model. It needs an image that no reachable
 peer can show to be old, and a partition that begins before any replica of the original's side has heard of the image's
 start. It is the undecidable case of a rollback, with the original still running.
+`DuplicateScenarioTests.currentBlockImageBehindAPartitionCompletesNoQuorum` shows it, and is expected to fail.
 
 Likewise, duplicates of two different replicas at once can answer for each other's originals. To them and to the rest,
 that is a run in which both originals are gone.

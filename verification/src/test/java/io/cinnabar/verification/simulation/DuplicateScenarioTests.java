@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.storage.file.MemoryFileSystem.RestoreMode;
+import io.cinnabar.verification.simulation.check.Violation;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two machines run with one replica id. The oracle fails the test if they complete two quorums. */
 final class DuplicateScenarioTests {
@@ -75,6 +78,23 @@ final class DuplicateScenarioTests {
                 scenario.startAll();
                 scenario.checkPurchased(purchase);
             }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "Each side is indistinguishable from an intact majority", withExceptions = Violation.class)
+    void currentBlockImageBehindAPartitionCompletesNoQuorum() {
+        try (Scenario scenario = new Scenario(3)) {
+            SimulatedMachine original = scenario.listFollowers().getFirst();
+            SimulatedMachine duplicate = scenario.cluster.addDuplicate(original);
+            scenario.network.isolate(List.of(scenario.getLeader(), original));
+            scenario.runMillis(1_000);
+            duplicate.getDisk().restore(original.getDisk().copy(), RestoreMode.ROLL_BACK_BLOCKS);
+            scenario.runMillis(1_000);
+
+            duplicate.start();
+
+            scenario.checkUnavailable(List.of(duplicate));
         }
     }
 

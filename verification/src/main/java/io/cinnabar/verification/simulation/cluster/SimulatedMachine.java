@@ -352,7 +352,7 @@ public final class SimulatedMachine {
         if (failure instanceof IllegalStateException
                 && process != null
                 && process.fence().isReplaced()) {
-            context.trace("replica %d: %s", getId(), failure.getMessage());
+            context.trace("replica %d: %s", getId(), failure);
             exit();
             return;
         }
