@@ -6,6 +6,7 @@ import io.cinnabar.consensus.RaftMessage;
 import io.cinnabar.consensus.RaftMessage.AppendRequest;
 import io.cinnabar.consensus.RaftMessageCodec;
 import io.cinnabar.consensus.RaftOutput;
+import io.cinnabar.consensus.VotingState;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.SkipPoint;
@@ -91,11 +92,18 @@ final class RaftEffects implements RaftOutput {
         }
         raft.flush();
         // Starting the log removes a damaged tail, which is the evidence for the stale flag until that is durable.
-        if (!isLogStarted && raft.isMetadataDurable()) {
+        if (!isLogStarted && raft.isMetadataDurable() && !mayHoldOnlyCopy()) {
             isLogStarted = true;
             storage.log().start(this::executeLogTask, environment.executors().logFiles(), this::onLogSynced);
         }
         storage.log().advanceCommitIndex(raft.getStoredCommitIndex());
+    }
+
+    /** Without a leader, what follows the damage may be needed: the operator may yet put a missing file back. */
+    private boolean mayHoldOnlyCopy() {
+        return storage.hasFoundDamage()
+                && raft.getVotingState() == VotingState.STALE
+                && raft.getLeaderId() == Raft.NO_REPLICA;
     }
 
     private void executeLogTask(Runnable task) {

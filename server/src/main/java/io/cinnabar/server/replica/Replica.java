@@ -14,7 +14,6 @@ import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.SkipPoint;
 import io.cinnabar.storage.file.UnreadableFileException;
-import io.cinnabar.storage.metadata.DataDirectory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -93,9 +92,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         recoveryDriver =
                 new RecoveryDriver(environment, settings.recovery(), storage, raft, applier, proposals, core, observer);
         recovery = recoveryDriver.getRecovery();
-        // An empty directory reports its missing log as damage.
-        boolean isEmpty = storage.directory().getCondition() == DataDirectory.Condition.EMPTY;
-        repairCount = storage.restartState().isDamaged() && !isEmpty ? 1 : 0;
+        repairCount = storage.hasFoundDamage() ? 1 : 0;
     }
 
     /** Takes ownership of {@code storage}. The caller then calls {@link #tick} and connects the peers. */

@@ -114,6 +114,7 @@ public record ReplicaStorage(
             }
             Migration migration = migrationFactory.apply(fileSystem);
             if (!directory.needsConversion() && migration.getPoint().index() == 0) {
+                replaceLostManifest(fileSystem, settings.log());
                 SpaceRecovery.freeSpaceIfFull(fileSystem, settings, stateMachines);
             }
             CheckpointStore checkpoints = CheckpointStore.open(fileSystem, settings.store(), background);
@@ -136,6 +137,24 @@ public record ReplicaStorage(
         } catch (RuntimeException e) {
             directory.close();
             throw e;
+        }
+    }
+
+    /** Returns whether the directory was damaged when it was opened, and not merely empty. */
+    boolean hasFoundDamage() {
+        return restartState.isDamaged() && directory.getCondition() != DataDirectory.Condition.EMPTY;
+    }
+
+    /** The store would delete the data files of a missing manifest as unlisted, but keeps those of a damaged one. */
+    private static void replaceLostManifest(FileSystem fileSystem, LogSettings settings) {
+        if (fileSystem.exists(CheckpointStore.MANIFEST_NAME)
+                || fileSystem.listFiles().stream().noneMatch(CheckpointStore::isDataFile)) {
+            return;
+        }
+        OpenedLog opened = Log.openWithoutCheckpoint(fileSystem, settings);
+        opened.log().close();
+        if (opened.firstIndex() > 1 && opened.gapEnd().index() == 0) {
+            fileSystem.create(CheckpointStore.MANIFEST_NAME).close();
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
+import java.util.Collection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,16 +69,21 @@ class ForcedVoteScenarioTests {
         }
     }
 
-    @Test
-    void logSurvivesAStartWithoutADataFile() {
+    @ParameterizedTest
+    @ValueSource(strings = {".details", CheckpointStore.MANIFEST_NAME, "log-"})
+    void startWithoutAFileLosesNothingIfItIsPutBack(String namePart) {
         try (Scenario scenario =
                 new Scenario(1, new TestProfile().setCheckpointMillis(600_000).setRetentionKib(64))) {
             SimulatedMachine machine = scenario.getLeader();
             scenario.discardLogPrefix();
             Command.Buy purchase = scenario.buySeat(machine, 0);
             machine.kill();
-            String name = machine.getDisk().listFiles().stream()
-                    .filter(CheckpointStore::isDataFile)
+            // The oldest log file may be obsolete.
+            Collection<String> candidates = namePart.equals("log-")
+                    ? Corruption.findContent(machine, "log", purchase.details()).keySet()
+                    : machine.getDisk().listFiles();
+            String name = candidates.stream()
+                    .filter(candidate -> candidate.contains(namePart))
                     .findFirst()
                     .orElseThrow();
             machine.getDisk().flipBit(name, 0); // Tells the checker of the fault.
