@@ -1,6 +1,5 @@
 package io.cinnabar.recovery.fetch;
 
-import static io.cinnabar.recovery.RecoverySettings.MAX_STALL_NANOS;
 import static io.cinnabar.recovery.RecoverySettings.MAX_WINDOW;
 import static io.cinnabar.recovery.RecoverySettings.PROBE_INTERVAL_NANOS;
 import static io.cinnabar.recovery.RecoverySettings.RESPONSE_TIMEOUT_NANOS;
@@ -13,6 +12,7 @@ import io.cinnabar.recovery.message.Message.FetchRefusal;
 import io.cinnabar.recovery.message.Message.FetchRequest;
 import io.cinnabar.recovery.message.MessageCodec;
 import io.cinnabar.recovery.message.Query;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -30,8 +30,8 @@ import org.slf4j.LoggerFactory;
 public final class FetchScheduler {
     private static final Logger LOGGER = LoggerFactory.getLogger(FetchScheduler.class);
 
-    /** A request times out at this multiple of the fastest source's response time. */
-    private static final int TIMEOUT_FACTOR = 4;
+    /** How long a late response still counts. On a slow link, the first one is what raises the timeouts. */
+    private static final long MAX_REQUEST_AGE_NANOS = Duration.ofMinutes(10).toNanos();
 
     private final RecoveryContext context;
     private final SourceSet sources;
@@ -70,8 +70,8 @@ public final class FetchScheduler {
             return;
         }
         long nowNanos = context.getNanos();
-        long timeoutNanos = Math.max(RESPONSE_TIMEOUT_NANOS, TIMEOUT_FACTOR * sources.getBestLatencyNanos());
-        long maxAgeNanos = Math.max(timeoutNanos, MAX_STALL_NANOS);
+        long timeoutNanos = sources.getRequestTimeoutNanos();
+        long maxAgeNanos = Math.max(timeoutNanos, MAX_REQUEST_AGE_NANOS);
         for (Iterator<Request> iterator = requestsById.values().iterator(); iterator.hasNext(); ) {
             Request request = iterator.next();
             long ageNanos = nowNanos - request.sentNanos;
@@ -79,7 +79,7 @@ public final class FetchScheduler {
                 break;
             }
             if (request.isInFlight) {
-                request.source.recordFailure(nowNanos, timeoutNanos);
+                request.source.recordTimeout(nowNanos, timeoutNanos);
                 abandon(request);
             }
             if (ageNanos > maxAgeNanos) {
@@ -90,6 +90,7 @@ public final class FetchScheduler {
 
     /** Moves the peer's work to the others at once. */
     public void handleDisconnection(int peerId) {
+        sources.get(peerId).clearFailures();
         for (Request request : requestsById.values()) {
             if (request.isInFlight && request.source.getPeerId() == peerId) {
                 abandon(request);

@@ -19,6 +19,9 @@ public final class Source {
     private static final int INITIAL_WINDOW = MAX_WINDOW / 2;
     private static final int MAX_BACKOFF_SHIFT = 3;
 
+    /** Each repeated request adds a response to the link, so repeats must become rarer than a slow link delivers. */
+    private static final int MAX_TIMEOUT_BACKOFF_SHIFT = 8;
+
     /** The window shrinks while requests queue for longer than this, since queued work cannot move elsewhere. */
     private static final long MAX_QUEUE_DELAY_NANOS = 80_000_000;
 
@@ -66,6 +69,7 @@ public final class Source {
     public void expireStatus(long nowNanos) {
         if (nowNanos - statusNanos > LEASE_NANOS / 3) {
             clearStatus();
+            clearFailures();
         }
     }
 
@@ -118,8 +122,22 @@ public final class Source {
 
     /** Suspends the source, for longer after each consecutive failure, until it responds. */
     void recordFailure(long nowNanos, long backoffNanos) {
+        suspend(nowNanos, backoffNanos, MAX_BACKOFF_SHIFT);
+    }
+
+    /** Is {@link #recordFailure} for a request whose response may still be on its way. */
+    void recordTimeout(long nowNanos, long timeoutNanos) {
+        suspend(nowNanos, timeoutNanos, MAX_TIMEOUT_BACKOFF_SHIFT);
+    }
+
+    /** Ends the suspension of a peer that was unreachable, so that it is used as soon as it is back. */
+    void clearFailures() {
+        failureCount = 0;
+    }
+
+    private void suspend(long nowNanos, long backoffNanos, int maxShift) {
         if (failureCount == 0 || nowNanos - resumeNanos >= 0) {
-            resumeNanos = nowNanos + (backoffNanos << Math.min(failureCount, MAX_BACKOFF_SHIFT));
+            resumeNanos = nowNanos + (backoffNanos << Math.min(failureCount, maxShift));
             failureCount++;
             window = Math.max(1, window / 2);
         }

@@ -1,5 +1,8 @@
 package io.cinnabar.recovery.fetch;
 
+import static io.cinnabar.recovery.RecoverySettings.MAX_STALL_NANOS;
+import static io.cinnabar.recovery.RecoverySettings.RESPONSE_TIMEOUT_NANOS;
+
 import io.cinnabar.recovery.message.Message.StatusResponse;
 import io.cinnabar.storage.LogEntry;
 import java.util.ArrayList;
@@ -7,6 +10,8 @@ import java.util.List;
 
 /** The peers of a replica, and the choice among them. Confined to the core thread. */
 public final class SourceSet {
+    /** A request times out at this multiple of the fastest source's response time. */
+    private static final int TIMEOUT_FACTOR = 4;
 
     private final int replicaId;
     private final List<Source> sources = new ArrayList<>();
@@ -92,8 +97,25 @@ public final class SourceSet {
         return false;
     }
 
+    /** Returns the number of responsive sources without a gap or known damage. */
+    public long countCompleteCopies() {
+        return sources.stream()
+                .map(Source::getStatus)
+                .filter(status -> status != null && status.isCompleteCopy())
+                .count();
+    }
+
+    /** Returns the time without progress after which a transfer or a pull is abandoned. It grows on slow links. */
+    public long getMaxStallNanos() {
+        return Math.max(MAX_STALL_NANOS, getRequestTimeoutNanos());
+    }
+
+    long getRequestTimeoutNanos() {
+        return Math.max(RESPONSE_TIMEOUT_NANOS, TIMEOUT_FACTOR * getBestLatencyNanos());
+    }
+
     /** Returns the response time of the fastest connected source, or 0 if none has responded. */
-    long getBestLatencyNanos() {
+    private long getBestLatencyNanos() {
         long bestNanos = 0;
         for (Source source : sources) {
             long latencyNanos = source.getLatencyNanos();

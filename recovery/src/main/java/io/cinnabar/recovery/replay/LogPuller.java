@@ -1,7 +1,5 @@
 package io.cinnabar.recovery.replay;
 
-import static io.cinnabar.recovery.RecoverySettings.MAX_STALL_NANOS;
-
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.recovery.RecoveryContext;
@@ -69,15 +67,17 @@ public final class LogPuller implements Fetch.Supplier {
             window.progressNanos = context.getNanos();
             return false;
         }
-        return !sources.hasEntry(nextIndex) || context.getNanos() - window.progressNanos > MAX_STALL_NANOS;
+        return !sources.hasEntry(nextIndex) || context.getNanos() - window.progressNanos > sources.getMaxStallNanos();
     }
 
     @Override
     public @Nullable Fetch pollFetch(Source source) {
-        // Remainders ignore the memory limit, because the stripes that fill the memory wait for them.
         Map.Entry<Long, Long> remainder = window.remainders.firstEntry();
         if (remainder != null) {
-            return source.hasEntry(remainder.getKey()) ? fetchRemainder(remainder.getKey()) : null;
+            long index = remainder.getKey();
+            // Only the stripe that the consumer waits for may exceed the limit, since later ones may fill the memory.
+            boolean isAwaited = index == window.nextOrderedIndex && !hasEntries();
+            return source.hasEntry(index) && (isAwaited || hasRoom()) ? fetchRemainder(index) : null;
         }
         long firstIndex = window.nextRequestIndex;
         if (firstIndex > lastIndex || !source.hasEntry(firstIndex) || !hasRoom()) {
