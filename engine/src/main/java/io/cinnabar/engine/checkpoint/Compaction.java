@@ -56,7 +56,8 @@ public final class Compaction {
             DetailsCollection collection = DetailsCollection.plan(
                     store,
                     details,
-                    new DetailsCollection.MarkedState(position, checkpoint.getImageBytes(), OLDEST_PURGE_EPOCH),
+                    new DetailsCollection.MarkedState(
+                            checkpoint.getPoint(), checkpoint.getImageBytes(), OLDEST_PURGE_EPOCH),
                     recount::getGarbageBytes,
                     spareBytes,
                     DetailsCollection.Order.BY_FILE);

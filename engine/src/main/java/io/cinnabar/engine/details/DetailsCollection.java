@@ -1,6 +1,7 @@
 package io.cinnabar.engine.details;
 
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.CheckpointWriter;
@@ -39,7 +40,7 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
     private final CheckpointStore store;
     private final FileDetailsStore details;
     private final FileAppender appender;
-    private final long position;
+    private final LogPoint point;
     private final boolean isPurging;
     private final int runBytes;
     private final List<Victim> victimsById = new ArrayList<>();
@@ -73,14 +74,14 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
             CheckpointStore store,
             FileDetailsStore details,
             FileAppender appender,
-            long position,
+            LogPoint point,
             List<DetailsRun> runs,
             SequencedSet<DataFile> files,
             Order order) {
         this.store = store;
         this.details = details;
         this.appender = appender;
-        this.position = position;
+        this.point = point;
         isPurging = files.stream().anyMatch(DataFile::isExpired);
         runBytes = store.getSettings().runBytes();
         Map<DataFile, List<Victim>> victimsByFile = new LinkedHashMap<>();
@@ -104,7 +105,7 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
      *
      * @param purgeEpoch the store's at a time when none of the details that this state refers to were garbage
      */
-    public record MarkedState(long position, long imageBytes, int purgeEpoch) {}
+    public record MarkedState(LogPoint point, long imageBytes, int purgeEpoch) {}
 
     /**
      * Returns a collection of the files that {@link VictimSelector} chooses, or null. Does no I/O. The result needs no
@@ -128,7 +129,7 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
         }
         details.closeFlushFile();
         FileAppender appender = store.createCollectionAppender(state.purgeEpoch);
-        return new DetailsCollection(store, details, appender, state.position, runs, files, order);
+        return new DetailsCollection(store, details, appender, state.point, runs, files, order);
     }
 
     /** Marks details that the state refers to. */
@@ -142,7 +143,12 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
 
     /** Returns whether no read or snapshot before the marked state is open. */
     public boolean canMove() {
-        return details.getRetainedPosition() >= position;
+        return !details.isPinnedBefore(point);
+    }
+
+    /** Returns the log index of the marked state. */
+    public long getIndex() {
+        return point.index();
     }
 
     public boolean isPurging() {
@@ -209,7 +215,7 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
         }
         input.truncate(0);
         try {
-            if (!victim.liveIds.isEmpty() || run.getLastId() > position) {
+            if (!victim.liveIds.isEmpty() || run.getLastId() > point.position()) {
                 run.readAll(input);
             }
         } finally {
@@ -221,7 +227,7 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
         byte[] array = input.getArray();
         for (int offset = 0; offset < input.getLength(); offset += DetailsRecords.getRecordBytes(array, offset)) {
             long id = DetailsRecords.getId(array, offset);
-            boolean isLive = id > position;
+            boolean isLive = id > point.position();
             for (; next < liveIds.length && liveIds[next] == id; next++) {
                 isLive = true;
             }
@@ -258,7 +264,7 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
     private void storeRuns() {
         try (Checkpoint base = store.acquire();
                 CheckpointWriter writer = store.createWriter(base, base.getPoint(), base.getFormatVersion())) {
-            if (base.getPoint().position() >= position) {
+            if (base.getPoint().index() >= point.index()) {
                 writer.keepImages();
                 details.addTo(writer);
                 writer.commit(base.getDigest());

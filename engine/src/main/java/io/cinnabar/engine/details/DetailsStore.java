@@ -3,7 +3,7 @@ package io.cinnabar.engine.details;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Holds the details of one engine. Thread-safe. Only {@link #setRetainedPosition} and {@link #getLiveBytes} never
+ * Holds the details of one engine. Thread-safe. Only the setters and {@link #getLiveBytes} never
  * block, so an engine calls the others from background tasks.
  */
 public interface DetailsStore {
@@ -21,6 +21,12 @@ public interface DetailsStore {
 
     /** Promises that no read or snapshot before {@code position} is open, or will be. It never decreases. */
     void setRetainedPosition(long position);
+
+    /**
+     * Reports the log index of the oldest open read or snapshot, or {@code Long.MAX_VALUE}. A sweep releases details
+     * without advancing the position, so a store that keeps what one state refers to needs the index too.
+     */
+    default void setOldestOpenIndex(long index) {}
 
     /** Returns an estimate of the bytes of the details that segments refer to. */
     long getLiveBytes();

@@ -2,6 +2,7 @@ package io.cinnabar.engine.details;
 
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.CheckpointWriter;
@@ -50,6 +51,7 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
     private final AtomicLong appendedBytes = new AtomicLong();
     private final PendingReads pendingReads = new PendingReads();
     private volatile long retainedPosition;
+    private volatile long oldestOpenIndex = Long.MAX_VALUE;
 
     /** Held while buffers are written. Taken before this object's monitor. */
     private final Object flushLock = new Object();
@@ -192,6 +194,11 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
     @Override
     public void setRetainedPosition(long position) {
         retainedPosition = position;
+    }
+
+    @Override
+    public void setOldestOpenIndex(long index) {
+        oldestOpenIndex = index;
     }
 
     @Override
@@ -392,8 +399,9 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         }
     }
 
-    long getRetainedPosition() {
-        return retainedPosition;
+    /** Returns whether a read or snapshot of a state before {@code point} may be open. */
+    boolean isPinnedBefore(LogPoint point) {
+        return retainedPosition < point.position() || oldestOpenIndex < point.index();
     }
 
     synchronized List<DetailsRun> listRuns() {

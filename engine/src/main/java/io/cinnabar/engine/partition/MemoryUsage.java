@@ -16,6 +16,11 @@ public record MemoryUsage(long mutableBytes, long detailsBytes, long indexBytes,
 
     /** Returns the native memory that the state needs once its indexes are built and a snapshot is open. */
     public long getRequiredBytes() {
-        return mutableBytes + mutableBytes / 4 + Math.max(indexBytes, mutableBytes / 4);
+        return mutableBytes + getReservedUndoBytes() + Math.max(indexBytes, mutableBytes / 4);
+    }
+
+    /** Returns the part of {@link #getRequiredBytes} that is for undo logs. */
+    public long getReservedUndoBytes() {
+        return mutableBytes / 4;
     }
 }

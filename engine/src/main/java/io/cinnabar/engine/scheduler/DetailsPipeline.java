@@ -4,11 +4,13 @@ import io.cinnabar.engine.EngineExecutors;
 import io.cinnabar.engine.details.DetailsStore;
 import io.cinnabar.engine.partition.State;
 import io.cinnabar.engine.scheduler.WorkerOutput.NoteKind;
-import java.util.ArrayDeque;
+import io.cinnabar.storage.LogPoint;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -16,18 +18,17 @@ import java.util.concurrent.CompletableFuture;
  * Confined to core.
  */
 final class DetailsPipeline {
-    /** Keeps the store from dropping the details that the state at a position refers to. */
-    static final class Pin {
-        private final long position;
-        private boolean isReleased;
+    /** Keeps the store from dropping the details that the state at a point refers to. */
+    final class Pin {
+        private final LogPoint point;
 
-        private Pin(long position) {
-            this.position = position;
+        private Pin(LogPoint point) {
+            this.point = point;
         }
 
         /** Takes effect at the next {@link DetailsPipeline#updateRetention}. */
         void release() {
-            isReleased = true;
+            pins.remove(this);
         }
     }
 
@@ -37,7 +38,10 @@ final class DetailsPipeline {
     private final State state;
     private final EngineExecutors executors;
     private final Runnable progressListener;
-    private final ArrayDeque<Pin> pins = new ArrayDeque<>();
+
+    /** In log order. A snapshot's pin may outlast millions of later ones, so each is removed when it is released. */
+    private final SequencedSet<Pin> pins = new LinkedHashSet<>();
+
     private final PriorityQueue<WaitingReads> waitingReads =
             new PriorityQueue<>(Comparator.comparingLong(WaitingReads::lastId));
 
@@ -124,18 +128,17 @@ final class DetailsPipeline {
         }
     }
 
-    /** {@code position} must not be below that of an earlier call, nor of an earlier {@link #updateRetention}. */
-    Pin pin(long position) {
-        Pin pin = new Pin(position);
+    /** {@code point} must not be below that of an earlier call, nor of an earlier {@link #updateRetention}. */
+    Pin pin(LogPoint point) {
+        Pin pin = new Pin(point);
         pins.add(pin);
         return pin;
     }
 
     void updateRetention(long dispatchedPosition) {
-        while (!pins.isEmpty() && pins.getFirst().isReleased) {
-            pins.removeFirst();
-        }
-        long position = pins.isEmpty() ? dispatchedPosition : pins.getFirst().position;
+        LogPoint oldestPoint = pins.isEmpty() ? null : pins.getFirst().point;
+        store.setOldestOpenIndex(oldestPoint == null ? Long.MAX_VALUE : oldestPoint.index());
+        long position = oldestPoint == null ? dispatchedPosition : oldestPoint.position();
         if (position > retainedPosition) {
             retainedPosition = position;
             store.setRetainedPosition(position);

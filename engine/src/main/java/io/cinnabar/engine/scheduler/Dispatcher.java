@@ -136,7 +136,7 @@ public final class Dispatcher {
 
     public void dispatchReads(byte[] array, int offset, int count, Consumer<BatchResults> callback) {
         Batch batch = Batch.createReads(array, offset, count, dispatchedPoint, readEnvironment);
-        DetailsPipeline.Pin pin = details.pin(dispatchedPoint.position());
+        DetailsPipeline.Pin pin = details.pin(dispatchedPoint);
         readBytes += batch.getByteCount();
         readBatchCount++;
         batch.completionCallback = () -> details.fillReads(batch, () -> {
@@ -150,7 +150,7 @@ public final class Dispatcher {
     }
 
     public Snapshot openSnapshot(int formatVersion) {
-        DetailsPipeline.Pin pin = details.pin(dispatchedPoint.position());
+        DetailsPipeline.Pin pin = details.pin(dispatchedPoint);
         Runnable closeListener = () -> executors.core().execute(() -> {
             pin.release();
             if (!state.isClosed()) {
