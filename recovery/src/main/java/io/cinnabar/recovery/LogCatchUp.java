@@ -21,6 +21,7 @@ final class LogCatchUp {
     private final LogPuller puller;
     private Mode mode = Mode.FOLLOWING;
     private long lastOutOfReachNanos;
+    private long maxBytesAfterGap = Long.MAX_VALUE;
 
     enum Mode {
         /** The leader sends the entries, if its tail reaches the log. */
@@ -47,6 +48,11 @@ final class LogCatchUp {
         return puller;
     }
 
+    /** See {@link Recovery#setMaxBytesAfterGap}. */
+    void setMaxBytesAfterGap(long byteCount) {
+        maxBytesAfterGap = byteCount;
+    }
+
     /** Returns whether the leader can supply the next entry or, without a leader, no peer has committed more. */
     boolean isWithinReach(LogView log) {
         return log.hasLeader() ? !log.isBehindLeaderTail() : sources.getHighestCommitIndex() <= log.commitIndex();
@@ -64,7 +70,10 @@ final class LogCatchUp {
         // this log in turn.
         boolean isSkipping = log.canSkip()
                 && sources.hasCompleteCopyAfter(log.lastIndex())
-                && (mode == Mode.SUSPENDED || isDiscarded || estimateMissedBytes(log) > maxPulledBytes);
+                && (mode == Mode.SUSPENDED
+                        || isDiscarded
+                        || isOverLimit(log)
+                        || estimateMissedBytes(log) > maxPulledBytes);
         if (isSkipping) {
             effects.add(new Skip());
             setMode(Mode.FOLLOWING);
@@ -79,6 +88,12 @@ final class LogCatchUp {
         }
         if (isAwaitingElection(log)) {
             setMode(Mode.FOLLOWING);
+            return;
+        }
+        if (isOverLimit(log)) {
+            // Takes no entries, so that it falls behind the leader's tail and can skip.
+            startPulling();
+            puller.stop();
             return;
         }
         if (!isWithinReach(log)) {
@@ -127,6 +142,16 @@ final class LogCatchUp {
         return !puller.hasEntries()
                 && (estimateMissedBytes(log) <= context.settings().getWindowBytes()
                         || context.getNanos() - lastOutOfReachNanos > RESPONSE_TIMEOUT_NANOS);
+    }
+
+    /** Returns whether the log after a gap, which only a skip discards, is too long, and the peers commit without it. */
+    private boolean isOverLimit(LogView log) {
+        return maxBytesAfterGap != Long.MAX_VALUE
+                && log.hasGap()
+                && log.hasLeader()
+                && log.leaderId() != context.replicaId()
+                && sources.countCompleteCopies() > context.replicaCount() / 2
+                && context.log().estimateBytes(log.gapIndex() + 1, log.lastIndex()) > maxBytesAfterGap;
     }
 
     private long estimateMissedBytes(LogView log) {

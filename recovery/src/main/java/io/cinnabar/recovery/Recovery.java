@@ -21,6 +21,7 @@ import io.cinnabar.recovery.message.Message.StatusRequest;
 import io.cinnabar.recovery.message.Message.StatusResponse;
 import io.cinnabar.recovery.message.MessageCodec;
 import io.cinnabar.recovery.source.FetchServer;
+import io.cinnabar.recovery.source.LeaseLimits;
 import io.cinnabar.recovery.source.SnapshotLeases;
 import io.cinnabar.storage.LogEntry;
 import java.util.ArrayList;
@@ -166,12 +167,27 @@ public final class Recovery {
                 : lastStatus;
     }
 
+    /** Takes effect at the next {@link #tick}. */
+    public void setLeaseLimits(LeaseLimits limits) {
+        snapshotLeases.setLimits(limits);
+    }
+
+    /**
+     * Makes the running rejoin skip again once its log has more than {@code byteCount} after a gap, unless the majority
+     * needs this replica. {@code Long.MAX_VALUE} is no limit.
+     */
+    public void setMaxBytesAfterGap(long byteCount) {
+        if (rejoin != null) {
+            rejoin.setMaxBytesAfterGap(byteCount);
+        }
+    }
+
     /** Returns the first entry that a recovering peer needs, or {@code Long.MAX_VALUE}. */
     public long getRetainIndex() {
         return server.getRetainIndex();
     }
 
-    /** Returns whether a peer has recently fetched from this replica, or asked what it has. */
+    /** Returns whether a peer that makes progress holds a lease on this replica's log or state. */
     public boolean isPeerRecovering() {
         return server.getRetainIndex() != Long.MAX_VALUE;
     }

@@ -10,7 +10,7 @@ import java.time.Duration;
  * @param shortLogBytes a missed log up to this size is replayed, however small the state
  * @param maxBacklogEntries a replica with more committed entries to dispatch serves neither clients nor its state
  * @param progressIntervalNanos how often a transfer makes what it has received reusable after a crash
- * @param maxSnapshotRetainedBytes a source ends its leases once its undo logs exceed this and half its images
+ * @param maxSnapshotRetainedBytes a source ends its oldest lease once its undo logs exceed this and half its images
  */
 public record RecoverySettings(
         RouteChoice route,
@@ -37,7 +37,7 @@ public record RecoverySettings(
     /** How long a source keeps log and snapshot after the last sign of the recovering replica. */
     public static final long LEASE_NANOS = Duration.ofSeconds(3).toNanos();
 
-    /** A transfer or a pull without progress for this long is abandoned. */
+    /** A transfer or a pull without progress for at least this long is abandoned, and a lease on the log lapses. */
     public static final long MAX_STALL_NANOS = Duration.ofSeconds(20).toNanos();
 
     private static final int PULL_BUFFER_CHUNKS = 256;

@@ -145,6 +145,11 @@ final class Rejoin {
         return phase instanceof Transferring || logCatchUp.getMode() != Mode.FOLLOWING;
     }
 
+    /** See {@link Recovery#setMaxBytesAfterGap}. */
+    void setMaxBytesAfterGap(long byteCount) {
+        logCatchUp.setMaxBytesAfterGap(byteCount);
+    }
+
     /** Handles timeouts. */
     void tick() {
         scheduler.expireRequests();

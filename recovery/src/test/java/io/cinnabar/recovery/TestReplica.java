@@ -25,6 +25,7 @@ import io.cinnabar.recovery.RecoveryEffect.StoreCheckpoint;
 import io.cinnabar.recovery.StateView.Origin;
 import io.cinnabar.recovery.message.Message.LeaseOffer;
 import io.cinnabar.recovery.message.MessageCodec;
+import io.cinnabar.recovery.transfer.Transfer;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
@@ -70,7 +71,9 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     private final List<List<Runnable>> queues = new ArrayList<>();
     private final TreeMap<Long, Long> lastIndexBySequence = new TreeMap<>();
     private final List<Runnable> backgroundQueue = new ArrayList<>();
-    private final Executor background = backgroundQueue::add;
+    private final Executor background = this::submitBackgroundTask;
+    private final List<Runnable> hungTasks = new ArrayList<>();
+    private boolean areTransferSyncsHung;
     private final ArrayDeque<LogEntry> queuedEntries = new ArrayDeque<>();
     private Origin origin;
     private CheckpointLoader loader;
@@ -141,6 +144,15 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
         backgroundQueue.clear();
         lastIndexBySequence.clear();
         cluster.listRunning().forEach(peer -> peer.core.execute(() -> peer.recovery.onPeerDisconnected(replicaId)));
+    }
+
+    /** Withholds, or runs again, the tasks in which a transfer saves its progress or commits. */
+    void setTransferSyncsHung(boolean areHung) {
+        areTransferSyncsHung = areHung;
+        if (!areHung) {
+            backgroundQueue.addAll(hungTasks);
+            hungTasks.clear();
+        }
     }
 
     boolean isRunning() {
@@ -401,6 +413,11 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     private void recordSync(long syncedSequence) {
         lastIndexBySequence.headMap(syncedSequence, true).values().forEach(index -> syncedIndex = index);
         lastIndexBySequence.headMap(syncedSequence, true).clear();
+    }
+
+    private void submitBackgroundTask(Runnable task) {
+        boolean isHung = areTransferSyncsHung && task.getClass().getNestHost() == Transfer.class;
+        (isHung ? hungTasks : backgroundQueue).add(task);
     }
 
     private Executor createSerialExecutor() {

@@ -1,6 +1,7 @@
 package io.cinnabar.recovery.source;
 
 import static io.cinnabar.recovery.RecoverySettings.LEASE_NANOS;
+import static io.cinnabar.recovery.RecoverySettings.MAX_STALL_NANOS;
 import static io.cinnabar.recovery.RecoverySettings.MAX_WINDOW;
 import static io.cinnabar.recovery.RecoverySettings.PROBE_INTERVAL_NANOS;
 
@@ -57,7 +58,29 @@ public final class FetchServer {
 
     private record QueuedRequest(int peerId, FetchRequest request) {}
 
-    private record LogLease(long firstIndex, boolean isCatchingUp, long renewalNanos) {}
+    /** Lapses while its peer makes no progress, even if the peer goes on renewing it. */
+    private static final class LogLease {
+        private long firstIndex;
+        private long highestFirstIndex = -1;
+        private boolean isCatchingUp;
+        private long renewalNanos;
+        private long progressNanos;
+
+        void renew(StatusRequest request, boolean hasSnapshot, long nowNanos) {
+            firstIndex = request.nextIndex();
+            isCatchingUp = request.isCatchingUp();
+            renewalNanos = nowNanos;
+            // The index stays during a transfer, which gives up its snapshot when it stalls.
+            if (firstIndex > highestFirstIndex || hasSnapshot) {
+                highestFirstIndex = firstIndex;
+                progressNanos = nowNanos;
+            }
+        }
+
+        long getRetainIndex() {
+            return renewalNanos - progressNanos > MAX_STALL_NANOS ? Long.MAX_VALUE : firstIndex;
+        }
+    }
 
     public FetchServer(RecoveryContext context, SnapshotLeases snapshotLeases) {
         this.context = context;
@@ -65,10 +88,12 @@ public final class FetchServer {
         tickNanos = context.getNanos();
     }
 
-    /** Tells the peer what this replica has, and keeps the log that it needs until it falls silent. */
+    /** Tells the peer what this replica has, and keeps the log that it needs until it falls silent or stalls. */
     public void handleStatusRequest(
             int peerId, StatusRequest request, boolean canServeLog, boolean isCompleteCopy, boolean canServeState) {
-        logLeasesByPeerId.put(peerId, new LogLease(request.nextIndex(), request.isCatchingUp(), context.getNanos()));
+        logLeasesByPeerId
+                .computeIfAbsent(peerId, _ -> new LogLease())
+                .renew(request, snapshotLeases.isHeldFor(peerId), context.getNanos());
         Log log = context.log();
         long firstIndex = log.getFirstIndex();
         long commitIndex = canServeLog ? log.getLastReadableIndex() : 0;
@@ -112,15 +137,15 @@ public final class FetchServer {
     public boolean isPeerCatchingUp(int peerId) {
         LogLease lease = logLeasesByPeerId.get(peerId);
         return lease != null
-                && lease.isCatchingUp()
-                && context.getNanos() - lease.renewalNanos() <= 2 * PROBE_INTERVAL_NANOS;
+                && lease.isCatchingUp
+                && context.getNanos() - lease.renewalNanos <= 2 * PROBE_INTERVAL_NANOS;
     }
 
     /** Returns the first entry that a recovering peer needs, or {@code Long.MAX_VALUE}. */
     public long getRetainIndex() {
         long retainIndex = snapshotLeases.getRetainIndex();
         for (LogLease lease : logLeasesByPeerId.values()) {
-            retainIndex = Math.min(retainIndex, lease.firstIndex());
+            retainIndex = Math.min(retainIndex, lease.getRetainIndex());
         }
         return retainIndex;
     }
@@ -143,7 +168,7 @@ public final class FetchServer {
         pacer.tick(nowNanos, latencyRatio);
         if (!logLeasesByPeerId.isEmpty()) {
             long leaseNanos = LEASE_NANOS;
-            logLeasesByPeerId.values().removeIf(lease -> nowNanos - lease.renewalNanos() > leaseNanos);
+            logLeasesByPeerId.values().removeIf(lease -> nowNanos - lease.renewalNanos > leaseNanos);
 
             pacedNanos += queue.isEmpty() || pacer.isSendAllowed() ? 0 : nowNanos - tickNanos;
         } else if (sentBytes > 0) {

@@ -30,14 +30,23 @@ import org.slf4j.LoggerFactory;
 public final class SnapshotLeases {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotLeases.class);
 
+    /** The undo logs of an ended lease are freed in the background, and until then must not end the next one too. */
+    private static final long UNDO_RELEASE_NANOS = 250_000_000;
+
     private final RecoveryContext context;
     private final Supplier<@Nullable Snapshot> snapshotOpener;
+
+    /** In log order. */
     private final List<Lease> leases = new ArrayList<>();
+
+    private LeaseLimits limits = LeaseLimits.NONE;
+    private long nextUndoCheckNanos;
 
     /** @param snapshotOpener opens a snapshot at the last dispatched entry, or returns null if it cannot be served */
     public SnapshotLeases(RecoveryContext context, Supplier<@Nullable Snapshot> snapshotOpener) {
         this.context = context;
         this.snapshotOpener = snapshotOpener;
+        nextUndoCheckNanos = context.getNanos();
     }
 
     public void handleMarker(LogEntry entry) {
@@ -97,9 +106,49 @@ public final class SnapshotLeases {
         closeLeases(_ -> true);
     }
 
-    /** Ends the leases that exceed their time or memory limit. */
+    public void setLimits(LeaseLimits newLimits) {
+        limits = newLimits;
+    }
+
+    /** Ends the leases that are not renewed, or that cost more than this replica can afford. */
     public void tick() {
-        closeLeases(Lease::isOverLimit);
+        long nowNanos = context.getNanos();
+        revokeLeases("it was not renewed", lease -> nowNanos - lease.renewalNanos > LEASE_NANOS);
+        revokeLeases(
+                "garbage collection cannot wait longer",
+                lease -> lease.snapshot.getPoint().index() < limits.minSnapshotIndex());
+        if (!leases.isEmpty() && nowNanos - nextUndoCheckNanos >= 0) {
+            limitUndoBytes(nowNanos);
+        }
+    }
+
+    /** A snapshot retains the undo logs of all later ones, so only ending the oldest frees any. */
+    private void limitUndoBytes(long nowNanos) {
+        MemoryUsage usage = context.host().getMemoryUsage();
+        // A larger state takes longer to send, and a transfer sends its free blocks too.
+        long imageBytes = usage.allocatedBytes() - usage.indexBytes() - usage.undoBytes();
+        long maxUndoBytes = Math.min(
+                limits.maxUndoBytes(), Math.max(context.settings().maxSnapshotRetainedBytes(), imageBytes / 2));
+        if (usage.undoBytes() > maxUndoBytes) {
+            nextUndoCheckNanos = nowNanos + UNDO_RELEASE_NANOS;
+            revokeLeases(
+                    "undoBytes=%d exceeds maxUndoBytes=%d".formatted(usage.undoBytes(), maxUndoBytes),
+                    leases.getFirst()::equals);
+        }
+    }
+
+    private void revokeLeases(String reason, Predicate<Lease> condition) {
+        closeLeases(lease -> {
+            boolean isRevoked = condition.test(lease);
+            if (isRevoked) {
+                LOGGER.info("ended the snapshot lease of peerId={}: {}", lease.peerId, reason);
+            }
+            return isRevoked;
+        });
+    }
+
+    boolean isHeldFor(int peerId) {
+        return leases.stream().anyMatch(lease -> lease.peerId == peerId);
     }
 
     /** Returns the first entry that a recovering peer needs after its snapshot, or {@code Long.MAX_VALUE}. */
@@ -178,23 +227,6 @@ public final class SnapshotLeases {
                         .execute(() -> released.stream()
                                 .forEach(number -> snapshot.getVersion(number).close()));
             }
-        }
-
-        boolean isOverLimit() {
-            long idleNanos = context.getNanos() - renewalNanos;
-            MemoryUsage usage = context.host().getMemoryUsage();
-            long retainedBytes = usage.undoBytes();
-            // A larger state takes longer to send, and the memory limit leaves room for half of it again.
-            long maxRetainedBytes = Math.max(context.settings().maxSnapshotRetainedBytes(), usage.mutableBytes() / 2);
-            if (idleNanos <= LEASE_NANOS && retainedBytes <= maxRetainedBytes) {
-                return false;
-            }
-            LOGGER.info(
-                    "ended the snapshot lease of peerId={}: idleMillis={} retainedBytes={}",
-                    peerId,
-                    idleNanos / 1_000_000,
-                    retainedBytes);
-            return true;
         }
     }
 }

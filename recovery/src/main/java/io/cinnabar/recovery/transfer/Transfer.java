@@ -1,7 +1,5 @@
 package io.cinnabar.recovery.transfer;
 
-import static io.cinnabar.recovery.RecoverySettings.MAX_STALL_NANOS;
-
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.details.ReferencedIds;
@@ -33,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
     private final RecoveryContext context;
     private final List<RecoveryEffect> effects;
+    private final SourceSet sources;
     private final RejoinReport report;
     private final boolean isCheckpointTrusted;
     private final LeaseClient leases;
@@ -48,7 +47,7 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
 
     public record Fetching() implements Status {}
 
-    /** The checkpoint may be replaced at any moment. */
+    /** The peers are no longer needed, and the checkpoint may be replaced at any moment. */
     public record Committing() implements Status {}
 
     /** The snapshot is the durable checkpoint. */
@@ -84,6 +83,7 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
             boolean isCheckpointTrusted) {
         this.context = context;
         this.effects = effects;
+        this.sources = sources;
         this.report = report;
         this.isCheckpointTrusted = isCheckpointTrusted;
         leases = new LeaseClient(context, effects, sources);
@@ -137,7 +137,7 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
             endWithFailure("the peers' digests differ, and none has a majority", null);
         } else if (leases.isLost()) {
             endWithFailure("no peer holds the snapshot", null);
-        } else if (context.getNanos() - progressNanos > MAX_STALL_NANOS) {
+        } else if (context.getNanos() - progressNanos > sources.getMaxStallNanos()) {
             endWithFailure("no peer has sent anything for too long", null);
         } else if (download != null) {
             saveProgressIfDue(download);
@@ -285,9 +285,16 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         if (current.isComplete()) {
             report.recordEvent("details_received");
         }
-        if (isStateVerified() && current.isComplete() && !isSaving) {
+        if (isStateVerified() && current.isComplete()) {
+            // A save that hangs must not keep the peers' snapshots open.
             status = new Committing();
             leases.release();
+            startCommitIfDue(current);
+        }
+    }
+
+    private void startCommitIfDue(Download current) {
+        if (status instanceof Committing && !isSaving) {
             LogPoint point = getPoint();
             context.background().execute(() -> commit(current, point));
         }
@@ -305,6 +312,7 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
                 context.core().execute(() -> {
                     isSaving = false;
                     saveNanos = context.getNanos();
+                    startCommitIfDue(current);
                 });
             } catch (StorageException e) {
                 context.core().execute(() -> fail(e));

@@ -32,6 +32,11 @@ record DiskBudget(
         return getUsableBytes() < 0;
     }
 
+    /** Returns whether only the room is left that fills until the next checkpoint has collected its garbage. */
+    boolean isNearlyFull() {
+        return getUsableBytes() < HEADROOM_INTERVAL_COUNT / 2 * intervalBytes;
+    }
+
     /** Returns whether half of the headroom is gone, so that work which frees space must no longer wait. */
     boolean isShort() {
         return getUsableBytes() < getHeadroomBytes() / 2;
@@ -56,6 +61,11 @@ record DiskBudget(
     long getLogLimitBytes() {
         long keptBytes = Math.min(KEPT_INTERVAL_COUNT * intervalBytes, logBytes + getUsableBytes() - intervalBytes);
         return Math.max(0, Math.max(keptBytes, logBytes + getSpareBytes()));
+    }
+
+    /** Returns the log that may follow a gap. It is never 0, since each skip delays the closing of the gap. */
+    long getMaxBytesAfterGap() {
+        return isFull() ? minFreeBytes / 2 : Long.MAX_VALUE;
     }
 
     private long getUsableBytes() {

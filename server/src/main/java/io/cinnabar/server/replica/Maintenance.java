@@ -5,6 +5,7 @@ import io.cinnabar.consensus.Role;
 import io.cinnabar.consensus.VotingState;
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.recovery.Recovery;
+import io.cinnabar.recovery.source.LeaseLimits;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.checkpoint.Checkpoint;
@@ -58,7 +59,7 @@ final class Maintenance {
                 () -> proposals.propose(EntryType.CHECKPOINT, new byte[0]),
                 damageListener,
                 this::applyDiskBudget);
-        purges = new PurgeScheduler(environment, settings.maintenance().purgeMillis(), storage, core, observer);
+        purges = new PurgeScheduler(environment, settings.maintenance(), storage, core, observer);
         budget = new DiskBudget(disk.getFreeBytes(), 0, 0, 0, 0, 0);
         memory = new MemoryMonitor(environment.getReplicaId(), environment.getReplicaCount(), environment.transport());
     }
@@ -69,9 +70,16 @@ final class Maintenance {
 
     void tick(long nowNanos, long logTime, StateApplier applier, Recovery recovery, Raft raft) {
         boolean isLeader = raft.getRole() == Role.LEADER;
-        memory.update(memoryLimit.computeUtilization(state.getEngine().getMemoryUsage()), nowNanos);
+        MemoryUsage usage = state.getEngine().getMemoryUsage();
+        memory.update(memoryLimit.computeUtilization(usage), nowNanos);
+        boolean isPurgeOverdue = purges.isOverdue(logTime);
+        recovery.setLeaseLimits(new LeaseLimits(
+                memoryLimit.computeMaxUndoBytes(usage),
+                isPurgeOverdue || budget.isNearlyFull() ? state.getBlockedCollectionIndex() : 0));
+        recovery.setMaxBytesAfterGap(budget.getMaxBytesAfterGap());
         if (applier.isBasedOnCheckpoint()) {
-            storage.log().discardBefore(storage.checkpoints().getPoint().index(), recovery.getRetainIndex());
+            long retainIndex = isPurgeOverdue ? Long.MAX_VALUE : recovery.getRetainIndex();
+            storage.log().discardBefore(storage.checkpoints().getPoint().index(), retainIndex);
         }
         if (isLeader && applier.isMigrating()) {
             markers.proposeCurrentFormat(nowNanos);

@@ -20,4 +20,9 @@ public record MemoryLimit(long stateBytes) {
     public double computeUtilization(MemoryUsage usage) {
         return (double) usage.getRequiredBytes() / stateBytes;
     }
+
+    /** Returns the room for undo logs: what the state leaves of the limit, but at least the share that it reserves. */
+    long computeMaxUndoBytes(MemoryUsage usage) {
+        return Math.max(usage.getReservedUndoBytes(), stateBytes - (usage.allocatedBytes() - usage.undoBytes()));
+    }
 }

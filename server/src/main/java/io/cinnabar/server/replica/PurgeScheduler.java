@@ -17,8 +17,12 @@ final class PurgeScheduler {
     private static final String MARKER_PREFIX = "purged-";
     private static final long NO_TIME = -1;
 
+    /** A purge takes about ten checkpoints, so by default this leaves it half an hour of the hour that it may take. */
+    private static final int OVERDUE_CHECKPOINT_COUNT = 30;
+
     private final ReplicaEnvironment environment;
     private final long intervalMillis;
+    private final long maxCheckpointMillis;
     private final ReplicaStorage storage;
     private final Executor core;
     private final ReplicaObserver observer;
@@ -28,12 +32,13 @@ final class PurgeScheduler {
 
     PurgeScheduler(
             ReplicaEnvironment environment,
-            long intervalMillis,
+            MaintenanceSettings settings,
             ReplicaStorage storage,
             Executor core,
             ReplicaObserver observer) {
         this.environment = environment;
-        this.intervalMillis = intervalMillis;
+        intervalMillis = settings.purgeMillis();
+        maxCheckpointMillis = settings.maxCheckpointMillis();
         this.storage = storage;
         this.core = core;
         this.observer = observer;
@@ -58,6 +63,12 @@ final class PurgeScheduler {
             observer.onFilesPurged();
             updateCompletedPurgeTime(() -> storeMarker(purgeTime));
         }
+    }
+
+    /** Returns whether the running purge has taken so long that it must no longer wait for the leases of peers. */
+    boolean isOverdue(long logTime) {
+        return runningPurgeTime != NO_TIME
+                && (logTime - runningPurgeTime) / OVERDUE_CHECKPOINT_COUNT >= maxCheckpointMillis;
     }
 
     private void updateCompletedPurgeTime(LongSupplier blockingTask) {

@@ -95,6 +95,11 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         return checkpointer.isRunning();
     }
 
+    /** See {@link Checkpointer#getBlockedCollectionIndex}. */
+    long getBlockedCollectionIndex() {
+        return checkpointer.getBlockedCollectionIndex();
+    }
+
     /** Stops storing and reporting on a state that will be replaced. */
     void abandonWork() {
         checkpointer.cancel();

@@ -42,6 +42,15 @@ class MemoryMonitorTests implements PeerTransport {
     }
 
     @Test
+    void undoLogsGetTheRestOfTheLimitButAtLeastTheirReserve() {
+        MemoryLimit limit = new MemoryLimit(1000);
+        assertThat(limit.computeMaxUndoBytes(new MemoryUsage(400, 0, 100, 50, 550)))
+                .isEqualTo(500);
+        assertThat(limit.computeMaxUndoBytes(new MemoryUsage(800, 0, 200, 50, 1050)))
+                .isEqualTo(200);
+    }
+
+    @Test
     void utilizationCountsImagesAndUnbuiltIndexesButNoDetails() {
         MemoryLimit limit = new MemoryLimit(1000);
         assertThat(limit.computeUtilization(new MemoryUsage(400, 5000, 0, 0, 400)))
