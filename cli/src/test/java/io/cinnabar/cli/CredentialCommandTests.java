@@ -7,13 +7,22 @@ import io.cinnabar.cli.support.ExitCodes;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.localcluster.EmbeddedCluster;
 import io.cinnabar.server.config.ClusterFormatter;
+import io.cinnabar.server.config.ReplicaAddress;
+import io.cinnabar.server.config.ReplicaReplacer;
+import io.cinnabar.server.security.CredentialIssuer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CredentialCommandTests {
     private static final int OTHER_USER_ID = 7100;
@@ -61,6 +70,95 @@ class CredentialCommandTests {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void revokeCoversReplicasThatTheClientFilesOmit(boolean hasClusterFile) throws IOException {
+        truncateClientAddresses();
+        if (!hasClusterFile) {
+            Files.deleteIfExists(directory.resolve("cluster.properties"));
+        }
+
+        assertThat(revokeToken("sell", "1ms").assertExitCode(1).err()).contains("replica 2 at", "replica 3 at");
+        assertThat(directory.resolve("replica-3/security/tokens")).content().doesNotContain("sell");
+    }
+
+    @Test
+    void revokeFailsIfNoFileListsEveryReplica() throws IOException {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(directory, InventoryStateMachine::create)) {
+            cluster.start(1, directory.resolve("replica-1"));
+            truncateClientAddresses();
+            Files.deleteIfExists(directory.resolve("cluster.properties"));
+            for (int replicaId = 1; replicaId <= 3; replicaId++) {
+                Files.delete(directory.resolve("replica-" + replicaId).resolve("cinnabar.properties"));
+            }
+
+            assertThat(revokeToken("sell", "2s").assertExitCode(1).err())
+                    .contains("is replica 1 of 3", "cluster.properties");
+        }
+    }
+
+    @Test
+    void revokingTheLastClientFileKeepsTheMembership() throws IOException {
+        for (String name : List.of("cluster", "client-sell", "client-read", "client-details")) {
+            Files.deleteIfExists(directory.resolve(name + ".properties"));
+        }
+        for (int replicaId = 1; replicaId <= 3; replicaId++) {
+            Files.move(directory.resolve("replica-" + replicaId), root.resolve("moved-" + replicaId));
+        }
+        revokeToken("admin", "1ms").assertExitCode(1);
+
+        assertThat(revokeToken("admin", "1ms").err()).contains("replica 3 at");
+        Invocation.run("token", "issue", directory.toString(), "admin", "--role", "admin")
+                .assertExitCode(0);
+    }
+
+    @Test
+    void predecessorCannotConfirmARevocationForItsSuccessor() throws IOException {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(directory, InventoryStateMachine::create)) {
+            for (int replicaId = 1; replicaId <= 3; replicaId++) {
+                cluster.start(replicaId, directory.resolve("replica-" + replicaId));
+            }
+            ReplicaAddress address =
+                    CredentialIssuer.open(directory).getConfiguration().getAddress(3);
+            ReplicaReplacer.replace(directory, 3, address, root.resolve("successor"));
+
+            assertThat(revokeToken("sell", "2s").assertExitCode(1).err())
+                    .containsPattern("replica 3 at .* has a successor .* set generation=0 in ");
+
+            Files.writeString(directory.resolve("generation-3.properties"), "generation=0");
+            revokeToken("sell", "60s").assertExitCode(0);
+        }
+    }
+
+    @Test
+    void concurrentCommandsLoseNoToken() throws IOException {
+        List<String> names =
+                IntStream.range(0, 8).mapToObj(index -> "kiosk" + index).toList();
+        try (ExecutorService executor = Executors.newFixedThreadPool(names.size())) {
+            for (String name : names) {
+                executor.execute(() -> Invocation.run("token", "issue", directory.toString(), name, "--role", "read"));
+            }
+        }
+
+        assertThat(directory.resolve("replica-2/security/tokens")).content().contains(names);
+    }
+
+    @Test
+    void revokedTokenIsNeverWrittenAgain() throws IOException {
+        Path list = directory.resolve("authority/tokens");
+        String formerContent = Files.readString(list);
+        revokeToken("sell", "1ms").assertExitCode(1);
+        Files.writeString(list, formerContent);
+
+        Invocation.run("token", "issue", directory.toString(), "kiosk", "--role", "read")
+                .assertExitCode(0);
+
+        assertThat(directory.resolve("replica-1/security/tokens"))
+                .content()
+                .contains("kiosk")
+                .doesNotContain("sell");
+    }
+
     @Test
     void replaceNeverCreatesASuccessorWithoutTls() throws IOException {
         Files.move(directory.resolve("authority"), root.resolve("offline"));
@@ -89,6 +187,13 @@ class CredentialCommandTests {
         assertThat(Files.getAttribute(replica.resolve("security/tokens"), "unix:uid"))
                 .isEqualTo(OTHER_USER_ID);
         assertThat(forceVote.assertExitCode(1).err()).contains("run this command as user=");
+    }
+
+    private void truncateClientAddresses() throws IOException {
+        for (String name : List.of("client", "client-sell", "client-read", "client-details")) {
+            Path file = directory.resolve(name + ".properties");
+            Files.writeString(file, Files.readString(file).replaceFirst(",.*", ""));
+        }
     }
 
     private Invocation revokeToken(String name, String timeout) {

@@ -1,5 +1,6 @@
 package io.cinnabar.cli.security;
 
+import io.cinnabar.server.config.ClusterLock;
 import io.cinnabar.server.security.CredentialIssuer;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -20,7 +21,14 @@ abstract class CredentialCommand implements Callable<Integer> {
     @Parameters(index = "0", paramLabel = "DIRECTORY", description = "The cluster's directory, which has authority/.")
     Path directory;
 
-    abstract void run(CredentialIssuer issuer, PrintWriter out) throws IOException, InterruptedException;
+    abstract void run(CredentialIssuer issuer, PrintWriter out) throws IOException;
+
+    /** Follows {@link #run}, when other commands may change the directory again. */
+    void waitForReplicas(PrintWriter out) throws IOException, InterruptedException {}
+
+    boolean changesDirectory() {
+        return true;
+    }
 
     boolean requiresAuthority() {
         return true;
@@ -28,14 +36,24 @@ abstract class CredentialCommand implements Callable<Integer> {
 
     @Override
     public final Integer call() throws IOException, InterruptedException {
+        PrintWriter out = spec.commandLine().getOut();
+        if (changesDirectory()) {
+            ClusterLock.runLocked(directory, () -> run(openIssuer(), out));
+        } else {
+            run(openIssuer(), out);
+        }
+        waitForReplicas(out);
+        out.flush();
+        return ExitCode.OK;
+    }
+
+    private CredentialIssuer openIssuer() throws IOException {
         CredentialIssuer issuer = CredentialIssuer.open(directory);
         if (requiresAuthority() && !issuer.hasAuthority()) {
             throw new IllegalArgumentException(
                     "directory=%s has no authority/; `cinnabar certificate enable-tls` creates one for a cluster without TLS"
                             .formatted(directory));
         }
-        run(issuer, spec.commandLine().getOut());
-        spec.commandLine().getOut().flush();
-        return ExitCode.OK;
+        return issuer;
     }
 }

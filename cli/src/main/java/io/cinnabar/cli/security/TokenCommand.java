@@ -4,6 +4,7 @@ import io.cinnabar.cli.support.DurationConverter;
 import io.cinnabar.cli.support.Table;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.server.config.ClusterFile;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.server.security.RevocationChecker;
 import io.cinnabar.server.security.TokenEntry;
@@ -71,10 +72,16 @@ public final class TokenCommand {
                 description = "How long to wait for the replicas.")
         Duration timeout;
 
+        private List<TokenEntry> revoked = List.of();
+
         @Override
-        void run(CredentialIssuer issuer, PrintWriter out) throws IOException, InterruptedException {
-            ClusterConfiguration cluster = issuer.getConfiguration();
-            List<TokenEntry> revoked = issuer.revokeToken(name);
+        void run(CredentialIssuer issuer, PrintWriter out) throws IOException {
+            revoked = issuer.revokeToken(name);
+        }
+
+        @Override
+        void waitForReplicas(PrintWriter out) throws IOException, InterruptedException {
+            ClusterConfiguration cluster = ClusterFile.read(directory);
             Map<Integer, String> problems =
                     new RevocationChecker(directory, cluster).waitUntilRefused(revoked, timeout);
             if (!problems.isEmpty()) {
@@ -91,6 +98,11 @@ public final class TokenCommand {
 
     @Command(name = "list", description = "Lists the tokens' names and roles.")
     static final class ListAll extends CredentialCommand {
+        @Override
+        boolean changesDirectory() {
+            return false;
+        }
+
         @Override
         void run(CredentialIssuer issuer, PrintWriter out) throws IOException {
             Table table = new Table("NAME", "ROLE");

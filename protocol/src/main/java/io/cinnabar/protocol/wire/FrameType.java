@@ -42,7 +42,8 @@ public enum FrameType {
     LOAD,
     /**
      * Instead of {@link #HELLO}: the SHA-256 of a token, as a string of hexadecimal digits. The response has this type,
-     * the replica's id as a u8, and whether it accepts that token as a u8.
+     * the replica's id as a u8, and whether it accepts that token as a u8. If a u8 of 1 follows the hash, the response
+     * continues with the replica count as a u8 and the machine's generation as an i64.
      */
     TOKEN_CHECK
 }

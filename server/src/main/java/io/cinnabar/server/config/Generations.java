@@ -32,7 +32,7 @@ public final class Generations {
         return line;
     }
 
-    private static Path resolveFile(Path clusterDirectory, int replicaId) {
+    public static Path resolveFile(Path clusterDirectory, int replicaId) {
         return clusterDirectory.resolve("generation-" + replicaId + ".properties");
     }
 

@@ -28,9 +28,20 @@ public final class PrivateFiles {
         } catch (StorageException e) {
             throw new IOException(e.getMessage(), e);
         }
-        if (owner != null
-                && Files.getAttribute(file, "unix:uid").equals(ROOT_USER_ID)
-                && !owner.equals(Files.getOwner(file))) {
+        if (owner != null) {
+            transferFromRoot(file, owner);
+        }
+    }
+
+    /** Keeps a file without secrets that root has created usable by the owner of its directory. */
+    static void inheritDirectoryOwner(Path file) throws IOException {
+        transferFromRoot(
+                file,
+                Files.getOwner(Objects.requireNonNull(file.toAbsolutePath().getParent())));
+    }
+
+    private static void transferFromRoot(Path file, UserPrincipal owner) throws IOException {
+        if (Files.getAttribute(file, "unix:uid").equals(ROOT_USER_ID) && !owner.equals(Files.getOwner(file))) {
             Files.getFileAttributeView(file, FileOwnerAttributeView.class, LinkOption.NOFOLLOW_LINKS)
                     .setOwner(owner);
         }

@@ -22,8 +22,13 @@ public final class ReplicaReplacer {
     /** Creates {@code outputDirectory}, and records {@code address} in the settings in {@code clusterDirectory}. */
     public static void replace(Path clusterDirectory, int replicaId, ReplicaAddress address, Path outputDirectory)
             throws IOException {
-        ClusterConfiguration cluster =
-                CredentialIssuer.open(clusterDirectory).getConfiguration().withAddress(replicaId, address);
+        ClusterLock.runLocked(
+                clusterDirectory, () -> createSuccessor(clusterDirectory, replicaId, address, outputDirectory));
+    }
+
+    private static void createSuccessor(
+            Path clusterDirectory, int replicaId, ReplicaAddress address, Path outputDirectory) throws IOException {
+        ClusterConfiguration cluster = ClusterFile.read(clusterDirectory).withAddress(replicaId, address);
         cluster.requireDisjointPorts();
         CredentialIssuer issuer = new CredentialIssuer(clusterDirectory, cluster);
         boolean needsTls = SecurityFiles.hasCredentials(clusterDirectory) || !ServerSecurity.isLoopback(address.host());
@@ -41,6 +46,7 @@ public final class ReplicaReplacer {
             }
         }
         ClusterFormatter.writeConfiguration(outputDirectory, cluster, replicaId, generationLine);
+        ClusterFile.write(clusterDirectory, cluster);
         for (Path file : findFiles(clusterDirectory, "(cinnabar|client(-.+)?)\\.properties")) {
             String content = SettingsFiles.readText(file);
             // A predecessor keeps its address, or it could take the ports of its successor.

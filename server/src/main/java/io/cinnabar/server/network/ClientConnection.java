@@ -90,15 +90,7 @@ final class ClientConnection extends FramedConnection {
     protected void handleFrame(FrameType type, int frameId, byte[] payload) {
         Session current = session;
         if (current == null && type == FrameType.TOKEN_CHECK) {
-            boolean isAccepted =
-                    context.security().getAuthenticator().acceptsHash(new ByteReader(payload).readString());
-            writeFrame(
-                    type,
-                    frameId,
-                    new ByteWriter()
-                            .writeByte(context.replicaId())
-                            .writeBoolean(isAccepted)
-                            .finish());
+            writeFrame(type, frameId, createTokenCheckResponse(new ByteReader(payload)));
             updateReading();
             return;
         } else if ((current == null) != (type == FrameType.HELLO)) {
@@ -116,6 +108,17 @@ final class ClientConnection extends FramedConnection {
             default -> throw createUnexpectedFrameError(type);
         }
         updateReading();
+    }
+
+    private byte[] createTokenCheckResponse(ByteReader request) {
+        ByteWriter response = new ByteWriter()
+                .writeByte(context.replicaId())
+                .writeBoolean(context.security().getAuthenticator().acceptsHash(request.readString()));
+        if (request.getRemaining() > 0 && request.readBoolean()) {
+            response.writeByte(context.addresses().get().size())
+                    .writeLong(context.security().getGeneration());
+        }
+        return response.finish();
     }
 
     @Override

@@ -96,7 +96,8 @@ record CertificateAuthority(Credential credential) {
             throws GeneralSecurityException {
         try {
             return new JcaX509CertificateConverter()
-                    .getCertificate(builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
+                    .getCertificate(
+                            builder.build(new JcaContentSignerBuilder(Credential.SIGNATURE_ALGORITHM).build(key)));
         } catch (OperatorCreationException failure) {
             throw new GeneralSecurityException("cannot sign with the CA's key", failure);
         }

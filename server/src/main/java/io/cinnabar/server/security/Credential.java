@@ -2,8 +2,10 @@ package io.cinnabar.server.security;
 
 import java.io.ByteArrayInputStream;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.InvalidKeySpecException;
@@ -15,6 +17,8 @@ import java.util.Base64;
  * Bouncy Castle into every starting replica.
  */
 record Credential(PrivateKey key, X509Certificate certificate) {
+    static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
+
     private static final String KEY_LABEL = "PRIVATE KEY";
     private static final String CERTIFICATE_LABEL = "CERTIFICATE";
     private static final int PEM_LINE_LENGTH = 64;
@@ -22,7 +26,21 @@ record Credential(PrivateKey key, X509Certificate certificate) {
     static Credential parse(String pem) throws GeneralSecurityException {
         PrivateKey key =
                 KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(decodePem(pem, KEY_LABEL)));
-        return new Credential(key, parseCertificate(pem));
+        Credential credential = new Credential(key, parseCertificate(pem));
+        credential.requireMatchingKey();
+        return credential;
+    }
+
+    /** TLS accepts any key with a certificate, and then fails every handshake. */
+    private void requireMatchingKey() throws GeneralSecurityException {
+        Signature signature = Signature.getInstance(SIGNATURE_ALGORITHM);
+        signature.initSign(key);
+        byte[] signatureBytes = signature.sign();
+        signature.initVerify(certificate.getPublicKey());
+        if (!signature.verify(signatureBytes)) {
+            throw new InvalidKeyException("the private key does not match the certificate of subject='%s'"
+                    .formatted(certificate.getSubjectX500Principal()));
+        }
     }
 
     static X509Certificate parseCertificate(String pem) throws GeneralSecurityException {

@@ -1,9 +1,10 @@
 package io.cinnabar.server.security;
 
-import io.cinnabar.client.ClientSettings;
 import io.cinnabar.client.SettingsFiles;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.server.config.ClusterFile;
+import io.cinnabar.server.config.ClusterLock;
 import io.cinnabar.server.config.Generations;
 import io.cinnabar.server.config.PrivateFiles;
 import io.cinnabar.server.config.ReplicaAddress;
@@ -15,17 +16,16 @@ import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 
 /**
  * Creates and changes the credentials in a cluster directory. A running replica follows its own security directory;
- * for one on another machine, the operator copies the changed files there. Every file has mode 0600.
+ * for one on another machine, the operator copies the changed files there. Every file has mode 0600. A command
+ * holds the {@link ClusterLock} from {@link #open} to its last change.
  *
  * <pre>
  * client.properties         addresses and cluster id; with TLS, the token named "admin"
@@ -67,6 +67,7 @@ public final class CredentialIssuer {
     public static void format(Path clusterDirectory, ClusterConfiguration configuration, boolean forceTls)
             throws IOException {
         CredentialIssuer issuer = new CredentialIssuer(clusterDirectory, configuration);
+        ClusterFile.write(clusterDirectory, configuration);
         if (forceTls
                 || !configuration.addresses().stream().map(ReplicaAddress::host).allMatch(ServerSecurity::isLoopback)) {
             issuer.enableTls();
@@ -75,24 +76,8 @@ public final class CredentialIssuer {
         }
     }
 
-    /** Reads the cluster's id and addresses from the client properties of any token. */
     public static CredentialIssuer open(Path clusterDirectory) throws IOException {
-        Optional<Path> file;
-        try (Stream<Path> files = Files.list(clusterDirectory)) {
-            // client.properties sorts last.
-            file = files.filter(path -> path.getFileName().toString().matches("client(-.+)?\\.properties"))
-                    .max(Comparator.naturalOrder());
-        }
-        ClientSettings settings = ClientSettings.load(file.orElse(clusterDirectory.resolve(CLIENT_PROPERTIES)));
-        if (settings.clusterId() == null) {
-            throw new IllegalArgumentException(
-                    "the client properties in directory=%s have no cluster-id".formatted(clusterDirectory));
-        }
-        return new CredentialIssuer(
-                clusterDirectory,
-                new ClusterConfiguration(
-                        settings.clusterId(),
-                        settings.addresses().stream().map(ReplicaAddress::parse).toList()));
+        return new CredentialIssuer(clusterDirectory, ClusterFile.read(clusterDirectory));
     }
 
     public ClusterConfiguration getConfiguration() {
@@ -155,8 +140,18 @@ public final class CredentialIssuer {
         return directory;
     }
 
+    /** Omits revoked tokens, which an interrupted revocation or an earlier release may have left in the list. */
     public List<TokenEntry> listTokens() throws IOException {
-        return readTokens(authorityDirectory.resolve(SecurityFiles.TOKENS));
+        List<String> revokedHashes =
+                listRevokedTokens().stream().map(TokenEntry::hash).toList();
+        return readTokens(authorityDirectory.resolve(SecurityFiles.TOKENS)).stream()
+                .filter(entry -> !revokedHashes.contains(entry.hash()))
+                .toList();
+    }
+
+    private List<TokenEntry> listRevokedTokens() throws IOException {
+        Path file = authorityDirectory.resolve(REVOKED_TOKENS);
+        return Files.notExists(file) ? List.of() : readTokens(file);
     }
 
     /** Adds a token and returns its client properties file, which is the only place that holds the token itself. */
@@ -225,16 +220,16 @@ public final class CredentialIssuer {
     public List<TokenEntry> revokeToken(String name) throws IOException {
         Predicate<TokenEntry> hasName = entry -> entry.name().equals(name);
         List<TokenEntry> entries = listTokens();
-        Path revokedFile = authorityDirectory.resolve(REVOKED_TOKENS);
         List<TokenEntry> revoked = Stream.concat(
-                        Files.exists(revokedFile) ? readTokens(revokedFile).stream() : Stream.empty(),
-                        entries.stream().filter(hasName))
+                        listRevokedTokens().stream(), entries.stream().filter(hasName))
                 .distinct()
                 .toList();
         if (revoked.stream().noneMatch(hasName)) {
             throw new IllegalArgumentException("no token has name='%s'".formatted(name));
         }
-        PrivateFiles.writeFile(revokedFile, TokenEntry.formatFile(revoked));
+        // The token's client file may be the last one that lists the replicas.
+        ClusterFile.writeIfAbsent(clusterDirectory, configuration);
+        PrivateFiles.writeFile(authorityDirectory.resolve(REVOKED_TOKENS), TokenEntry.formatFile(revoked));
         writeTokens(entries.stream().filter(hasName.negate()).toList());
         Files.deleteIfExists(resolveClientProperties(name));
         return revoked.stream().filter(hasName).toList();

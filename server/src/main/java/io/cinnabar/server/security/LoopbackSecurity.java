@@ -6,9 +6,20 @@ import io.netty.channel.Channel;
 
 /** Trusts every process on this machine. It refers to no TLS class, which keeps them out of the start-up time. */
 final class LoopbackSecurity implements ServerSecurity, Authenticator {
+    private final long generation;
+
+    LoopbackSecurity(long generation) {
+        this.generation = generation;
+    }
+
     @Override
     public boolean isTlsEnabled() {
         return false;
+    }
+
+    @Override
+    public long getGeneration() {
+        return generation;
     }
 
     @Override

@@ -64,7 +64,8 @@ final class Reloadable<T> {
     private static <T> T parseTexts(List<Path> files, Parser<T> parser, List<String> texts) throws IOException {
         try {
             return parser.parse(texts);
-        } catch (GeneralSecurityException | IllegalArgumentException invalid) {
+        } catch (GeneralSecurityException | RuntimeException invalid) {
+            // An unchecked exception would end the reloading of every file, that of the tokens too.
             throw new IOException("cannot load files=%s: %s".formatted(files, invalid.getMessage()), invalid);
         }
     }

@@ -7,6 +7,8 @@ import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.FrameType;
 import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.server.config.ClusterFile;
+import io.cinnabar.server.config.Generations;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -16,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
@@ -25,12 +28,14 @@ import javax.net.ssl.TrustManagerFactory;
 public final class RevocationChecker {
     private static final int SOCKET_TIMEOUT_MILLIS = 5000;
     private static final long POLL_INTERVAL_MILLIS = 100;
-    private static final int RESPONSE_BYTES = 2;
+    private static final int RESPONSE_BYTES = 3 + Long.BYTES;
 
+    private final Path clusterDirectory;
     private final ClusterConfiguration cluster;
     private final SocketFactory sockets;
 
     public RevocationChecker(Path clusterDirectory, ClusterConfiguration cluster) throws IOException {
+        this.clusterDirectory = clusterDirectory;
         this.cluster = cluster;
         Path file = clusterDirectory.resolve(SecurityFiles.CA_CERTIFICATE);
         try {
@@ -58,11 +63,9 @@ public final class RevocationChecker {
         while (true) {
             for (int replicaId : new ArrayList<>(problems.keySet())) {
                 try {
-                    if (acceptsAny(replicaId, tokens)) {
-                        problems.put(replicaId, "still accepts it");
-                    } else {
-                        problems.remove(replicaId);
-                    }
+                    findProblem(replicaId, tokens)
+                            .ifPresentOrElse(
+                                    problem -> problems.put(replicaId, problem), () -> problems.remove(replicaId));
                 } catch (IOException | MalformedMessageException failure) {
                     problems.put(replicaId, "did not answer: " + failure);
                 }
@@ -74,34 +77,53 @@ public final class RevocationChecker {
         }
     }
 
-    private boolean acceptsAny(int replicaId, List<TokenEntry> tokens) throws IOException {
+    private Optional<String> findProblem(int replicaId, List<TokenEntry> tokens) throws IOException {
         try (Socket socket = sockets.createSocket()) {
             socket.connect(cluster.getAddress(replicaId).resolveClientAddress(), SOCKET_TIMEOUT_MILLIS);
             socket.setSoTimeout(SOCKET_TIMEOUT_MILLIS);
             for (TokenEntry token : tokens) {
-                if (acceptsToken(socket, replicaId, token)) {
-                    return true;
+                Optional<String> problem = checkResponse(replicaId, sendTokenCheck(socket, token));
+                if (problem.isPresent()) {
+                    return problem;
                 }
             }
-            return false;
+            return Optional.empty();
         }
     }
 
-    private static boolean acceptsToken(Socket socket, int replicaId, TokenEntry token) throws IOException {
-        byte[] payload = new ByteWriter().writeString(token.hash()).finish();
+    /** A refusal counts only from the latest machine of {@code replicaId}, and only if no replica is left unasked. */
+    private Optional<String> checkResponse(int replicaId, ByteReader response) throws IOException {
+        int respondingId = response.readUnsignedByte();
+        boolean isAccepted = response.readBoolean();
+        int replicaCount = response.readUnsignedByte();
+        long generation = response.readLong();
+        if (respondingId != replicaId || replicaCount != cluster.getReplicaCount()) {
+            return Optional.of("is replica %d of %d; list every replica, in the order of the ids, in %s"
+                    .formatted(respondingId, replicaCount, clusterDirectory.resolve(ClusterFile.NAME)));
+        }
+        if (generation < Generations.readLatest(clusterDirectory, replicaId)) {
+            return Optional.of(("has a successor that has not started; give that the tokens file and start it,"
+                            + " or delete it and set generation=%d in %s")
+                    .formatted(generation, Generations.resolveFile(clusterDirectory, replicaId)));
+        }
+        return isAccepted ? Optional.of("still accepts it") : Optional.empty();
+    }
+
+    private static ByteReader sendTokenCheck(Socket socket, TokenEntry token) throws IOException {
+        byte[] payload =
+                new ByteWriter().writeString(token.hash()).writeBoolean(true).finish();
         ByteWriter request = new ByteWriter()
                 .writeInt(payload.length)
                 .writeEnum(FrameType.TOKEN_CHECK)
                 .writeInt(0);
         socket.getOutputStream().write(request.writeBytes(payload).finish());
-        ByteReader response = new ByteReader(socket.getInputStream().readNBytes(Frame.HEADER_BYTES + RESPONSE_BYTES));
-        int length = response.readInt();
-        FrameType type = response.readEnum(FrameType.values());
-        response.readInt();
-        if (length != RESPONSE_BYTES || type != FrameType.TOKEN_CHECK || response.readUnsignedByte() != replicaId) {
-            throw new IOException(
-                    "expected a TOKEN_CHECK frame of replicaId=%d, but type=%s".formatted(replicaId, type));
+        ByteReader header = new ByteReader(socket.getInputStream().readNBytes(Frame.HEADER_BYTES));
+        int length = header.readInt();
+        FrameType type = header.readEnum(FrameType.values());
+        if (length != RESPONSE_BYTES || type != FrameType.TOKEN_CHECK) {
+            throw new IOException("expected the TOKEN_CHECK frame of release 0.2 or later, but type=%s and length=%d"
+                    .formatted(type, length));
         }
-        return response.readBoolean();
+        return new ByteReader(socket.getInputStream().readNBytes(length));
     }
 }

@@ -29,7 +29,7 @@ public sealed interface ServerSecurity extends AutoCloseable permits LoopbackSec
                         .formatted(address, credential));
             }
         }
-        return new LoopbackSecurity();
+        return new LoopbackSecurity(generation);
     }
 
     /**
@@ -52,6 +52,9 @@ public sealed interface ServerSecurity extends AutoCloseable permits LoopbackSec
     }
 
     boolean isTlsEnabled();
+
+    /** Returns this machine's generation. Its certificate may name a later one. */
+    long getGeneration();
 
     /** Returns when the first of the certificates in use expires, or {@code ReplicaHealth.NO_CERTIFICATE}. */
     long getCertificateExpiryMillis();

@@ -23,6 +23,7 @@ final class TlsSecurity implements ServerSecurity {
     private static final long RELOAD_INTERVAL_MILLIS = 500;
 
     private final UUID clusterId;
+    private final long generation;
     private final Reloadable<TlsContexts> contexts;
     private final Reloadable<Authenticator> authenticator;
     private final ScheduledExecutorService reloader = Executors.newSingleThreadScheduledExecutor(
@@ -30,6 +31,7 @@ final class TlsSecurity implements ServerSecurity {
 
     private TlsSecurity(Path directory, ReplicaSubject subject) throws IOException {
         this.clusterId = subject.clusterId();
+        this.generation = subject.generation();
         this.contexts = new Reloadable<>(
                 List.of(
                         directory.resolve(SecurityFiles.REPLICA_CREDENTIAL),
@@ -52,6 +54,11 @@ final class TlsSecurity implements ServerSecurity {
     @Override
     public boolean isTlsEnabled() {
         return true;
+    }
+
+    @Override
+    public long getGeneration() {
+        return generation;
     }
 
     @Override

@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -61,6 +63,22 @@ final class CredentialIssuerTests {
         assertThatThrownBy(() -> isTlsEnabled(2, LOOPBACK, 1)).hasMessageContainingAll("CN=replica-1", "CN=replica-2");
         Files.delete(CredentialIssuer.resolveSecurityDirectory(directory, 1).resolve("replica.pem"));
         assertThatThrownBy(() -> isTlsEnabled(1, LOOPBACK, 1)).hasMessageContaining("replica.pem");
+    }
+
+    @Test
+    void keyOfAnotherCertificateIsRefused() throws IOException, GeneralSecurityException {
+        CredentialIssuer.format(directory, LOOPBACK, true);
+        PrivateKey otherKey =
+                CertificateAuthority.generate(LOOPBACK.clusterId()).credential().key();
+        for (String name : List.of("replica-1/security/replica.pem", "authority/authority.pem")) {
+            Path file = directory.resolve(name);
+            Files.writeString(
+                    file, new Credential(otherKey, Credential.parseCertificate(Files.readString(file))).encode());
+        }
+
+        assertThatThrownBy(() -> isTlsEnabled(1, LOOPBACK, 1)).hasMessageContaining("does not match");
+        assertThatThrownBy(() -> CredentialIssuer.open(directory).issueCertificate(2))
+                .hasMessageContaining("does not match");
     }
 
     @Test
