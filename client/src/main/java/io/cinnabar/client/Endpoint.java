@@ -3,6 +3,7 @@ package io.cinnabar.client;
 import io.cinnabar.client.CinnabarException.Reason;
 import io.cinnabar.client.transport.Backoff;
 import io.cinnabar.protocol.wire.Frame;
+import io.cinnabar.protocol.wire.FrameType;
 import io.cinnabar.protocol.wire.ReplicaLoad;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -60,6 +61,9 @@ final class Endpoint {
     /** Whether the latest answer was a refusal for overload, and no attempt has timed out since. */
     boolean isOverloaded;
 
+    /** While the replica's disk is full, when it gets commands again; otherwise {@link #NEVER}. Reads continue. */
+    long commandPauseEndNanos = NEVER;
+
     ReplicaLoad load = ReplicaLoad.IDLE_FOLLOWER;
 
     /** Null while connected, and until the first connection has failed. */
@@ -71,6 +75,7 @@ final class Endpoint {
 
     private final RandomGenerator random;
     private int nextFrameId = 1;
+    private int commandPauseCount;
     private int inFlightCount;
     private long inFlightBytes;
     private long latencyNanos;
@@ -114,6 +119,9 @@ final class Endpoint {
     void recordResults(Attempt attempt, long nowNanos) {
         consecutiveFailureCount = 0;
         isOverloaded = false;
+        if (attempt.batch().type == FrameType.COMMANDS) {
+            commandPauseCount = 0;
+        }
         long sampleNanos = nowNanos - attempt.sendNanos();
         // One sample stands for all the time in which the replica was not used.
         latencyNanos += (sampleNanos - latencyNanos) / (hasRecentSample(nowNanos) ? LATENCY_SAMPLE_COUNT : 1);
@@ -155,7 +163,22 @@ final class Endpoint {
     }
 
     boolean canTake(Batch batch) {
-        return state == State.SERVING && hasCapacity() && !hasAttemptOf(batch);
+        return state == State.SERVING && hasCapacity() && !hasAttemptOf(batch) && !isPausedFor(batch);
+    }
+
+    /** Withholds commands for a time that grows with each pause since the last result of one. */
+    void pauseCommands(long nowNanos) {
+        if (!isPausingCommands()) {
+            commandPauseEndNanos = nowNanos + BACKOFF.drawDelayNanos(++commandPauseCount, random);
+        }
+    }
+
+    boolean isPausingCommands() {
+        return commandPauseEndNanos != NEVER;
+    }
+
+    boolean isPausedFor(Batch batch) {
+        return batch.type == FrameType.COMMANDS && isPausingCommands();
     }
 
     /** Returns whether the replica serves, even if it has no room for this client now. */

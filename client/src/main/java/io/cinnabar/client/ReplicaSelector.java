@@ -147,6 +147,7 @@ final class ReplicaSelector {
         for (Endpoint endpoint : endpoints) {
             if (endpoint != excluded
                     && endpoint.isWorking()
+                    && !endpoint.isPausedFor(batch)
                     && !endpoint.hasAttemptOf(batch)
                     && (best == null || affinityOrder.compare(endpoint, best) < 0)) {
                 best = endpoint;

@@ -14,6 +14,7 @@ import io.cinnabar.protocol.wire.ReplicaLoad;
 import io.cinnabar.protocol.wire.ServingState;
 import io.cinnabar.protocol.wire.Welcome;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -132,12 +133,18 @@ final class Router {
             if (endpoint.stateEndNanos <= nowNanos) {
                 handleStateEnd(endpoint, nowNanos);
             }
+            if (endpoint.commandPauseEndNanos <= nowNanos) {
+                endpoint.commandPauseEndNanos = Endpoint.NEVER;
+            }
         }
         withholdLateBatches(nowNanos);
         while (!awaitingReplica.isEmpty()
                 && congestionWindow.isOpen(sumInFlightBytes(), nowNanos)
                 && trySend(awaitingReplica.first(), nowNanos)) {
             awaitingReplica.pollFirst();
+        }
+        if (!awaitingReplica.isEmpty() && membership.getEndpoints().stream().anyMatch(Endpoint::isPausingCommands)) {
+            sendWaitingReads(nowNanos);
         }
         Failure permanentFailure = membership.findPermanentFailure();
         while (permanentFailure != null && !(awaitingReplica.isEmpty() && awaitingHandshake.isEmpty())) {
@@ -154,6 +161,19 @@ final class Router {
     void close() {
         while (!unfinished.isEmpty()) {
             fail(unfinished.first(), new Failure(Reason.CLOSED, "the client is closed"));
+        }
+    }
+
+    /** A replica with a full disk still reads, so reads must not wait behind the commands that it refuses. */
+    private void sendWaitingReads(long nowNanos) {
+        for (Iterator<Batch> iterator = awaitingReplica.iterator(); iterator.hasNext(); ) {
+            Batch batch = iterator.next();
+            if (batch.type == FrameType.READS) {
+                if (!congestionWindow.isOpen(sumInFlightBytes(), nowNanos) || !trySend(batch, nowNanos)) {
+                    return;
+                }
+                iterator.remove();
+            }
         }
     }
 
@@ -225,7 +245,11 @@ final class Router {
             if (endpoint.isOverloaded && !batch.isPinned()) {
                 congestionWindow.recordOverload(sumInFlightBytes(), nowNanos);
             }
-            suspend(endpoint, nowNanos);
+            if (refusal == Refusal.DISK_FULL) {
+                endpoint.pauseCommands(nowNanos);
+            } else {
+                suspend(endpoint, nowNanos);
+            }
             retry(batch, new Failure(Reason.UNAVAILABLE, endpoint.address + " refused the request"), nowNanos);
         } else if (type == FrameType.INVALID) {
             List<InvalidRequest> invalidRequests = decodeInvalidRequests(reader, batch.getCount());
@@ -381,7 +405,7 @@ final class Router {
             dueNanos = Math.min(dueNanos, congestionWindow.getPauseEndNanos());
         }
         for (Endpoint endpoint : membership.getEndpoints()) {
-            dueNanos = Math.min(dueNanos, endpoint.stateEndNanos);
+            dueNanos = Math.min(dueNanos, Math.min(endpoint.stateEndNanos, endpoint.commandPauseEndNanos));
             Attempt oldest = endpoint.findOldestAttempt();
             if (oldest != null) {
                 dueNanos = Math.min(dueNanos, oldest.timerStartNanos() + attemptTimeout.getNanos());
