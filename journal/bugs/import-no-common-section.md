@@ -10,6 +10,9 @@ number that are under way at one time need a decision whatever their stations, w
 against the cluster (`FinalStateCheck`). The numbers of lines are exempt. The error names `--train-column`, because a column
 that holds no train numbers causes many such pairs.
 
+The first version compared any shared number, and refused the VIA Rail feed, whose trains 97-64 and 64 run at one time.
+Numbers must now be equal, apart from a category.
+
 **Test.** `ConfirmationTests.refusesOneNumberTwiceAtOneTimeWhateverTheStations` and
 `asksAboutABookedTrainThatAnotherMayReplace`. `GtfsImportTests` expected such a pair to load, and now expects the error.
 

@@ -59,13 +59,14 @@ public final class Train {
         return run.digits();
     }
 
-    /** Returns whether {@code number} is this train's, in any spelling and with or without its category. */
+    /** Returns whether {@code number} is this train's, in any spelling and with or without its category. Without a category, a common part is no evidence: 97-64 and 64 are two trains of a real feed. */
     public boolean mayHaveNumber(String number) {
         String key = TrainNumbers.toKey(number);
         NumberDigits digits = new NumberDigits(number);
         return !key.isEmpty()
                 && (key.equals(getNumberKey())
-                        || (getDigits().sharesWholeNumber(digits)
+                        || ((key + getNumberKey()).chars().anyMatch(Character::isLetter)
+                                && getDigits().sharesWholeNumber(digits)
                                 && !getDigits().isEvidentlyDifferent(digits)
                                 && TrainNumbers.mayHaveOneCategory(key, getNumberKey())));
     }

@@ -54,6 +54,12 @@ class ConfirmationTests extends ImportTestBase {
     }
 
     @Test
+    void loadsSimultaneousTrainsWhoseNumbersShareOnlyAPart() {
+        assertThat(load("t 97-64 A=8:00 B=18:00", "u 64 A=11:00 C=16:00").createdCount())
+                .isEqualTo(2);
+    }
+
+    @Test
     void storesACancellation() {
         load(TRIP);
         sell("100", "A", "B");
