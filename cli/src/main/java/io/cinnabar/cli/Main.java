@@ -86,8 +86,20 @@ public final class Main {
         return commandLine
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionStrategy(Main::executeDecodedArguments)
                 .setParameterExceptionHandler(Main::reportUsageError)
                 .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command.getErr()));
+    }
+
+    /** The JVM replaces the bytes of an argument that the locale cannot decode, which would name another stop or train. */
+    private static int executeDecodedArguments(CommandLine.ParseResult parsed) {
+        if (parsed.originalArgs().stream().anyMatch(argument -> argument.indexOf('\uFFFD') >= 0)) {
+            return reportFailure(
+                    new IllegalArgumentException(
+                            "an argument is not valid in this locale's encoding; set LC_ALL=C.UTF-8"),
+                    parsed.commandSpec().commandLine().getErr());
+        }
+        return new CommandLine.RunLast().execute(parsed);
     }
 
     private static Map<String, Supplier<Object>> listSubcommands() {

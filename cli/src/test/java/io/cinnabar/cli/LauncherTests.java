@@ -63,6 +63,14 @@ class LauncherTests {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"manifest", "departures", "import", "token", "status"})
+    void warningsOfTheJvmGoToStandardError(String command) throws IOException {
+        Files.writeString(home.resolve("jdk/bin/java"), "#!/usr/bin/env bash\necho \"$@\"\n");
+
+        assertThat(runLauncher(command)).contains("-Xlog:disable -Xlog:all=warning:stderr");
+    }
+
     @Test
     void upgradeOfTheJdkInPlaceInvalidatesTheCache() throws IOException {
         runLauncher("format");

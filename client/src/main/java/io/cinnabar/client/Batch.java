@@ -151,7 +151,8 @@ final class Batch implements Comparable<Batch> {
                 }
                 ResultCode code = ResultCode.read(result);
                 value = code == ResultCode.EXECUTED ? operations[index].decodeResult(result) : createFailure(code);
-            } catch (RuntimeException malformed) {
+            } catch (Throwable malformed) {
+                // An Operation is the caller's code too.
                 value = createFailure(Reason.PROTOCOL_ERROR, "cannot decode the result: " + malformed.getMessage());
             }
             deliver(index, value);
@@ -246,7 +247,7 @@ final class Batch implements Comparable<Batch> {
             } else {
                 callback.onResult(outcome);
             }
-        } catch (RuntimeException | AssertionError thrown) {
+        } catch (Throwable thrown) {
             // The other requests of the batch still get their outcomes.
             System.getLogger(Batch.class.getName()).log(System.Logger.Level.ERROR, "a ResultCallback threw", thrown);
         }

@@ -116,8 +116,13 @@ final class RouterFixture implements Network {
     /** Adds a request that leaves with the next {@link #submit}. */
     CompletableFuture<String> enqueue(boolean isCommand) {
         FutureCallback<String> future = new FutureCallback<>();
-        queue.add(new FixedOperation(isCommand), null, settings.requestTimeout().toMillis(), Batch.ANY_REPLICA, future);
+        enqueue(isCommand, future);
         return future;
+    }
+
+    void enqueue(boolean isCommand, ResultCallback<String> callback) {
+        queue.add(
+                new FixedOperation(isCommand), null, settings.requestTimeout().toMillis(), Batch.ANY_REPLICA, callback);
     }
 
     CompletableFuture<String> submit(boolean isCommand) {

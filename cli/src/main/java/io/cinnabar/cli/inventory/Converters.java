@@ -6,7 +6,6 @@ import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.DepartureId;
 import java.time.LocalDate;
-import java.util.UUID;
 import java.util.function.Supplier;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
@@ -51,18 +50,6 @@ final class Converters {
         @Override
         public BookingId convert(String text) {
             return parse(() -> BookingId.parse(text));
-        }
-    }
-
-    /** {@link UUID#fromString} pads and truncates groups, so different texts could be one id. */
-    static final class ToRequestId implements ITypeConverter<UUID> {
-        @Override
-        public UUID convert(String text) {
-            UUID id = parse(() -> UUID.fromString(text));
-            if (!id.toString().equalsIgnoreCase(text)) {
-                throw new TypeConversionException("request id=%s is not a UUID of 8-4-4-4-12 digits".formatted(text));
-            }
-            return id;
         }
     }
 

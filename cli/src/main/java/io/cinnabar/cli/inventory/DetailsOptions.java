@@ -32,10 +32,6 @@ final class DetailsOptions {
 
     byte[] readDetails() throws IOException {
         if (file == null) {
-            if (text != null && text.indexOf('\uFFFD') >= 0) {
-                throw new IllegalArgumentException(
-                        "--details is not valid in this locale's encoding; set LANG=C.UTF-8, or use --details-file");
-            }
             return text == null ? new byte[0] : text.getBytes(UTF_8);
         }
         if (text != null) {

@@ -1,6 +1,7 @@
 package io.cinnabar.cli.inventory;
 
 import io.cinnabar.cli.support.ClientCommand;
+import io.cinnabar.cli.support.UuidConverter;
 import io.cinnabar.client.CinnabarException;
 import io.cinnabar.client.named.NamedInventory;
 import io.cinnabar.client.named.OperationSubmitter;
@@ -28,7 +29,7 @@ abstract class InventoryCommand extends ClientCommand {
         @Option(
                 names = "--request-id",
                 paramLabel = "UUID",
-                converter = Converters.ToRequestId.class,
+                converter = UuidConverter.class,
                 description = "Repeating the command with the same id returns the first result. Default: random.")
         @Nullable
         UUID requestId;

@@ -78,11 +78,12 @@ public abstract class UpdateCommand extends InventoryCommand.Write {
                 split = ",",
                 description = "The line numbers to cancel. Default: all.")
         @Nullable
-        Set<Integer> lineNumbers;
+        List<Integer> lineNumbers;
 
         @Override
         int run(NamedInventory inventory) {
-            return submitUpdate(inventory, new Command.Cancel(reference, expectedVersion, selectLines(lineNumbers)));
+            return submitUpdate(
+                    inventory, new Command.Cancel(reference, expectedVersion, Set.copyOf(selectLines(lineNumbers))));
         }
     }
 
@@ -112,9 +113,9 @@ public abstract class UpdateCommand extends InventoryCommand.Write {
                 names = "--lines",
                 paramLabel = "N",
                 split = ",",
-                description = "The line numbers to replace. Default: all.")
+                description = "The line numbers to replace, in the order of the new lines. Default: all.")
         @Nullable
-        Set<Integer> lineNumbers;
+        List<Integer> lineNumbers;
 
         @Mixin
         LineOptions lineOptions;
@@ -153,14 +154,17 @@ public abstract class UpdateCommand extends InventoryCommand.Write {
 
         @Override
         protected String getRetryFlags() {
-            return super.getRetryFlags() + " --expected-version " + expectedVersion;
+            // An option that the command already has must not be appended again.
+            return spec.commandLine().getParseResult().matchedOptionValue("--expected-version", 0) != 0
+                    ? super.getRetryFlags()
+                    : super.getRetryFlags() + " --expected-version " + expectedVersion;
         }
     }
 
-    private static Set<Integer> selectLines(@Nullable Set<Integer> lineNumbers) {
+    private static List<Integer> selectLines(@Nullable List<Integer> lineNumbers) {
         if (lineNumbers != null && lineNumbers.isEmpty()) {
             throw new IllegalArgumentException("--lines is empty; omit the option to select all lines");
         }
-        return lineNumbers == null ? Command.ALL_LINES : lineNumbers;
+        return lineNumbers == null ? Command.ALL_LINES.stream().sorted().toList() : lineNumbers;
     }
 }

@@ -1,5 +1,6 @@
 package io.cinnabar.cli.server;
 
+import io.cinnabar.cli.support.UuidConverter;
 import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.ReplicaAddress;
@@ -15,7 +16,7 @@ final class ReplicaOptions {
     @Parameters(index = "0", paramLabel = "DIRECTORY", description = "The replica's directory, which format created.")
     Path directory;
 
-    @Option(names = "--cluster-id", description = "The cluster's id.")
+    @Option(names = "--cluster-id", converter = UuidConverter.class, description = "The cluster's id.")
     @Nullable
     UUID clusterId;
 

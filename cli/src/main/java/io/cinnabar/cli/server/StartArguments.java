@@ -1,6 +1,7 @@
 package io.cinnabar.cli.server;
 
 import io.cinnabar.cli.logging.LogFormat;
+import io.cinnabar.cli.support.UuidConverter;
 import io.cinnabar.client.SettingsFiles;
 import io.cinnabar.engine.SchedulerKind;
 import io.cinnabar.recovery.RouteChoice;
@@ -13,7 +14,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
-import java.util.UUID;
 
 /**
  * Parses the usual arguments of {@code cinnabar start} without picocli, whose class files are too old for the AOT cache
@@ -112,7 +112,7 @@ public final class StartArguments {
         requireUsual(!value.isEmpty() && !value.contains("$") && !value.contains("\""));
         String constantName = value.toUpperCase(Locale.ROOT);
         switch (key) {
-            case "cluster-id" -> command.replica.clusterId = UUID.fromString(value);
+            case "cluster-id" -> command.replica.clusterId = UuidConverter.parseUuid(value);
             case "replica-id" -> command.replica.replicaId = Integer.parseInt(value);
             case "replicas" -> command.replica.addresses = List.of(value.split(",", -1));
             case "data-directory" -> command.replica.dataDirectory = Path.of(value);

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
@@ -66,13 +67,13 @@ public abstract class ClientCommand implements Callable<Integer> {
     public final Integer call() throws IOException, InterruptedException {
         try {
             int exitCode = run();
-            if (getOut().checkError()) {
-                throw new IOException("cannot write the result to standard output");
-            }
-            return exitCode;
+            return getOut().checkError() ? reportLostOutput(exitCode) : exitCode;
         } catch (CompletionException e) {
             return switch (e.getCause()) {
                 case CinnabarException failure -> reportFailure(failure);
+                case RejectedExecutionException busy ->
+                    reportFailure(new CinnabarException(
+                            CinnabarException.Reason.BACKPRESSURE, false, null, String.valueOf(busy.getMessage())));
                 case RuntimeException failure -> throw failure;
                 case null, default -> throw e;
             };
@@ -156,9 +157,28 @@ public abstract class ClientCommand implements Callable<Integer> {
         }
         getErr().println("error: " + failure.getMessage());
         if (retryFlags != null) {
-            getErr().println("To learn the outcome without applying it twice, repeat the command with " + retryFlags);
+            printRetryAdvice(retryFlags);
         }
         return failure.isOutcomeUnknown() ? ExitCodes.OUTCOME_UNKNOWN : ExitCodes.NOT_APPLIED;
+    }
+
+    /** The exit code of a command that changes the state must still say whether it is safe to run again. */
+    private int reportLostOutput(int exitCode) throws IOException {
+        String message = "cannot write the result to standard output";
+        String retryFlags = getRetryFlags();
+        if (retryFlags == null) {
+            throw new IOException(message);
+        }
+        getErr().println("error: " + message);
+        if (exitCode != ExitCode.OK) {
+            return exitCode;
+        }
+        printRetryAdvice(retryFlags);
+        return ExitCodes.OUTCOME_UNKNOWN;
+    }
+
+    private void printRetryAdvice(String retryFlags) {
+        getErr().println("To learn the outcome without applying it twice, repeat the command with " + retryFlags);
     }
 
     private Path findClientFile() throws IOException {

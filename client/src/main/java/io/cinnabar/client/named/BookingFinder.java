@@ -9,14 +9,16 @@ import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Rejection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a booking by any reference that it has ever had. */
 final class BookingFinder {
-    /** A chain has at most one hop for each exchange. The limit only ends a race with further exchanges. */
-    private static final int MAX_HOP_COUNT = 1024;
+    /** A chain has a hop for each departure that the booking has left. Only hops to no later version are limited. */
+    private static final int MAX_STALLED_HOP_COUNT = 8;
 
     private final OperationSubmitter submitter;
     private final DefinitionCache cache;
@@ -29,10 +31,10 @@ final class BookingFinder {
     /** Runs {@code request} with {@code reference}, and then with each reference to which a rejection forwards. */
     static <T> CompletableFuture<NamedResult<T>> followReference(
             BookingReference reference, Function<BookingReference, CompletableFuture<NamedResult<T>>> request) {
-        return followReference(reference, request, 0);
+        return followReference(reference, request, 0, 0);
     }
 
-    CompletableFuture<NamedResult<Booking>> findBooking(BookingReference reference) {
+    private CompletableFuture<NamedResult<Booking>> findBooking(BookingReference reference) {
         return followReference(
                 reference,
                 hop -> submitter
@@ -40,13 +42,18 @@ final class BookingFinder {
                         .thenApply(result -> NamedResult.convert(result, booking -> booking)));
     }
 
-    CompletableFuture<NamedResult<NamedBooking>> findNamedBooking(BookingReference reference) {
-        return findNamedBooking(reference, null, 0);
+    /** Returns the result of {@code action} for the booking and the definitions to which its indexes refer. */
+    <T> CompletableFuture<NamedResult<T>> useBooking(
+            BookingReference reference, BiFunction<Booking, Definitions, NamedResult<T>> action) {
+        return useBooking(reference, action, null, 0);
     }
 
     /** Reads the booking again after missing definitions, so that its details are not held while those are read. */
-    private CompletableFuture<NamedResult<NamedBooking>> findNamedBooking(
-            BookingReference reference, @Nullable Definitions loaded, int attempt) {
+    private <T> CompletableFuture<NamedResult<T>> useBooking(
+            BookingReference reference,
+            BiFunction<Booking, Definitions, NamedResult<T>> action,
+            @Nullable Definitions loaded,
+            int attempt) {
         return findBooking(reference).thenCompose(result -> {
             if (result.rejection() != null) {
                 return completedFuture(NamedResult.reject(result.rejection()));
@@ -56,11 +63,16 @@ final class BookingFinder {
                     booking.lines().stream().map(BookedLine::departure).toList();
             Definitions definitions = loaded != null ? loaded : cache.getCached(departures);
             if (definitions.canDescribe(booking)) {
-                return completedFuture(NamedResult.accept(definitions.describeBooking(booking)));
+                return completedFuture(action.apply(booking, definitions));
             }
             BookingReference current = booking.reference();
-            return attempt + 1 < DefinitionCache.MAX_ATTEMPTS
-                    ? cache.useDefinitions(departures, true, fresh -> findNamedBooking(current, fresh, attempt + 1))
+            return attempt + 1
+                            < DefinitionCache.MAX_ATTEMPTS
+                                    * Set.copyOf(departures).size()
+                    ? cache.useDefinitions(
+                            departures,
+                            Set.copyOf(departures),
+                            fresh -> useBooking(current, action, fresh, attempt + 1))
                     : completedFuture(NamedResult.reject(NamedRejection.DEFINITION_CHANGED));
         });
     }
@@ -68,15 +80,18 @@ final class BookingFinder {
     private static <T> CompletableFuture<NamedResult<T>> followReference(
             BookingReference reference,
             Function<BookingReference, CompletableFuture<NamedResult<T>>> request,
-            int hopCount) {
+            int maxVersion,
+            int stalledHopCount) {
         return request.apply(reference).thenCompose(result -> {
-            NamedRejection rejection = result.rejection();
-            BookingReference next = rejection != null && rejection.cause() == Rejection.Cause.STALE_REFERENCE
-                    ? rejection.toRejection().currentReference()
+            Rejection stale = result.rejection() != null && result.hasCause(Rejection.Cause.STALE_REFERENCE)
+                    ? result.rejection().toRejection()
                     : null;
-            return next != null && !next.equals(reference) && hopCount < MAX_HOP_COUNT
-                    ? followReference(next, request, hopCount + 1)
-                    : completedFuture(result);
+            if (stale == null || stale.currentReference() == null || stalledHopCount == MAX_STALLED_HOP_COUNT) {
+                return completedFuture(result);
+            }
+            return stale.currentVersion() > maxVersion
+                    ? followReference(stale.currentReference(), request, stale.currentVersion(), 0)
+                    : followReference(stale.currentReference(), request, maxVersion, stalledHopCount + 1);
         });
     }
 }

@@ -2,7 +2,6 @@ package io.cinnabar.client.named;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.cinnabar.protocol.inventory.Booking;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Change;
@@ -26,11 +25,13 @@ final class CommandExecutor {
     private final OperationSubmitter submitter;
     private final DefinitionCache cache;
     private final BookingFinder bookings;
+    private final LineExecutor lineExecutor;
 
     CommandExecutor(OperationSubmitter submitter, DefinitionCache cache, BookingFinder bookings) {
         this.submitter = submitter;
         this.cache = cache;
         this.bookings = bookings;
+        this.lineExecutor = new LineExecutor(submitter, cache);
     }
 
     CompletableFuture<NamedResult<NamedReceipt>> createBooking(
@@ -48,16 +49,21 @@ final class CommandExecutor {
                         .map(departure -> new BookingReference.Key(departure.getSegmentKey(), Parts.ALL_COACHES))
                         .distinct()
                         .toList());
-        CompletableFuture<NamedResult<DescribedReceipt>> attempts = cache.runWithDefinitions(
-                        departures,
-                        (definitions, isCurrent) ->
-                                request.execute(commandFactory.apply(definitions.resolveLines(lines))))
-                .thenCompose(result ->
-                        request.isResultStored() ? completedFuture(result) : checkDuplicate(reference, result));
+        CompletableFuture<NamedResult<DescribedReceipt>> attempts = lineExecutor.executeLines(
+                request,
+                lines.stream().map(CompletedLine::new).toList(),
+                resolved -> request.execute(commandFactory.apply(resolved)));
         return finishBookingRequest(request, attempts, reference, lines);
     }
 
-    CompletableFuture<NamedResult<NamedReceipt>> updateBooking(Command.BookingUpdate update, @Nullable UUID requestId) {
+    CompletableFuture<NamedResult<NamedReceipt>> updateBooking(
+            Command.BookingUpdate original, @Nullable UUID requestId) {
+        Command.BookingUpdate update = original instanceof Command.Purchase purchase
+                ? new Command.Purchase(
+                        purchase.reference(),
+                        purchase.expectedVersion(),
+                        purchase.details().clone())
+                : original;
         PendingRequest<DescribedReceipt> request =
                 beginBookingRequest(Fingerprints.computeForCommand(update), requestId);
         return finishBookingRequest(request, executeUpdate(request, update), update.reference(), List.of());
@@ -67,11 +73,14 @@ final class CommandExecutor {
         PendingRequest<DescribedReceipt> request =
                 beginBookingRequest(Fingerprints.computeForExchange(exchange), requestId);
         CompletableFuture<NamedResult<DescribedReceipt>> outcome = exchange.hasIncompleteLine()
-                ? checkBooking(exchange, booking -> completeAndExecute(request, exchange, booking))
-                : executeExchange(request, exchange, exchange.lines())
-                        .thenCompose(result -> request.isResultStored()
-                                ? completedFuture(result)
-                                : checkBooking(exchange, booking -> completedFuture(result)));
+                ? completeLines(exchange)
+                        .thenCompose(lines -> lines.rejection() != null
+                                ? completedFuture(NamedResult.reject(lines.rejection()))
+                                : executeExchange(request, exchange, lines.requireValue()))
+                : executeExchange(
+                        request,
+                        exchange,
+                        exchange.lines().stream().map(CompletedLine::new).toList());
         return finishBookingRequest(request, outcome, exchange.removal().reference(), exchange.lines());
     }
 
@@ -105,49 +114,20 @@ final class CommandExecutor {
                 submitter, KeyedCommand.Request.forDeparture(fingerprint, requestId != null), requestId);
     }
 
-    /** A retry whose first result is no longer stored must learn of its booking, even if a name has since changed. */
-    private CompletableFuture<NamedResult<DescribedReceipt>> checkDuplicate(
-            BookingReference reference, NamedResult<DescribedReceipt> unresolved) {
-        return bookings.findBooking(reference).thenApply(found -> {
-            Booking booking = found.value();
-            return booking == null
-                    ? unresolved
-                    : NamedResult.reject(NamedRejection.forBooking(
-                            Rejection.Cause.DUPLICATE_BOOKING,
-                            booking.reference().toString(),
-                            booking.version()));
-        });
-    }
-
-    /** Continues with {@code next} only if the booking is the one that {@code exchange} expects. Drops its details. */
-    private CompletableFuture<NamedResult<DescribedReceipt>> checkBooking(
-            NamedExchange exchange, Function<NamedBooking, CompletableFuture<NamedResult<DescribedReceipt>>> next) {
-        return bookings.findNamedBooking(exchange.removal().reference()).thenCompose(found -> {
-            NamedRejection rejection =
-                    found.rejection() != null ? found.rejection() : exchange.findRejection(found.requireValue());
+    /** Completes the lines only if the booking is the one that {@code exchange} expects. */
+    private CompletableFuture<NamedResult<List<CompletedLine>>> completeLines(NamedExchange exchange) {
+        return bookings.useBooking(exchange.removal().reference(), (booking, definitions) -> {
+            NamedRejection rejection = exchange.findRejection(booking);
             return rejection != null
-                    ? completedFuture(NamedResult.reject(rejection))
-                    : next.apply(found.requireValue().withoutDetails());
+                    ? NamedResult.reject(rejection)
+                    : NamedResult.accept(exchange.completeLines(booking, definitions));
         });
-    }
-
-    private CompletableFuture<NamedResult<DescribedReceipt>> completeAndExecute(
-            PendingRequest<DescribedReceipt> request, NamedExchange exchange, NamedBooking booking) {
-        return cache.runWithDefinitions(
-                        booking.lines().stream().map(NamedLine::toDepartureId).toList(),
-                        (definitions, isCurrent) ->
-                                completedFuture(NamedResult.accept(exchange.completeLines(booking, definitions))))
-                .thenCompose(lines -> lines.rejection() != null
-                        ? completedFuture(NamedResult.reject(lines.rejection()))
-                        : executeExchange(request, exchange, lines.requireValue()));
     }
 
     private CompletableFuture<NamedResult<DescribedReceipt>> executeExchange(
-            PendingRequest<DescribedReceipt> request, NamedExchange exchange, List<NamedLineRequest> lines) {
-        return cache.runWithDefinitions(
-                listDepartures(lines),
-                (definitions, isCurrent) ->
-                        executeUpdate(request, exchange.createCommand(definitions.resolveLines(lines))));
+            PendingRequest<DescribedReceipt> request, NamedExchange exchange, List<CompletedLine> lines) {
+        return lineExecutor.executeLines(
+                request, lines, resolved -> executeUpdate(request, exchange.createCommand(resolved)));
     }
 
     private static CompletableFuture<NamedResult<DescribedReceipt>> executeUpdate(
@@ -162,8 +142,17 @@ final class CommandExecutor {
             List<NamedLineRequest> lines) {
         return request.finish(attempts)
                 .thenApply(stored -> stored.rejection() != null
-                        ? NamedResult.reject(stored.rejection())
+                        ? NamedResult.reject(nameAbsentDeparture(stored.rejection(), lines))
                         : NamedResult.accept(NamedReceipt.from(stored.requireValue(), reference, lines)));
+    }
+
+    /** The state machine stores no message. This one depends only on the request, so a retry gets the same. */
+    private static NamedRejection nameAbsentDeparture(NamedRejection rejection, List<NamedLineRequest> lines) {
+        Integer lineIndex = rejection.lineIndex();
+        return rejection.cause() == Rejection.Cause.DEPARTURE_NOT_FOUND && lineIndex != null && lineIndex < lines.size()
+                ? Definitions.describeAbsence(listDepartures(lines).get(lineIndex))
+                        .withLineIndex(lineIndex)
+                : rejection;
     }
 
     private static List<DepartureId> listDepartures(List<NamedLineRequest> lines) {

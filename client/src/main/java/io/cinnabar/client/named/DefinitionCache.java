@@ -27,7 +27,7 @@ import java.util.function.Function;
  * hash in the request or its result.
  */
 final class DefinitionCache {
-    /** Each further attempt needs another concurrent change of a definition. */
+    /** For each departure of a request. Each further attempt needs another concurrent change of its definition. */
     static final int MAX_ATTEMPTS = 5;
 
     /** A small cache must not limit the number of concurrent requests. */
@@ -69,7 +69,7 @@ final class DefinitionCache {
 
     /** Runs {@code request} with cached definitions, and again with current ones while it finds them replaced. */
     <T> CompletableFuture<NamedResult<T>> runWithDefinitions(List<DepartureId> departures, Attempt<T> request) {
-        return runAttempt(departures, request, 0);
+        return runAttempt(departures, request, Set.of(), Map.of());
     }
 
     /** Returns those of {@code departures} that are cached. They are not counted as held, so use them at once. */
@@ -85,16 +85,18 @@ final class DefinitionCache {
     }
 
     /**
-     * Runs {@code action} with the definitions of {@code departures}, reading those that are not cached, or all if
+     * Runs {@code action} with the definitions of {@code departures}, reading those that are not cached or are in
      * {@code refresh}. Fails with {@link RejectedExecutionException} if it needs a new entry while other requests hold
      * too many.
      */
     <T> CompletableFuture<T> useDefinitions(
-            List<DepartureId> departures, boolean refresh, Function<Definitions, CompletableFuture<T>> action) {
+            List<DepartureId> departures,
+            Set<DepartureId> refresh,
+            Function<Definitions, CompletableFuture<T>> action) {
         Set<DepartureId> distinctDepartures = new LinkedHashSet<>(departures);
         int missCount = 0;
         for (DepartureId departure : distinctDepartures) {
-            missCount += refresh || !entries.containsKey(departure) ? 1 : 0;
+            missCount += refresh.contains(departure) || !entries.containsKey(departure) ? 1 : 0;
         }
         // A waiting request holds no entry.
         Lease lease = new Lease();
@@ -106,10 +108,10 @@ final class DefinitionCache {
                 .whenComplete((value, failure) -> lease.release());
     }
 
-    private CompletableFuture<Void> acquireEntries(Set<DepartureId> departures, boolean refresh, Lease lease) {
+    private CompletableFuture<Void> acquireEntries(Set<DepartureId> departures, Set<DepartureId> refresh, Lease lease) {
         List<CompletableFuture<Void>> reads = new ArrayList<>();
         for (DepartureId departure : departures) {
-            Entry cached = refresh ? null : entries.get(departure);
+            Entry cached = refresh.contains(departure) ? null : entries.get(departure);
             if (cached != null) {
                 lease.add(departure, cached);
             } else {
@@ -132,21 +134,38 @@ final class DefinitionCache {
                 });
     }
 
+    /**
+     * The second attempt reads all definitions. Later ones read only those that were found replaced, because reading the
+     * others would give the next change time to interfere.
+     */
     private <T> CompletableFuture<NamedResult<T>> runAttempt(
-            List<DepartureId> departures, Attempt<T> request, int attempt) {
-        boolean isCurrent = attempt > 0;
-        return useDefinitions(departures, isCurrent, definitions -> {
+            List<DepartureId> departures,
+            Attempt<T> request,
+            Set<DepartureId> refresh,
+            Map<DepartureId, Integer> refreshCounts) {
+        boolean isCurrent = refresh.containsAll(departures);
+        Set<DepartureId> replaced = new HashSet<>();
+        return useDefinitions(departures, refresh, definitions -> {
                     try {
-                        return request.run(definitions, isCurrent);
+                        return request.run(definitions, isCurrent)
+                                .whenComplete((result, failure) -> replaced.addAll(definitions.replacedDepartures()));
                     } catch (UnresolvedNameException e) {
                         // The name may exist in a definition that is newer than the cached one.
                         return completedFuture(NamedResult.<T>reject(
                                 isCurrent ? e.getRejection() : NamedRejection.DEFINITION_CHANGED));
                     }
                 })
-                .thenCompose(result -> result.hasCause(Rejection.Cause.DEFINITION_CHANGED) && attempt + 1 < MAX_ATTEMPTS
-                        ? runAttempt(departures, request, attempt + 1)
-                        : completedFuture(result));
+                .thenCompose(result -> {
+                    if (!result.hasCause(Rejection.Cause.DEFINITION_CHANGED)) {
+                        return completedFuture(result);
+                    }
+                    Set<DepartureId> next = refresh.isEmpty() || replaced.isEmpty() ? Set.copyOf(departures) : replaced;
+                    Map<DepartureId, Integer> nextCounts = new HashMap<>(refreshCounts);
+                    next.forEach(departure -> nextCounts.merge(departure, 1, Integer::sum));
+                    return nextCounts.containsValue(MAX_ATTEMPTS)
+                            ? completedFuture(result)
+                            : runAttempt(departures, request, next, nextCounts);
+                });
     }
 
     private synchronized void store(Departure departure, Lease lease) {

@@ -1,39 +1,48 @@
 package io.cinnabar.client.named;
 
+import io.cinnabar.protocol.inventory.Availability;
 import io.cinnabar.protocol.inventory.BookedLine;
 import io.cinnabar.protocol.inventory.Booking;
 import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.DepartureId;
-import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.Rejection;
+import io.cinnabar.protocol.inventory.Result;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The definitions that one attempt at a request uses. A departure that is not loaded has no entry. */
-record Definitions(Map<DepartureId, NameResolver> resolvers) {
+/**
+ * The definitions that one attempt at a request uses. A departure that is not loaded has no entry.
+ *
+ * @param replacedDepartures those whose definition the attempt has found not to be the current one
+ */
+record Definitions(Map<DepartureId, NameResolver> resolvers, Set<DepartureId> replacedDepartures) {
+    Definitions(Map<DepartureId, NameResolver> resolvers) {
+        this(resolvers, ConcurrentHashMap.newKeySet());
+    }
+
+    static NamedRejection describeAbsence(DepartureId departure) {
+        return new NamedRejection(
+                Rejection.Cause.DEPARTURE_NOT_FOUND, "departure=%s is not loaded, or is retired".formatted(departure));
+    }
+
     NameResolver getResolver(DepartureId departure) {
         NameResolver resolver = resolvers.get(departure);
         if (resolver == null) {
-            throw new UnresolvedNameException(
-                    Rejection.Cause.DEPARTURE_NOT_FOUND,
-                    "departure=%s is not loaded, or is retired".formatted(departure));
+            throw new UnresolvedNameException(describeAbsence(departure));
         }
         return resolver;
     }
 
-    List<LineRequest> resolveLines(List<NamedLineRequest> lines) {
-        List<LineRequest> resolved = new ArrayList<>(lines.size());
-        for (NamedLineRequest line : lines) {
-            try {
-                resolved.add(getResolver(line.toRange().toDepartureId()).resolveLine(line));
-            } catch (UnresolvedNameException e) {
-                throw new UnresolvedNameException(e.getRejection().withLineIndex(resolved.size()));
-            }
-        }
-        return resolved;
+    /** {@code range} is sellable in these definitions, so any rejection of it means that another one is current. */
+    boolean isCurrent(LegRange range, Result<Availability> result) {
+        return result.isAccepted()
+                && result.getValue().definitionHash()
+                        == getResolver(range.departure()).getHash();
     }
 
     /** Returns whether the indexes of all lines of {@code booking} refer to these definitions. */
@@ -55,7 +64,7 @@ record Definitions(Map<DepartureId, NameResolver> resolvers) {
                 booking.details());
     }
 
-    private List<NamedLine> describeLines(List<BookedLine> lines) {
+    List<NamedLine> describeLines(List<BookedLine> lines) {
         return lines.stream()
                 .map(line -> getResolver(line.departure()).describeLine(line))
                 .toList();

@@ -1,5 +1,6 @@
 package io.cinnabar.client.named;
 
+import static io.cinnabar.client.named.StopNames.foldText;
 import static java.util.Objects.requireNonNullElse;
 
 import io.cinnabar.protocol.inventory.Availability;
@@ -14,12 +15,10 @@ import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatMap;
 import io.cinnabar.protocol.inventory.Stop;
-import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -29,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 /** Converts between names and the indexes of one version of a departure's definition. Thread-safe. */
 final class NameResolver {
     private static final Pattern CALL_NUMBER = Pattern.compile("(.+)#([1-9][0-9]{0,2})");
-    private static final Pattern COMBINING_MARKS = Pattern.compile("\\p{M}+");
 
     private record FoldedStop(String code, String name) {}
 
@@ -91,8 +89,18 @@ final class NameResolver {
 
     /** Returns the shortest matching range, preferring one on which passengers may board and alight. */
     LegRange resolveRange(NamedRange range) {
-        List<Integer> fromStops = range.from() == null ? List.of(0) : findStops(range.from());
-        List<Integer> toStops = range.to() == null ? List.of(stops.size() - 1) : findStops(range.to());
+        return selectRange(findFromStops(range.from(), null), findToStops(range.to(), null));
+    }
+
+    private List<Integer> findFromStops(@Nullable String name, CompletedLine.@Nullable Call inherited) {
+        return inherited != null ? findInheritedStops(inherited) : name == null ? List.of(0) : findStops(name);
+    }
+
+    private List<Integer> findToStops(@Nullable String name, CompletedLine.@Nullable Call inherited) {
+        return inherited == null && name == null ? List.of(stops.size() - 1) : findFromStops(name, inherited);
+    }
+
+    private LegRange selectRange(List<Integer> fromStops, List<Integer> toStops) {
         LegRange best = null;
         int bestCost = Integer.MAX_VALUE;
         for (int fromStop : fromStops) {
@@ -120,7 +128,38 @@ final class NameResolver {
 
     /** As {@link #resolveRange}, and requires that passengers may board and alight at the range's ends. */
     LegRange resolveSellableRange(NamedRange range) {
-        LegRange legs = resolveRange(range);
+        return requireSellable(resolveRange(range));
+    }
+
+    /**
+     * Returns the first sellable range that starts at {@code minFromStop} or later, else the last one that starts earlier,
+     * else null. The availability of such a range tells the current definition's hash, and whether sales are closed.
+     */
+    @Nullable
+    LegRange findSellableRange(int minFromStop) {
+        int toStop = stops.size() - 1;
+        while (toStop > 0 && !stops.get(toStop).dropOffAllowed()) {
+            toStop--;
+        }
+        LegRange found = null;
+        for (int fromStop = 0; fromStop < toStop && (found == null || found.fromStop() < minFromStop); fromStop++) {
+            if (stops.get(fromStop).pickupAllowed()) {
+                found = new LegRange(id, fromStop, toStop);
+            }
+        }
+        return found;
+    }
+
+    /** Returns the index of the last call at which {@code line} may start; the last stop's if it names none. */
+    int findLatestFromStop(CompletedLine line) {
+        try {
+            return Collections.max(findFromStops(line.request().from(), line.from()));
+        } catch (UnresolvedNameException e) {
+            return stops.size() - 1;
+        }
+    }
+
+    private LegRange requireSellable(LegRange legs) {
         Stop from = stops.get(legs.fromStop());
         Stop to = stops.get(legs.toStop());
         if (!from.pickupAllowed()) {
@@ -136,8 +175,10 @@ final class NameResolver {
         return legs;
     }
 
-    LineRequest resolveLine(NamedLineRequest line) {
-        LegRange legs = resolveSellableRange(line.toRange());
+    LineRequest resolveLine(CompletedLine completed) {
+        NamedLineRequest line = completed.request();
+        LegRange legs = requireSellable(
+                selectRange(findFromStops(line.from(), completed.from()), findToStops(line.to(), completed.to())));
         if (line.seats() != null) {
             return new LineRequest.NamedSeats(id, legs.fromStop(), legs.toStop(), resolveSeats(line.seats()), hash);
         }
@@ -169,9 +210,18 @@ final class NameResolver {
         return resolved;
     }
 
-    boolean isWholeRoute(NamedLine line) {
-        return line.from().code().equals(stops.get(0).code())
-                && line.to().code().equals(stops.get(stops.size() - 1).code());
+    boolean isPickupAllowed(int stopIndex) {
+        return stops.get(stopIndex).pickupAllowed();
+    }
+
+    boolean isWholeRoute(BookedLine line) {
+        return line.fromStop() == 0 && line.toStop() == stops.size() - 1;
+    }
+
+    CompletedLine.Call describeCall(int stopIndex) {
+        String code = stops.get(stopIndex).code();
+        List<Integer> calls = findCallsByCode(code);
+        return new CompletedLine.Call(code, calls.indexOf(stopIndex), calls.size());
     }
 
     NamedLine describeLine(BookedLine line) {
@@ -269,29 +319,65 @@ final class NameResolver {
                 return List.of(calls.get(callNumber - 1));
             }
         }
-        throw new UnresolvedNameException(
+        throw createStopNotFound(text);
+    }
+
+    /** Returns the indexes of the calls that correspond to {@code inherited}, of the replaced train; at least one. */
+    private List<Integer> findInheritedStops(CompletedLine.Call inherited) {
+        List<Integer> calls = findCallsByCode(inherited.code());
+        if (calls.isEmpty()) {
+            throw createStopNotFound(inherited.code());
+        }
+        if (calls.size() == inherited.callCount()) {
+            return List.of(calls.get(inherited.callIndex()));
+        }
+        if (calls.size() > 1 && inherited.callCount() > 1) {
+            throw new UnresolvedNameException(
+                    Rejection.Cause.STOP_NOT_FOUND,
+                    "stop=%s is ambiguous: departure=%s calls there %d times, the replaced one %d times; name the call as %s#N"
+                            .formatted(inherited.code(), id, calls.size(), inherited.callCount(), inherited.code()));
+        }
+        return calls;
+    }
+
+    private UnresolvedNameException createStopNotFound(String text) {
+        return new UnresolvedNameException(
                 Rejection.Cause.STOP_NOT_FOUND,
                 "departure=%s has no stop=%s; its stops are %s"
                         .formatted(id, text, stops.stream().map(Stop::code).toList()));
     }
 
+    private List<Integer> findCallsByCode(String code) {
+        return filterStops(stops, stop -> stop.code().equals(code));
+    }
+
     private List<Integer> findCalls(String text) {
-        List<Integer> calls = filterStops(stops, stop -> stop.code().equals(text));
+        List<Integer> calls = findCallsByCode(text);
         if (!calls.isEmpty()) {
             return calls;
         }
         String folded = foldText(text);
+        if (folded.isEmpty()) {
+            return List.of();
+        }
         calls = filterStops(
                 getFoldedStops(),
                 stop -> stop.code().equals(folded) || stop.name().equals(folded));
-        List<String> codes =
-                calls.stream().map(index -> stops.get(index).code()).distinct().toList();
+        List<Integer> exactCalls = filterStops(stops, stop -> stop.name().equals(text));
+        if (listCodes(calls).size() > 1 && !exactCalls.isEmpty()) {
+            calls = exactCalls;
+        }
+        List<String> codes = listCodes(calls);
         if (codes.size() > 1) {
             throw new UnresolvedNameException(
                     Rejection.Cause.STOP_NOT_FOUND,
                     "stop=%s is ambiguous on departure=%s; use one of the codes %s".formatted(text, id, codes));
         }
         return calls;
+    }
+
+    private List<String> listCodes(List<Integer> calls) {
+        return calls.stream().map(index -> stops.get(index).code()).distinct().toList();
     }
 
     private List<FoldedStop> getFoldedStops() {
@@ -323,15 +409,5 @@ final class NameResolver {
         }
         List<String> matches = labels.stream().filter(text::equalsIgnoreCase).toList();
         return matches.size() == 1 ? labels.indexOf(matches.get(0)) : -1;
-    }
-
-    /** Removes case and accents, and makes no-break spaces plain. */
-    private static String foldText(String text) {
-        String lowerCase = text.toLowerCase(Locale.ROOT);
-        return lowerCase.chars().allMatch(c -> c < 0x80)
-                ? lowerCase
-                : COMBINING_MARKS
-                        .matcher(Normalizer.normalize(lowerCase, Normalizer.Form.NFKD))
-                        .replaceAll("");
     }
 }

@@ -19,10 +19,6 @@ public record NamedBooking(
         List<NamedLine> lines,
         byte[] details) {
 
-    NamedBooking withoutDetails() {
-        return new NamedBooking(id, reference, status, version, expiryTime, lines, new byte[0]);
-    }
-
     /** Returns the details if they are UTF-8 whose only control characters are tabs and line ends. */
     public Optional<String> decodeDetails() {
         String text = new String(details, UTF_8);

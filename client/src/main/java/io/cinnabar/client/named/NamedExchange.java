@@ -1,5 +1,7 @@
 package io.cinnabar.client.named;
 
+import io.cinnabar.protocol.inventory.BookedLine;
+import io.cinnabar.protocol.inventory.Booking;
 import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.LineRequest;
@@ -13,9 +15,11 @@ import org.jspecify.annotations.Nullable;
  * An exchange as the caller states it.
  *
  * @param removal the booking, its expected version and the lines to replace
+ * @param lineOrder the numbers of the lines to replace, in the order in which {@code lines} correspond to them
  * @param details null to keep the current ones
  */
-record NamedExchange(Command.Cancel removal, List<NamedLineRequest> lines, byte @Nullable [] details) {
+record NamedExchange(
+        Command.Cancel removal, List<Integer> lineOrder, List<NamedLineRequest> lines, byte @Nullable [] details) {
     boolean hasIncompleteLine() {
         return lines.stream()
                 .anyMatch(line -> line.from() == null
@@ -25,9 +29,10 @@ record NamedExchange(Command.Cancel removal, List<NamedLineRequest> lines, byte 
 
     /** Returns why the inventory rejects this exchange of {@code booking} before it checks the new lines, or null. */
     @Nullable
-    NamedRejection findRejection(NamedBooking booking) {
+    NamedRejection findRejection(Booking booking) {
         if (booking.version() != removal.expectedVersion()) {
-            return NamedRejection.forBooking(Rejection.Cause.VERSION_MISMATCH, booking.reference(), booking.version());
+            return NamedRejection.forBooking(
+                    Rejection.Cause.VERSION_MISMATCH, booking.reference().toString(), booking.version());
         }
         if (booking.status() != BookingStatus.PURCHASED) {
             return new NamedRejection(Rejection.Cause.NOT_PURCHASED);
@@ -40,30 +45,33 @@ record NamedExchange(Command.Cancel removal, List<NamedLineRequest> lines, byte 
     }
 
     /** Returns the lines with what they omit taken from the replaced lines of {@code booking}. */
-    List<NamedLineRequest> completeLines(NamedBooking booking, Definitions definitions) {
-        List<NamedLine> replaced = listReplacedLines(booking);
-        List<NamedLineRequest> completed = new ArrayList<>(lines.size());
+    List<CompletedLine> completeLines(Booking booking, Definitions definitions) {
+        List<BookedLine> replaced = listReplacedLines(booking);
+        List<NamedLine> described = definitions.describeLines(replaced);
+        List<CompletedLine> completed = new ArrayList<>(lines.size());
         for (NamedLineRequest line : lines) {
-            NamedLine counterpart = replaced.size() == lines.size() ? replaced.get(completed.size()) : null;
-            if (counterpart != null
-                    && definitions.getResolver(counterpart.toDepartureId()).isWholeRoute(counterpart)) {
-                counterpart = null;
+            CompletedLine.Call from = null;
+            CompletedLine.Call to = null;
+            if (replaced.size() == lines.size()) {
+                BookedLine counterpart = replaced.get(completed.size());
+                NameResolver resolver = definitions.getResolver(counterpart.departure());
+                if (!resolver.isWholeRoute(counterpart)) {
+                    from = line.from() == null ? resolver.describeCall(counterpart.fromStop()) : null;
+                    to = line.to() == null ? resolver.describeCall(counterpart.toStop()) : null;
+                }
             }
             boolean hasSeats = line.seats() != null;
-            completed.add(new NamedLineRequest(
+            NamedLineRequest request = new NamedLineRequest(
                     line.train(),
                     line.date(),
-                    line.from() != null || counterpart == null
-                            ? line.from()
-                            : counterpart.from().code(),
-                    line.to() != null || counterpart == null
-                            ? line.to()
-                            : counterpart.to().code(),
+                    line.from(),
+                    line.to(),
                     line.seats(),
-                    hasSeats || line.travelClass() != null ? line.travelClass() : getCommonClass(replaced),
+                    hasSeats || line.travelClass() != null ? line.travelClass() : getCommonClass(described),
                     hasSeats || line.seatCount() != null
                             ? line.seatCount()
-                            : Integer.valueOf(getCommonSeatCount(replaced))));
+                            : Integer.valueOf(getCommonSeatCount(described)));
+            completed.add(new CompletedLine(request, from, to));
         }
         return completed;
     }
@@ -78,9 +86,9 @@ record NamedExchange(Command.Cancel removal, List<NamedLineRequest> lines, byte 
         return removal.lineNumbers().equals(Command.ALL_LINES);
     }
 
-    private List<NamedLine> listReplacedLines(NamedBooking booking) {
-        return booking.lines().stream()
-                .filter(line -> replacesAllLines() || removal.lineNumbers().contains(line.lineNumber()))
+    private List<BookedLine> listReplacedLines(Booking booking) {
+        return lineOrder.stream()
+                .flatMap(lineNumber -> booking.lines().stream().filter(line -> line.lineNumber() == lineNumber))
                 .toList();
     }
 

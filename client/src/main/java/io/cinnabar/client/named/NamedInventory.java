@@ -1,8 +1,5 @@
 package io.cinnabar.client.named;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import io.cinnabar.protocol.inventory.Availability;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Change;
@@ -11,12 +8,7 @@ import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Query;
-import io.cinnabar.protocol.inventory.Rejection;
-import io.cinnabar.protocol.inventory.Result;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -26,9 +18,10 @@ import org.jspecify.annotations.Nullable;
  * Every inventory operation, with stations, classes and seats by name. Thread-safe and asynchronous.
  *
  * <p>Names are resolved through cached definitions. A request is repeated with current definitions if one has been
- * replaced, and with the current reference if the booking has moved, so callers see neither. An unknown name is a
- * rejection. A future fails with the submitter's exception, or with {@link IllegalArgumentException} for a request
- * beyond a limit; the latter may also be thrown directly.
+ * replaced, and with the current reference if the booking has moved, so callers see neither. If a definition keeps changing,
+ * the call fails like one that the cluster is too busy for. An unknown name is a rejection.
+ * A future fails with the submitter's exception, or with {@link IllegalArgumentException} for a request
+ * beyond a limit; the latter may also be thrown directly. Arguments are copied before a method returns.
  *
  * <p>A command that is repeated with its {@code requestId} returns the first result, accepted or rejected, whatever has
  * happened to its booking or departures, for up to 30 days. After that the booking id or the expected version rejects
@@ -68,11 +61,12 @@ public final class NamedInventory {
     public CompletableFuture<NamedResult<NamedReceipt>> hold(
             BookingId id, List<NamedLineRequest> lines, int holdMillis, @Nullable UUID requestId) {
         checkCount("line count", lines.size(), Limits.MAX_LINES_PER_BOOKING);
+        List<NamedLineRequest> linesCopy = List.copyOf(lines);
         return commands.createBooking(
                 id,
-                lines,
+                linesCopy,
                 resolved -> new Command.Hold(id, resolved, holdMillis),
-                Fingerprints.computeForHold(id, lines, holdMillis),
+                Fingerprints.computeForHold(id, linesCopy, holdMillis),
                 requestId);
     }
 
@@ -86,20 +80,17 @@ public final class NamedInventory {
     public CompletableFuture<NamedResult<NamedReceipt>> buy(
             BookingId id, List<NamedLineRequest> lines, byte[] details, @Nullable UUID requestId) {
         checkCount("line count", lines.size(), Limits.MAX_LINES_PER_BOOKING);
+        List<NamedLineRequest> linesCopy = List.copyOf(lines);
+        byte[] detailsCopy = details.clone();
         return commands.createBooking(
                 id,
-                lines,
-                resolved -> new Command.Buy(id, resolved, details),
-                Fingerprints.computeForBuy(id, lines, details),
+                linesCopy,
+                resolved -> new Command.Buy(id, resolved, detailsCopy),
+                Fingerprints.computeForBuy(id, linesCopy, detailsCopy),
                 requestId);
     }
 
-    /**
-     * See {@link Command.Exchange}. {@code expectedVersion} must not be {@link Command#ANY_VERSION}. A line without a
-     * class or a seat count takes that of the replaced lines; if those differ, the future fails with
-     * {@link IllegalArgumentException}. If there are as many lines as it replaces, each also takes the stops that it omits
-     * from the replaced line with the same index, unless that covers its train's whole route.
-     */
+    /** Is the other {@code exchange} with {@code lineNumbers}, which may be {@link Command#ALL_LINES}, in ascending order. */
     public CompletableFuture<NamedResult<NamedReceipt>> exchange(
             BookingReference reference,
             int expectedVersion,
@@ -107,12 +98,37 @@ public final class NamedInventory {
             List<NamedLineRequest> lines,
             byte @Nullable [] details,
             @Nullable UUID requestId) {
+        return exchange(
+                reference, expectedVersion, lineNumbers.stream().sorted().toList(), lines, details, requestId);
+    }
+
+    /**
+     * See {@link Command.Exchange}. {@code expectedVersion} must not be {@link Command#ANY_VERSION}. A line without a
+     * class or a seat count takes that of the replaced lines; if those differ, the future fails with
+     * {@link IllegalArgumentException}. If there are as many lines as it replaces, each also takes the stops that it omits
+     * from the replaced line with the same index in {@code lineNumbers}, unless that covers its train's whole route.
+     */
+    public CompletableFuture<NamedResult<NamedReceipt>> exchange(
+            BookingReference reference,
+            int expectedVersion,
+            List<Integer> lineNumbers,
+            List<NamedLineRequest> lines,
+            byte @Nullable [] details,
+            @Nullable UUID requestId) {
         if (expectedVersion == Command.ANY_VERSION) {
             throw new IllegalArgumentException("an exchange requires expectedVersion of at least 1");
         }
         checkCount("line count", lines.size(), Limits.MAX_LINES_PER_BOOKING);
+        Command.Cancel removal = new Command.Cancel(reference, expectedVersion, Set.copyOf(lineNumbers));
+        if (removal.lineNumbers().size() < lineNumbers.size()) {
+            throw new IllegalArgumentException("lineNumbers contains a number twice");
+        }
         return commands.exchangeLines(
-                new NamedExchange(new Command.Cancel(reference, expectedVersion, lineNumbers), lines, details),
+                new NamedExchange(
+                        removal,
+                        List.copyOf(lineNumbers),
+                        List.copyOf(lines),
+                        details == null ? null : details.clone()),
                 requestId);
     }
 
@@ -131,47 +147,29 @@ public final class NamedInventory {
 
     public CompletableFuture<NamedResult<Change>> setSeatsBlocked(
             DepartureId departure, List<NamedSeat> seats, boolean blocked, @Nullable UUID requestId) {
-        return commands.setSeatsBlocked(departure, seats, blocked, requestId);
+        return commands.setSeatsBlocked(departure, List.copyOf(seats), blocked, requestId);
     }
 
     /** Accepts every reference that the booking has ever had. */
     public CompletableFuture<NamedResult<NamedBooking>> getBooking(BookingReference reference) {
-        return bookings.findNamedBooking(reference);
+        return bookings.useBooking(
+                        reference, (booking, definitions) -> NamedResult.accept(definitions.describeBooking(booking)))
+                .thenApply(NamedResult::requireFinal);
     }
 
     /** Counts the free seats of all {@code ranges} at one log position. Each range has its own result. */
     public CompletableFuture<NamedResult<List<NamedResult<NamedAvailability>>>> getAvailability(
             List<NamedRange> ranges) {
         checkCount("range count", ranges.size(), Limits.MAX_AVAILABILITY_RANGES);
-        List<DepartureId> departures =
-                ranges.stream().map(NamedRange::toDepartureId).toList();
-        return cache.runWithDefinitions(departures, (definitions, isCurrent) -> {
-            Map<Integer, NamedRejection> unresolved = new HashMap<>();
-            List<LegRange> resolved = new ArrayList<>(ranges.size());
-            for (int index = 0; index < ranges.size(); index++) {
-                try {
-                    resolved.add(
-                            definitions.getResolver(departures.get(index)).resolveSellableRange(ranges.get(index)));
-                } catch (UnresolvedNameException e) {
-                    // An absent departure is never cached, so that answer is always current.
-                    if (!isCurrent && e.getRejection().cause() != Rejection.Cause.DEPARTURE_NOT_FOUND) {
-                        throw e;
-                    }
-                    unresolved.put(index, e.getRejection());
-                }
-            }
-            CompletableFuture<List<Result<Availability>>> read = resolved.isEmpty()
-                    ? completedFuture(List.of())
-                    : submitter
-                            .submit(new Query.GetAvailability(resolved), null)
-                            .thenApply(Result::getValue);
-            return read.thenApply(results -> describeAvailability(definitions, resolved, results, unresolved));
-        });
+        List<NamedRange> rangesCopy = List.copyOf(ranges);
+        return readWithDefinitions(
+                rangesCopy.stream().map(NamedRange::toDepartureId).toList(),
+                (definitions, isCurrent) -> new AvailabilitySearch(rangesCopy, definitions, isCurrent).run(submitter));
     }
 
     public CompletableFuture<NamedResult<NamedSeatMap>> getSeatMap(NamedRange range) {
         DepartureId departure = range.toDepartureId();
-        return cache.runWithDefinitions(List.of(departure), (definitions, isCurrent) -> {
+        return readWithDefinitions(List.of(departure), (definitions, isCurrent) -> {
             NameResolver resolver = definitions.getResolver(departure);
             LegRange legs = resolver.resolveRange(range);
             return submitter
@@ -184,7 +182,7 @@ public final class NamedInventory {
     }
 
     public CompletableFuture<NamedResult<NamedManifestPage>> getManifest(Query.GetManifest query) {
-        return cache.runWithDefinitions(
+        return readWithDefinitions(
                 List.of(query.departure()),
                 (definitions, isCurrent) -> submitter.submit(query, null).thenApply(result -> {
                     if (result.isAccepted()
@@ -209,29 +207,9 @@ public final class NamedInventory {
                 .thenApply(result -> NamedResult.convert(result, NamedDeparture::from));
     }
 
-    private static NamedResult<List<NamedResult<NamedAvailability>>> describeAvailability(
-            Definitions definitions,
-            List<LegRange> resolved,
-            List<Result<Availability>> results,
-            Map<Integer, NamedRejection> unresolved) {
-        List<NamedResult<NamedAvailability>> described = new ArrayList<>();
-        int resultIndex = 0;
-        for (int index = 0; index < resolved.size() + unresolved.size(); index++) {
-            NamedRejection rejection = unresolved.get(index);
-            if (rejection != null) {
-                described.add(NamedResult.reject(rejection));
-                continue;
-            }
-            LegRange legs = resolved.get(resultIndex);
-            Result<Availability> result = results.get(resultIndex++);
-            NameResolver resolver = definitions.getResolver(legs.departure());
-            // The range is valid in the resolver's definition, so any rejection means that it is not the current one.
-            if (!result.isAccepted() || result.getValue().definitionHash() != resolver.getHash()) {
-                return NamedResult.reject(NamedRejection.DEFINITION_CHANGED);
-            }
-            described.add(NamedResult.accept(resolver.describeAvailability(legs, result.getValue())));
-        }
-        return NamedResult.accept(described);
+    private <T> CompletableFuture<NamedResult<T>> readWithDefinitions(
+            List<DepartureId> departures, DefinitionCache.Attempt<T> read) {
+        return cache.runWithDefinitions(departures, read).thenApply(NamedResult::requireFinal);
     }
 
     static void checkCount(String name, int count, int maxCount) {

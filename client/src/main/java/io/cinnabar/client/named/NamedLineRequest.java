@@ -23,6 +23,9 @@ public record NamedLineRequest(
     public NamedLineRequest {
         RequiredFields.check("train", train);
         RequiredFields.check("date", date);
+        RequiredFields.checkNameLength("from", from);
+        RequiredFields.checkNameLength("to", to);
+        RequiredFields.checkNameLength("travelClass", travelClass);
         if (seats != null) {
             if (travelClass != null || seatCount != null) {
                 throw new IllegalArgumentException("a line has either named seats, or a class and a seat count");

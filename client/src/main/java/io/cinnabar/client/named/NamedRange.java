@@ -19,6 +19,8 @@ public record NamedRange(
     public NamedRange {
         RequiredFields.check("train", train);
         RequiredFields.check("date", date);
+        RequiredFields.checkNameLength("from", from);
+        RequiredFields.checkNameLength("to", to);
     }
 
     DepartureId toDepartureId() {

@@ -2,6 +2,7 @@ package io.cinnabar.client.named;
 
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Result;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,15 @@ public record NamedResult<T>(@Nullable T value, @Nullable NamedRejection rejecti
             throw new IllegalStateException("expected an accepted result, but got " + rejection);
         }
         return value;
+    }
+
+    /** Returns this result, or throws {@link RejectedExecutionException} if a later attempt can have another. */
+    NamedResult<T> requireFinal() {
+        if (rejection != null && rejection.cause().isResolvedByCaller()) {
+            throw new RejectedExecutionException(
+                    "every attempt met a concurrent change, cause=%s; repeat the request".formatted(rejection.cause()));
+        }
+        return this;
     }
 
     boolean hasCause(Rejection.Cause cause) {

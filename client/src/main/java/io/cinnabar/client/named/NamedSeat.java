@@ -5,6 +5,8 @@ public record NamedSeat(String coach, String seat) {
     public NamedSeat {
         RequiredFields.check("coach", coach);
         RequiredFields.check("seat", seat);
+        RequiredFields.checkNameLength("coach", coach);
+        RequiredFields.checkNameLength("seat", seat);
     }
 
     /** Parses {@code COACH/SEAT}, split at the first slash. */

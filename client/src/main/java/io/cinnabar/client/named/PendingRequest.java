@@ -37,7 +37,7 @@ final class PendingRequest<T> {
 
     /**
      * Returns the result of {@code attempts} if it is stored. Otherwise stores that rejection, unless an earlier call has a
-     * result.
+     * result. A transient rejection is a failure instead.
      */
     CompletableFuture<NamedResult<T>> finish(CompletableFuture<NamedResult<T>> attempts) {
         return attempts.thenCompose(this::storeRejection).exceptionallyCompose(failure -> {
@@ -48,8 +48,8 @@ final class PendingRequest<T> {
     }
 
     private CompletableFuture<NamedResult<T>> storeRejection(NamedResult<T> result) {
-        NamedRejection rejection = result.rejection();
-        return rejection == null || isResultStored
+        NamedRejection rejection = isResultStored ? null : result.requireFinal().rejection();
+        return rejection == null
                 ? completedFuture(result)
                 : submit(request.createRejection(rejection.toRejection(), rejection.message()));
     }
@@ -61,8 +61,10 @@ final class PendingRequest<T> {
     private CompletableFuture<NamedResult<T>> submit(KeyedCommand<T> attempt) {
         return submitter.submit(attempt, requestId).thenApply(outcome -> {
             Result<T> result = outcome.result();
-            isResultStored =
-                    result.isAccepted() || !result.getRejection().cause().isResolvedByCaller();
+            // Only a rejection that a front end has stored has a message.
+            isResultStored = result.isAccepted()
+                    || !outcome.message().isEmpty()
+                    || !result.getRejection().cause().isResolvedByCaller();
             if (!isResultStored) {
                 hasUnstoredResult = true;
             }

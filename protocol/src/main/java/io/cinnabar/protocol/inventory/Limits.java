@@ -72,6 +72,12 @@ public final class Limits {
     }
 
     static void checkText(String name, String value, int minBytes, int maxBytes) {
+        for (int index = 0; index < value.length(); index += Character.charCount(value.codePointAt(index))) {
+            // UTF-8 would store it as a question mark.
+            if (Character.isSurrogate(value.charAt(index)) && Character.isBmpCodePoint(value.codePointAt(index))) {
+                throw new IllegalArgumentException("%s has an unpaired surrogate at index=%d".formatted(name, index));
+            }
+        }
         // A UTF-16 unit takes one to three bytes, so short text needs no encoding.
         if (value.length() >= minBytes && value.length() <= maxBytes / 3) {
             return;

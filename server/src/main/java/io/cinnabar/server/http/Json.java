@@ -6,17 +6,21 @@ import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.cfg.CoercionAction;
+import tools.jackson.databind.cfg.CoercionInputShape;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.exc.ValueInstantiationException;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Maps records to JSON objects with snake_case fields and no nulls. Unknown and repeated fields are errors. */
+/** Maps records to JSON objects with snake_case fields and no nulls. Null, unknown and repeated fields are errors. */
 public final class Json {
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -28,6 +32,10 @@ public final class Json {
             .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+            // A blank string would otherwise be a null number or boolean.
+            .withCoercionConfigDefaults(
+                    coercion -> coercion.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
+            .addModule(StrictStringDeserializer.createModule())
             .build();
 
     /** A string's object and array, and the references to it. */
@@ -60,11 +68,25 @@ public final class Json {
         T value;
         try {
             value = MAPPER.readValue(json, type);
+            requireField("body", value);
+            rejectNulls(json);
         } catch (JacksonException e) {
             throw new IllegalArgumentException(describeError(e));
         }
-        requireField("body", value);
         return value;
+    }
+
+    /** A record cannot tell null from an absent field, whose default may select more than the client meant. */
+    private static void rejectNulls(byte[] json) {
+        try (JsonParser parser = MAPPER.createParser(json)) {
+            for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+                if (token == JsonToken.VALUE_NULL) {
+                    String pointer = parser.streamReadContext().pathAsPointer().toString();
+                    throw new IllegalArgumentException("body%s is null; omit the field to get its default"
+                            .formatted(pointer.replaceAll("/([0-9]+)", "[$1]").replace('/', '.')));
+                }
+            }
+        }
     }
 
     private static String describeError(JacksonException error) {
@@ -93,7 +115,7 @@ public final class Json {
             return "one of " + Arrays.toString(type.getEnumConstants());
         }
         return switch (type == null ? "" : type.getSimpleName()) {
-            case "String" -> "a string";
+            case "String" -> "a string of Unicode characters";
             case "Integer", "int" -> "an integer";
             case "Boolean", "boolean" -> "true or false";
             case "byte[]" -> "a base64 string";

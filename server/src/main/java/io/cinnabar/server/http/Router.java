@@ -1,6 +1,7 @@
 package io.cinnabar.server.http;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,8 +40,15 @@ final class Router {
 
     /** Throws {@link ProblemException} if there is no route, or {@link IllegalArgumentException} for a bad parameter. */
     Match findRoute(String method, String uri) {
+        if (uri.indexOf('#') >= 0) {
+            throw new IllegalArgumentException("the request target contains #; write it as %23");
+        }
         // Netty reads the request line as Latin-1, but curl sends unescaped names as UTF-8.
-        String text = new String(uri.getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8);
+        String text = decodeUtf8(uri);
+        if (uri.indexOf('%') >= 0) {
+            // Netty would replace escapes that are not UTF-8, and so make different names equal.
+            decodeUtf8(QueryStringDecoder.decodeComponent(uri, StandardCharsets.ISO_8859_1));
+        }
         QueryStringDecoder target = new QueryStringDecoder(text, StandardCharsets.UTF_8, true, 16, true);
         String[] segments = target.rawPath().split("/", -1);
         String routeMethod = method.equals("HEAD") ? "GET" : method;
@@ -61,6 +69,17 @@ final class Router {
                 Problem.create(
                         ProblemType.METHOD_NOT_ALLOWED, "method=%s is not in %s".formatted(method, allowedMethods)),
                 Map.of("allow", allowedMethods));
+    }
+
+    private static String decodeUtf8(String latin1) {
+        try {
+            return StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(StandardCharsets.ISO_8859_1.encode(latin1))
+                    .toString();
+        } catch (CharacterCodingException e) {
+            throw new IllegalArgumentException("the path or the query is not UTF-8", e);
+        }
     }
 
     private static List<String> decodePathParameters(Template template, String[] segments) {

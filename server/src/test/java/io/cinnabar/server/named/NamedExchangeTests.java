@@ -3,14 +3,20 @@ package io.cinnabar.server.named;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinnabar.client.named.NamedLine;
 import io.cinnabar.client.named.NamedLineRequest;
 import io.cinnabar.client.named.NamedReceipt;
+import io.cinnabar.client.named.NamedResult;
 import io.cinnabar.client.named.NamedSeat;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
+import io.cinnabar.protocol.inventory.Stop;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What an exchange takes from the lines that it replaces. */
 class NamedExchangeTests extends NamedInventoryTestBase {
@@ -81,6 +87,58 @@ class NamedExchangeTests extends NamedInventoryTestBase {
         assertThat(exchange(first, null, booking, createLine("5")).rejection().cause())
                 .isEqualTo(Cause.CLASS_NOT_FOUND);
         assertThat(countBookings("1")).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "A#1, C, ABACD, 0-3",
+        "A#2, D, ABACD, 2-4",
+        "A#1, A#2, ABACD, 0-2",
+        "A#1, D, XABACDY, 0-6",
+        "A#2, C, XABACD, 3-4",
+        "A#2, C, XACD, 1-2",
+        "A#2, C, ABABACD, STOP_NOT_FOUND",
+        "B, C, AbCD, STOP_NOT_FOUND"
+    })
+    void theCallAtARepeatedStopIsKept(String from, String to, String newRoute, String expected) {
+        loadRoute("old", "ABACD");
+        loadRoute("new", newRoute);
+        NamedResult<NamedReceipt> result =
+                exchange(first, null, buy(createRangeLine("old", from, to)), createRangeLine("new", null, null));
+        NamedLine line =
+                result.rejection() == null ? result.requireValue().addedLines().getFirst() : null;
+        assertThat(
+                        line == null
+                                ? result.rejection().cause().name()
+                                : line.from().name() + "-" + line.to().name())
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void theFirstReferenceLeadsThroughAnyNumberOfExchanges() {
+        NamedReceipt original = buy(createLine("1"));
+        NamedReceipt booking = original;
+        for (int index = 0; index < 1030; index++) {
+            load("T" + index);
+            booking = exchange(first, null, booking, createLine("T" + index)).requireValue();
+        }
+        assertThat(first.getBooking(parseReference(original))
+                        .join()
+                        .requireValue()
+                        .reference())
+                .isEqualTo(booking.reference());
+        cancel(original);
+        assertThat(countBookings("T1029")).isZero();
+    }
+
+    /** Each letter of {@code route} is a stop's code. A stop's name is its index. */
+    private void loadRoute(String train, String route) {
+        load(
+                train,
+                IntStream.range(0, route.length())
+                        .mapToObj(index -> new Stop(route.substring(index, index + 1), Integer.toString(index)))
+                        .toList(),
+                COACHES);
     }
 
     private static List<String> describeSeats(NamedReceipt receipt) {

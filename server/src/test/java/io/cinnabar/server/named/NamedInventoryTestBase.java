@@ -92,6 +92,10 @@ abstract class NamedInventoryTestBase implements OperationSubmitter {
 
     void load(String train, String lastStopName, List<Coach> coaches) {
         List<Stop> stops = List.of(new Stop("ZH", "Zürich"), new Stop("OL", "Olten"), new Stop("BN", lastStopName));
+        load(train, stops, coaches);
+    }
+
+    void load(String train, List<Stop> stops, List<Coach> coaches) {
         operate(new Command.LoadDeparture(
                 new DepartureDefinition(new DepartureId(train, DATE), stops, coaches, null, null)));
     }
@@ -140,6 +144,10 @@ abstract class NamedInventoryTestBase implements OperationSubmitter {
 
     static NamedLineRequest createLine(String train, String travelClass, Integer seatCount) {
         return new NamedLineRequest(train, DATE, "Zürich", "Bern", null, travelClass, seatCount);
+    }
+
+    static NamedLineRequest createRangeLine(String train, String from, String to) {
+        return new NamedLineRequest(train, DATE, from, to, null, null, null);
     }
 
     static Coach createCoach(String label, String travelClass, int seatCount) {

@@ -65,11 +65,11 @@ final class BookingEndpoints {
             @Nullable Integer expectedVersion, @Nullable Integer holdMillis) {}
 
     record CancelBody(
-            @Nullable Integer expectedVersion, @Nullable Set<Integer> lineNumbers) {}
+            @Nullable Integer expectedVersion, @Nullable List<Integer> lineNumbers) {}
 
     record ExchangeBody(
             @Nullable Integer expectedVersion,
-            @Nullable Set<Integer> lineNumbers,
+            @Nullable List<Integer> lineNumbers,
             List<NamedLineRequest> lines,
             byte @Nullable [] details) {
         ExchangeBody {
@@ -116,7 +116,9 @@ final class BookingEndpoints {
                         Role.SELL,
                         CancelBody.class,
                         (reference, body) -> new Command.Cancel(
-                                reference, requireVersion(body.expectedVersion()), getLineNumbers(body.lineNumbers()))),
+                                reference,
+                                requireVersion(body.expectedVersion()),
+                                Set.copyOf(getLineNumbers(body.lineNumbers())))),
                 createUpdateRoute(
                         "erase-details",
                         Role.ADMIN,
@@ -254,11 +256,13 @@ final class BookingEndpoints {
     }
 
     /** An empty set would mean all lines to the inventory, which is not what a client that sends {@code []} expects. */
-    private static Set<Integer> getLineNumbers(@Nullable Set<Integer> lineNumbers) {
+    private static List<Integer> getLineNumbers(@Nullable List<Integer> lineNumbers) {
         if (lineNumbers != null && lineNumbers.isEmpty()) {
             throw new IllegalArgumentException("line_numbers is empty; omit the field to select all lines");
         }
-        return requireNonNullElse(lineNumbers, Command.ALL_LINES);
+        return lineNumbers != null
+                ? lineNumbers
+                : Command.ALL_LINES.stream().sorted().toList();
     }
 
     private static int requireVersion(@Nullable Integer expectedVersion) {

@@ -24,6 +24,7 @@ import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -188,17 +189,22 @@ final class DepartureEndpoints {
                                 : inventory.operate(
                                         commands.get(index), IdempotencyKeys.deriveItemId(requestId, index)))
                         .thenApply(DepartureEndpoints::toChangeItem)
-                        .exceptionally(Results::toReusedKeyItem))
+                        .exceptionally(Results::toRefusedItem))
                 .toList();
         return CompletableFuture.allOf(items.toArray(CompletableFuture[]::new))
                 .thenApply(unused -> Response.createJson(new Results.ResultList<>(
                         items.stream().map(CompletableFuture::join).toList())));
     }
 
+    /** Keeps the cause, but other departures may have been loaded, so the outcome is unknown. */
     private static Response throwPartialLoad(Throwable failure) {
-        throw ProblemException.hasType(failure, ProblemType.IDEMPOTENCY_KEY_REUSED)
-                ? new ProblemException(ProblemType.IDEMPOTENCY_KEY_REUSED)
-                : new ProblemException(ProblemType.OUTCOME_UNKNOWN, "not every departure is known to be loaded");
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        if (cause instanceof ProblemException problem) {
+            throw ProblemException.hasType(problem, ProblemType.IDEMPOTENCY_KEY_REUSED)
+                    ? problem
+                    : problem.withUnknownOutcome();
+        }
+        throw new ProblemException(ProblemType.OUTCOME_UNKNOWN, "not every departure is known to be loaded");
     }
 
     private CompletableFuture<Response> getAvailability(Request request) {

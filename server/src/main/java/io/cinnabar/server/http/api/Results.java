@@ -8,6 +8,7 @@ import io.cinnabar.server.http.Response;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the inventory's results to responses. */
@@ -31,12 +32,18 @@ final class Results {
         return future.thenApply(result -> Response.createJson(requireAccepted(result)));
     }
 
-    /** A reused key is a definite outcome of one item. Any other {@code failure} is thrown again. */
-    static <T> Item<T> toReusedKeyItem(Throwable failure) {
-        if (ProblemException.hasType(failure, ProblemType.IDEMPOTENCY_KEY_REUSED)) {
-            return new Item<>(null, Problem.create(ProblemType.IDEMPOTENCY_KEY_REUSED));
+    /** Returns a refusal that an immediate repeat would get too as the item's problem. Throws any other failure again. */
+    static <T> Item<T> toRefusedItem(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        if (cause instanceof IllegalArgumentException) {
+            cause = new ProblemException(ProblemType.INVALID_REQUEST, String.valueOf(cause.getMessage()));
         }
-        throw new CompletionException(failure);
+        if (cause instanceof ProblemException refusal
+                && Stream.of(ProblemType.IDEMPOTENCY_KEY_REUSED, ProblemType.INVALID_REQUEST, ProblemType.MEMORY_FULL)
+                        .anyMatch(type -> ProblemException.hasType(refusal, type))) {
+            return new Item<>(null, refusal.getProblem());
+        }
+        throw new CompletionException(cause);
     }
 
     static <T> Item<T> toItem(NamedResult<T> result) {

@@ -158,7 +158,7 @@ paths:
     get:
       operationId: listDepartures
       summary: List the departures
-      description: The order is arbitrary but fixed, so a departure that exists throughout is on exactly one page.
+      description: The order is arbitrary but fixed, so a departure that exists throughout is on exactly one page. Each row is current, but the rows of a page may be from different log positions.
       security: [{token: [read]}]
       parameters:
         - {name: first_date, in: query, schema: {$ref: '#/components/schemas/Date'}}
@@ -174,7 +174,7 @@ paths:
     post:
       operationId: loadDepartures
       summary: Load several departures
-      description: Each departure is a command of its own. After `outcome-unknown`, repeat the request.
+      description: Each departure is a command of its own. After a problem whose `outcome` is `UNKNOWN`, repeat the request.
       security: [{token: [admin]}]
       parameters:
         - {$ref: '#/components/parameters/OptionalKey'}
@@ -522,7 +522,7 @@ components:
     Count: {type: integer, format: int64, minimum: 0}
     CoachKind: {type: string, enum: [SEATS, BERTHS]}
     LineNumbers:
-      description: 'Default: all lines.'
+      description: 'Default: all lines. In an exchange, they are distinct, and in the order of the lines that replace them.'
       type: array
       minItems: 1
       items: {type: integer, minimum: 0, maximum: 31}

@@ -104,6 +104,11 @@ class CapacityLimitTests {
                         .get("outcome")
                         .asString())
                 .isEqualTo("NOT_APPLIED");
+        assertThat(api.post("/v1/departures", "{'departures': [%s]}".formatted(formatLine("new", ApiClient.DEFINITION)))
+                        .expectProblem(503, "memory-full")
+                        .get("outcome")
+                        .asString())
+                .isEqualTo("NOT_APPLIED");
         assertThat(api.get("/metrics").response().body()).contains("cinnabar_is_memory_full 1.0");
         assertThat(api.get("/readyz").expectStatus(200).get("sales").asString()).isEqualTo("MEMORY_FULL");
         api.get("/readyz/sales").expectProblem(503, "memory-full");

@@ -1,0 +1,104 @@
+package io.cinnabar.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.cli.support.ExitCodes;
+import io.cinnabar.client.CinnabarClient;
+import io.cinnabar.client.ClientSettings;
+import io.cinnabar.protocol.inventory.Coach;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.Stop;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The arguments and outcomes of sales keep their meaning on the command line. */
+@Timeout(120)
+class SaleCommandTests {
+    private static final LocalDate DATE = LocalDate.of(2096, 2, 1);
+
+    @TempDir
+    static Path directory;
+
+    private static InProcessCluster cluster;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = new InProcessCluster(directory.resolve("cluster"));
+        List<Stop> stops = List.of(new Stop("A", "Alpha"), new Stop("B", "Bêta"), new Stop("C", "Gamma"));
+        List<Coach> coaches = List.of(new Coach("1", "second", Coach.Kind.SEATS, List.of("1", "2", "3", "4")));
+        try (CinnabarClient client = CinnabarClient.connect(ClientSettings.load(cluster.getClientFile()).toBuilder()
+                .requestTimeout(Duration.ofSeconds(60))
+                .build())) {
+            for (String train : List.of("10", "20", "30")) {
+                client.submit(new Command.LoadDeparture(
+                                new DepartureDefinition(new DepartureId(train, DATE), stops, coaches, null, null)))
+                        .join();
+            }
+        }
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void exchangePairsLinesInTheOrderOfTheOption() {
+        String reference = succeed("buy 10@ --to B 10@ --from B").getText("/reference");
+        Invocation receipt = succeed("exchange %s 10@ --count 1 10@ --count 1 --lines 1,0".formatted(reference));
+        assertThat(receipt.getText("/added_lines/0/from/code")).isEqualTo("B");
+        assertThat(receipt.getText("/added_lines/1/from/code")).isEqualTo("A");
+    }
+
+    @Test
+    void argumentThatTheLocaleCouldNotDecodeIsNotAnUnknownName() {
+        assertThat(run("buy 10@ --from B\uFFFD\uFFFDta").assertExitCode(1).err())
+                .contains("C.UTF-8");
+        run("buy 10@ --details Zo\uFFFD").assertExitCode(1);
+    }
+
+    @Test
+    void commandWhoseReceiptCannotBeWrittenPrintsFlagsThatFetchIt() {
+        String reference = repeatAfterLostOutput("buy 30@").getText("/reference");
+        assertThat(succeed("manifest 30@").out().lines()).hasSize(1);
+        assertThat(repeatAfterLostOutput("exchange %s 20@".formatted(reference)).getText("/version"))
+                .isEqualTo("2");
+        assertThat(repeatAfterLostOutput("exchange %s 10@ --expected-version 2".formatted(reference))
+                        .getText("/version"))
+                .isEqualTo("3");
+    }
+
+    private Invocation repeatAfterLostOutput(String commandLine) {
+        String[] arguments =
+                (commandLine.replace("@", "@" + DATE) + " --client " + cluster.getClientFile()).split(" ", -1);
+        PrintWriter closedOut = new PrintWriter(new StringWriter());
+        closedOut.close();
+        StringWriter err = new StringWriter();
+        assertThat(Main.createCommandLine(arguments)
+                        .setOut(closedOut)
+                        .setErr(new PrintWriter(err))
+                        .execute(arguments))
+                .isEqualTo(ExitCodes.OUTCOME_UNKNOWN);
+        return succeed(commandLine + err.toString().strip().replaceFirst("(?s).*command with", ""));
+    }
+
+    private static Invocation run(String commandLine) {
+        return cluster.run(commandLine.replace("@", "@" + DATE));
+    }
+
+    private static Invocation succeed(String commandLine) {
+        return run(commandLine + " --json").assertExitCode(0);
+    }
+}
