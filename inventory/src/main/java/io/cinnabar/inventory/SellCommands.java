@@ -5,7 +5,6 @@ import io.cinnabar.inventory.state.DeclaredDepartures;
 import io.cinnabar.inventory.state.DepartureHeader;
 import io.cinnabar.inventory.state.Line;
 import io.cinnabar.protocol.inventory.BookingStatus;
-import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +110,7 @@ final class SellCommands {
         for (int remaining = booking.getLineMask(); remaining != 0; remaining &= remaining - 1) {
             Line line = booking.getFirstLine(remaining);
             DepartureHeader header = departures.getHeader(line.keyIndex);
-            if (header.hasLeft(line.fromStop) || header.getStatus() == DepartureState.Status.WITHDRAWN) {
+            if (header.hasLeft(line.fromStop) || header.isWithdrawn()) {
                 return Cause.SALES_CLOSED;
             }
         }

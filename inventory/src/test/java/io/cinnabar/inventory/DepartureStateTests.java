@@ -96,6 +96,19 @@ class DepartureStateTests extends InventoryTestBase {
     }
 
     @Test
+    void holdOnAWithdrawnDepartureStaysUnusableWhenAnOperatorClosesItToo() {
+        DepartureState imported = importFirstEdition();
+        BookingReference held = hold(requestBest(TRAIN, 1)).reference();
+        accept(new Command.WithdrawDeparture(TRAIN, imported));
+
+        accept(new Command.SetSalesOpen(TRAIN, false));
+
+        assertRejected(new Command.Purchase(held, DETAILS), Cause.SALES_CLOSED);
+        accept(new Command.SetSalesOpen(TRAIN, true));
+        accept(new Command.Purchase(held, DETAILS));
+    }
+
+    @Test
     void rowShowsThatAnOperatorReopenedAWithdrawnDeparture() {
         accept(new Command.WithdrawDeparture(TRAIN, importFirstEdition()));
         accept(new Command.SetSalesOpen(TRAIN, true));

@@ -46,6 +46,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,12 +54,15 @@ import org.slf4j.LoggerFactory;
 public final class Server implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration MAX_HTTP_DELAY = Duration.ofSeconds(1);
 
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
     /** Closed from first to last. */
     private final ArrayDeque<Runnable> closeActions = new ArrayDeque<>();
+
+    private volatile @Nullable HttpApi httpApi;
 
     private final ServerConfiguration configuration;
     private final ServerSecurity security;
@@ -215,6 +219,11 @@ public final class Server implements AutoCloseable {
         replica.drain(() -> isDrained.complete(true));
         isDrained.completeOnTimeout(false, DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         LOGGER.info("stopping: isDrained={}", isDrained.join());
+        HttpApi api = httpApi;
+        if (api != null) {
+            // The replica has only queued the last results for the event loops.
+            api.drain(RESPONSE_TIMEOUT);
+        }
     }
 
     @Override
@@ -275,6 +284,7 @@ public final class Server implements AutoCloseable {
                 monitor,
                 settings);
         closeActions.addFirst(api::close);
+        httpApi = api;
         started.complete(api);
     }
 

@@ -70,6 +70,11 @@ final class FrameDecoder {
         return payload.length;
     }
 
+    /** Frees the buffer of an incomplete frame. No further input may follow. */
+    void discardFrame() {
+        payload = EMPTY;
+    }
+
     private void validateHeader() {
         int length = Bytes.getInt(header, 0);
         if (length < 0 || length > maxPayloadBytes) {

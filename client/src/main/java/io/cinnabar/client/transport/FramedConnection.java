@@ -162,6 +162,8 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     private void beginClosing(Throwable cause) {
         if (!isClosing) {
             isClosing = true;
+            // The event loop refers to this connection until it has read all other ready sockets.
+            decoder.discardFrame();
             closeCause = explainCertificateError(cause);
         }
     }

@@ -214,6 +214,14 @@ public final class DepartureHeader {
         return STATUSES[getCount(counts, 0)];
     }
 
+    public boolean isWithdrawn() {
+        // The status of a withdrawn departure is CLOSED if an operator has closed it too.
+        return getStatus() == Status.WITHDRAWN
+                || (getStatus() == Status.CLOSED
+                        && departure.hasFourthRules()
+                        && decodeState().removedFromTimetable());
+    }
+
     public boolean isSalesOpen() {
         return getStatus() == Status.OPEN && !isPastCloseTime();
     }

@@ -144,8 +144,8 @@ final class ModelInventory {
         rejectIf(!needsHold && booking.status == BookingStatus.HELD, Cause.NOT_PURCHASED);
         boolean hasRetiredDeparture = booking.computeCoachMasks().size() < booking.coachMasks.size();
         boolean hasUnsellableLine = booking.lines.values().stream()
-                .anyMatch(line ->
-                        line.departure().hasLeft(line.fromStop(), now) || line.departure().status == Status.WITHDRAWN);
+                .anyMatch(line -> line.departure().hasLeft(line.fromStop(), now)
+                        || (line.departure().isRemovedFromTimetable && line.departure().status != Status.OPEN));
 
         Set<Long> oldKeys = booking.computeCoachMasks().keySet();
         List<BookedLine> addedLines = List.of();

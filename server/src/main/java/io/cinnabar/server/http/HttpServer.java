@@ -29,8 +29,6 @@ public final class HttpServer implements AutoCloseable {
     /** A paused connection keeps the bytes of its last read, so reads are small. */
     private static final RecvByteBufAllocator RECEIVE_BUFFERS = new AdaptiveRecvByteBufAllocator(512, 2048, 16 * 1024);
 
-    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
-
     /** Called on the event loops. */
     public interface ResponseListener {
         /** {@code route} is null if the request matched none. */
@@ -128,19 +126,18 @@ public final class HttpServer implements AutoCloseable {
         return requestBudget.getReservedBytes() + responseBudget.getReservedBytes();
     }
 
-    @Override
-    public void close() {
-        close(CLOSE_TIMEOUT);
-    }
-
-    /** Waits for the responses in progress, since an event loop closes its channels before it runs its last tasks. */
-    void close(Duration timeout) {
+    /** Waits until the responses in progress are sent, and closes each connection after its next response. */
+    public void drain(Duration timeout) {
         isClosing.set(true);
-        Transport.stopListening(serverChannel);
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (unsentResponseCount.get() > 0 && System.nanoTime() - deadlineNanos < 0) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
         }
+    }
+
+    @Override
+    public void close() {
+        Transport.stopListening(serverChannel);
         Transport.shutDown(eventLoops);
         Transport.shutDown(readThreads.getEventLoops());
         Transport.shutDown(definitionLoops);

@@ -96,6 +96,9 @@ final class Maintenance {
             } else if (recovery.isPeerRecovering() && isDiskShort()) {
                 markers.proposeCheckpointIfDue(false);
             }
+            if (!isLeader) {
+                markers.proposeOverdueMarkers();
+            }
         }
     }
 

@@ -7,8 +7,8 @@ import io.cinnabar.storage.LogEntry;
 import java.util.function.BiConsumer;
 
 /**
- * Decides when the leader appends checkpoint and sweep markers. Every replica follows the dispatched entries, so a new
- * leader continues the schedule. Confined to the core thread.
+ * Decides when the leader appends checkpoint, sweep and digest markers. Every replica follows the dispatched entries, so a
+ * new leader continues the schedule, and so do the followers of one that does not execute. Confined to the core thread.
  */
 final class MarkerScheduler {
     private static final byte[] NO_PAYLOAD = new byte[0];
@@ -17,6 +17,12 @@ final class MarkerScheduler {
     private static final long PROPOSAL_TIMEOUT_MILLIS = 5_000;
 
     private static final long FORMAT_PROPOSAL_INTERVAL_NANOS = 1_000_000_000;
+
+    /** Only a DIGEST entry hashes every byte. A checkpoint's digest covers the writes, and misses a flipped bit. */
+    static final long DIGEST_INTERVAL_MILLIS = 60_000;
+
+    /** A leader that executes appends a sweep far more often. */
+    static final long SWEEP_TIMEOUT_MILLIS = 2_000;
 
     private final MaintenanceSettings settings;
     private final long retentionBytes;
@@ -29,6 +35,10 @@ final class MarkerScheduler {
     private long proposalExpiryTime;
     private long sweepTime;
     private int nextPartition;
+    private long dispatchedSweepTime;
+    private long substituteSweepTime;
+    private int dispatchedPartition;
+    private long digestTime;
     private boolean hasProposedFormat;
     private long formatProposalNanos;
 
@@ -48,8 +58,17 @@ final class MarkerScheduler {
             bytesSinceCheckpoint = 0;
             proposalExpiryTime = 0;
         }
-        if (entry.type() == EntryType.SWEEP && logTime >= sweepTime + settings.sweepMillis()) {
-            nextPartition = SweepEntry.getPartitionNumber(entry.payload());
+        if (entry.type() == EntryType.DIGEST || digestTime == 0) {
+            digestTime = logTime;
+        }
+        if (entry.type() == EntryType.SWEEP || dispatchedSweepTime == 0) {
+            dispatchedSweepTime = logTime;
+        }
+        if (entry.type() == EntryType.SWEEP) {
+            dispatchedPartition = SweepEntry.getPartitionNumber(entry.payload());
+            if (logTime >= sweepTime + settings.sweepMillis()) {
+                nextPartition = dispatchedPartition;
+            }
         }
     }
 
@@ -65,10 +84,26 @@ final class MarkerScheduler {
      */
     void proposeDueMarkers(boolean isPeerRecovering) {
         proposeCheckpointIfDue(isPeerRecovering);
-        if (logTime - sweepTime >= Math.max(1, settings.sweepMillis() / Partition.COUNT)) {
+        if (!isPeerRecovering && logTime - digestTime >= DIGEST_INTERVAL_MILLIS) {
+            digestTime = logTime;
+            proposer.accept(EntryType.DIGEST, NO_PAYLOAD);
+        }
+        if (logTime - sweepTime >= getSweepIntervalMillis()) {
             sweepTime = logTime;
             nextPartition = (nextPartition + 1) % Partition.COUNT;
             proposer.accept(EntryType.SWEEP, SweepEntry.encode(nextPartition));
+        }
+    }
+
+    /** Proposes the markers that a leader omits while it does not execute. Called on the followers. */
+    void proposeOverdueMarkers() {
+        long timeoutMillis = getSweepIntervalMillis() + SWEEP_TIMEOUT_MILLIS;
+        if (logTime - dispatchedSweepTime >= timeoutMillis) {
+            proposeCheckpointIfDue(false);
+            if (logTime - substituteSweepTime >= timeoutMillis) {
+                substituteSweepTime = logTime;
+                proposer.accept(EntryType.SWEEP, SweepEntry.encode((dispatchedPartition + 1) % Partition.COUNT));
+            }
         }
     }
 
@@ -87,6 +122,10 @@ final class MarkerScheduler {
             formatProposalNanos = nowNanos;
             proposer.accept(EntryType.SWEEP, SweepEntry.encode(nextPartition));
         }
+    }
+
+    private long getSweepIntervalMillis() {
+        return Math.max(1, settings.sweepMillis() / Partition.COUNT);
     }
 
     private boolean isCheckpointDue(boolean isPeerRecovering) {

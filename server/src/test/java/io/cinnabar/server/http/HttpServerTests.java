@@ -205,7 +205,10 @@ class HttpServerTests {
         Socket socket = send("GET /delayed HTTP/1.1\r\n\r\n");
         await().until(() -> handledCount.get() == 1);
 
-        Thread closer = Thread.ofPlatform().start(() -> server.close(LONG_TIMEOUT));
+        Thread closer = Thread.ofPlatform().start(() -> {
+            server.drain(LONG_TIMEOUT);
+            server.close();
+        });
         await().until(() -> closer.getState() == Thread.State.TIMED_WAITING || !closer.isAlive());
         delayedResponse.complete(createText("done"));
 

@@ -2,10 +2,13 @@ package io.cinnabar.server.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.engine.SweepEntry;
+import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,6 +67,50 @@ class MarkerSchedulerTests {
         markers.onDispatched(new LogEntry(1, 1, 1 + 1000L * seconds, EntryType.CHECKPOINT, new byte[0]));
 
         assertThat(markers.getIntervalBytes() >> 20).isEqualTo(expectedMebibytes);
+    }
+
+    @Test
+    void leaderProposesADigestEveryMinuteUnlessAPeerRecovers() {
+        assertThat(runTenMinutes(markers -> markers.proposeDueMarkers(false), false))
+                .filteredOn(entry -> entry.type() == EntryType.DIGEST)
+                .hasSize(9);
+        assertThat(runTenMinutes(markers -> markers.proposeDueMarkers(true), false))
+                .noneMatch(entry -> entry.type() == EntryType.DIGEST);
+    }
+
+    @Test
+    void followerProposesMarkersOnlyIfTheLeaderDoesNot() {
+        assertThat(runTenMinutes(MarkerScheduler::proposeOverdueMarkers, true)).isEmpty();
+
+        List<LogEntry> entries = runTenMinutes(MarkerScheduler::proposeOverdueMarkers, false);
+
+        assertThat(entries)
+                .filteredOn(entry -> entry.type() == EntryType.CHECKPOINT)
+                .hasSize(9);
+        assertThat(entries.stream()
+                        .filter(entry -> entry.type() == EntryType.SWEEP)
+                        .map(entry -> SweepEntry.getPartitionNumber(entry.payload()))
+                        .distinct())
+                .hasSize(Partition.COUNT);
+    }
+
+    /** Returns the proposed entries, each of which is dispatched in the next step. */
+    private static List<LogEntry> runTenMinutes(Consumer<MarkerScheduler> tick, boolean leaderSweeps) {
+        List<LogEntry> entries = new ArrayList<>();
+        long[] logTime = {1};
+        MarkerScheduler markers = new MarkerScheduler(
+                MaintenanceSettings.DEFAULT,
+                RETENTION_BYTES,
+                (type, payload) -> entries.add(new LogEntry(1, 1, logTime[0], type, payload)));
+        for (int dispatchedCount = 0; logTime[0] < 600_000; logTime[0] += STEP_MILLIS) {
+            while (dispatchedCount < entries.size()) {
+                markers.onDispatched(entries.get(dispatchedCount++));
+            }
+            markers.onDispatched(new LogEntry(
+                    1, 1, logTime[0], leaderSweeps ? EntryType.SWEEP : EntryType.TIME, SweepEntry.encode(0)));
+            tick.accept(markers);
+        }
+        return entries;
     }
 
     @Test

@@ -82,6 +82,11 @@ public final class HttpApi implements AutoCloseable {
         return List.copyOf(routes);
     }
 
+    /** See {@link HttpServer#drain}. */
+    public void drain(Duration timeout) {
+        server.drain(timeout);
+    }
+
     @Override
     public void close() {
         server.close();

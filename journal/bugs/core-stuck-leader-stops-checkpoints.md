@@ -1,0 +1,9 @@
+# A leader that did not execute stopped all checkpoints
+
+- **Found by** a model-run test of the core.
+- **Symptom.** A replica with one hung read of its checkpoint was elected. Sales went on through the others, whose logs grew until their disks were full.
+- **Cause.** Only a leader with a current state proposed checkpoints and sweeps.
+- **Fix.** A follower that has seen no sweep for two seconds proposes the next one, and a checkpoint if that is due. Handing over the leadership would change elections,
+  and every candidate may be recovering.
+- **Test.** `MarkerSchedulerTests.followerProposesMarkersOnlyIfTheLeaderDoesNot`.
+- **Cost.** None with a leader that executes. Otherwise a sweep of all partitions takes nine minutes, and several followers may each propose a marker.
