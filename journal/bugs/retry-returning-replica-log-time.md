@@ -11,7 +11,10 @@ its log time.
 **Fix:** A replica cannot rule this out, since it may pause between any check and its reply. So nothing relies on that time
 any more. [The retention counts from the deadline](retry-repeat-delayed-past-retention.md), which the command must meet. If
 its only attempt misses a deadline that came from an outdated time, the client and the HTTP front end correct it and send the
-command again. That is safe because no other copy exists. After an unanswered attempt the call fails as unknown instead.
+command again. That is safe because no other copy exists. That alone still failed the case with 12 s in its third round,
+where the first attempt was presumably unanswered. So the client also corrects a deadline after an unanswered attempt, if
+that attempt's result would be kept until the new one. A command without a caller's request id has no such retention, and
+then fails as unknown.
 
 **Test:** `DeadlineTests.commandThatMissedAnOutdatedDeadlineIsSentWithACurrentOne` and
 `pongOfALaggingReplicaDoesNotSetTheEstimateBack`; `RetryTests.aDeadlineFromAnOutdatedLogTimeIsCorrected`.

@@ -3,6 +3,7 @@ package io.cinnabar.client;
 import io.cinnabar.client.CinnabarException.Reason;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.Refusal;
@@ -48,6 +49,7 @@ final class Batch implements Comparable<Batch> {
     private int unresolvedAttemptCount;
 
     private boolean hasAbsoluteDeadlines;
+    private boolean isCorrected;
 
     /** The log time from which the deadlines in {@link #payload} count. */
     private long startLogTime;
@@ -87,8 +89,8 @@ final class Batch implements Comparable<Batch> {
     }
 
     /**
-     * Makes the deadlines count from {@code logTime}. No earlier attempt may be unresolved: a retry with a later deadline
-     * could arrive after the cluster has dropped the first result, and would be applied again.
+     * Makes the deadlines count from {@code logTime}. A retry with a later deadline could arrive after the cluster has
+     * dropped the first result, and be applied again, so only {@link #findResentRequests} decides to repeat this.
      */
     void setDeadlines(long logTime) {
         hasAbsoluteDeadlines = true;
@@ -112,22 +114,32 @@ final class Batch implements Comparable<Batch> {
 
     /**
      * Returns the requests to send again: reads that the replica skipped to bound the size of its response, and commands
-     * whose only attempt missed a deadline that counted from another time than {@code correctedStartLogTime}.
+     * that missed a deadline that counted from another time than {@code correctedStartLogTime}.
      */
     BitSet findResentRequests(ByteReader results, long correctedStartLogTime) {
         long errorMillis = correctedStartLogTime - startLogTime;
         boolean isRead = type == FrameType.READS;
-        boolean canCorrect =
-                !isPinned() && unresolvedAttemptCount == 1 && Math.abs(errorMillis) >= MIN_CORRECTION_MILLIS;
+        boolean canCorrect = !isRead && !isPinned() && Math.abs(errorMillis) >= MIN_CORRECTION_MILLIS;
         ResultCode correctedCode = errorMillis > 0 ? ResultCode.DEADLINE_EXCEEDED : ResultCode.DEADLINE_TOO_FAR;
         BitSet resent = new BitSet(0);
         ByteReader reader = new ByteReader(results.getArray(), results.getOffset(), results.getRemaining());
-        for (int index = 0; (isRead || canCorrect) && index < callbacks.length; index++) {
+        for (int index = 0, offset = 0; (isRead || canCorrect) && index < callbacks.length; index++) {
             int length = reader.readInt();
             ByteReader result = new ByteReader(reader.getArray(), reader.skip(length), length);
-            resent.set(index, isRead ? length == 0 : ResultCode.read(result) == correctedCode);
+            resent.set(
+                    index,
+                    isRead
+                            ? length == 0
+                            : ResultCode.read(result) == correctedCode && canMoveDeadline(offset, errorMillis));
+            offset += Envelope.getLength(payload, offset);
         }
         return resent;
+    }
+
+    /** If another attempt may have executed the command, its result must be kept until the new deadline. */
+    private boolean canMoveDeadline(int offset, long shiftMillis) {
+        long extraMillis = Deadlines.getExtraRetentionMillis(Envelope.getDeadline(payload, offset));
+        return unresolvedAttemptCount == 1 || (!isCorrected && shiftMillis > 0 && shiftMillis <= extraMillis);
     }
 
     /** Returns a batch of the requests that {@link #findResentRequests} found. Commands get new deadlines. */
@@ -135,6 +147,7 @@ final class Batch implements Comparable<Batch> {
         Batch remainder = selectRequests(indexes);
         remainder.unresolvedAttemptCount--;
         remainder.hasAbsoluteDeadlines = false;
+        remainder.isCorrected = true;
         return remainder;
     }
 
@@ -195,6 +208,7 @@ final class Batch implements Comparable<Batch> {
         remainder.expiryNanos = expiryNanos;
         remainder.unresolvedAttemptCount = unresolvedAttemptCount;
         remainder.hasAbsoluteDeadlines = hasAbsoluteDeadlines;
+        remainder.isCorrected = isCorrected;
         remainder.startLogTime = startLogTime;
         return remainder;
     }

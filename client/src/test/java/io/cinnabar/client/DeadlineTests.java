@@ -4,6 +4,7 @@ import static io.cinnabar.client.RouterFixture.LOG_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.client.RouterFixture.SentFrame;
+import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.ResultCode;
@@ -59,6 +60,19 @@ final class DeadlineTests {
         assertThat(fixture.requests).isEmpty();
         assertThat(future.handle((result, failure) -> failure.getMessage()).join())
                 .contains("outcome unknown");
+    }
+
+    @Test
+    void deadlineAfterAnUnansweredAttemptStaysWithinThatAttemptsRetention() {
+        CompletableFuture<String> future = fixture.submitRepeatableCommand(20_000);
+        fixture.closeConnection(fixture.takeRequest().endpoint());
+        fixture.answer(fixture.takeRequest(), ResultCode.DEADLINE_EXCEEDED, LOG_TIME + 20_000);
+
+        SentFrame corrected = fixture.takeRequest();
+        assertThat(getDeadline(corrected)).isEqualTo(Deadlines.pack(LOG_TIME + 30_000, 20_000));
+        fixture.answer(corrected, ResultCode.DEADLINE_EXCEEDED, LOG_TIME + 31_000);
+        assertThat(fixture.requests).isEmpty();
+        assertThat(future).isCompletedExceptionally();
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.cinnabar.client;
 
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.Refusal;
@@ -127,15 +128,21 @@ final class RouterFixture implements Network {
 
     CompletableFuture<String> submit(boolean isCommand) {
         CompletableFuture<String> future = enqueue(isCommand);
-        queue.drain(false, false).forEach(batch -> router.submit(batch, nowNanos));
-        advance();
+        submitQueued();
+        return future;
+    }
+
+    CompletableFuture<String> submitRepeatableCommand(long extraRetentionMillis) {
+        FutureCallback<String> future = new FutureCallback<>();
+        long relativeDeadline = Deadlines.pack(settings.requestTimeout().toMillis(), extraRetentionMillis);
+        queue.add(new FixedOperation(true), new UUID(1, 2), relativeDeadline, Batch.ANY_REPLICA, future);
+        submitQueued();
         return future;
     }
 
     void submitPinnedRead(int replicaId) {
         queue.add(new FixedOperation(false), null, 0, replicaId, new FutureCallback<>());
-        queue.drain(false, false).forEach(batch -> router.submit(batch, nowNanos));
-        advance();
+        submitQueued();
     }
 
     SentFrame takeRequest() {
@@ -192,6 +199,11 @@ final class RouterFixture implements Network {
 
     void closeConnection(Endpoint endpoint) {
         router.handleClosed(endpoint, new Endpoint.Failure(CinnabarException.Reason.UNAVAILABLE, "closed"), nowNanos);
+        advance();
+    }
+
+    private void submitQueued() {
+        queue.drain(false, false).forEach(batch -> router.submit(batch, nowNanos));
         advance();
     }
 
