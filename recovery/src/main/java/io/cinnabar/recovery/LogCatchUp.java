@@ -90,7 +90,7 @@ final class LogCatchUp {
             setMode(Mode.FOLLOWING);
             return;
         }
-        if (isOverLimit(log)) {
+        if (isOverLimit(log) && log.leaderId() != context.replicaId()) {
             // Takes no entries, so that it falls behind the leader's tail and can skip.
             startPulling();
             puller.stop();
@@ -145,11 +145,10 @@ final class LogCatchUp {
     }
 
     /** Returns whether the log after a gap, which only a skip discards, is too long, and the peers commit without it. */
-    private boolean isOverLimit(LogView log) {
+    boolean isOverLimit(LogView log) {
         return maxBytesAfterGap != Long.MAX_VALUE
                 && log.hasGap()
                 && log.hasLeader()
-                && log.leaderId() != context.replicaId()
                 && sources.countCompleteCopies() > context.replicaCount() / 2
                 && context.log().estimateBytes(log.gapIndex() + 1, log.lastIndex()) > maxBytesAfterGap;
     }

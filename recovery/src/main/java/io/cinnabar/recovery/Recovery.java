@@ -182,6 +182,11 @@ public final class Recovery {
         }
     }
 
+    /** Returns whether the log exceeds {@link #setMaxBytesAfterGap}. A leader cannot skip, so it must hand over. */
+    public boolean isLogOverLimit() {
+        return rejoin != null && rejoin.isLogOverLimit();
+    }
+
     /** Returns the first entry that a recovering peer needs, or {@code Long.MAX_VALUE}. */
     public long getRetainIndex() {
         return server.getRetainIndex();

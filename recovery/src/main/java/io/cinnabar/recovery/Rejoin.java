@@ -150,6 +150,11 @@ final class Rejoin {
         logCatchUp.setMaxBytesAfterGap(byteCount);
     }
 
+    /** See {@link LogCatchUp#isOverLimit}. */
+    boolean isLogOverLimit() {
+        return logCatchUp.isOverLimit(context.host().getLogView());
+    }
+
     /** Handles timeouts. */
     void tick() {
         scheduler.expireRequests();

@@ -4,24 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.engine.details.MemoryDetailsStore;
 import io.cinnabar.storage.LogPoint;
-import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import org.junit.jupiter.api.Test;
 
 final class PinTests {
+    private final DetailsPipeline pipeline = new DetailsPipeline(new MemoryDetailsStore(), null, null, 0, () -> {});
+
     @Test
     void releasedPinIsFreedWhileAnOlderOneIsHeld() {
-        DetailsPipeline pipeline = new DetailsPipeline(new MemoryDetailsStore(), null, null, 0, () -> {});
         pipeline.pin(LogPoint.ORIGIN);
-        DetailsPipeline.Pin readPin = pipeline.pin(LogPoint.ORIGIN);
-        WeakReference<DetailsPipeline.Pin> reference = new WeakReference<>(readPin);
 
-        readPin.release();
-        readPin = null;
+        WeakReference<DetailsPipeline.Pin> reference = pinAndRelease();
         pipeline.updateRetention(0);
         System.gc();
 
         assertThat(reference.get()).isNull();
-        Reference.reachabilityFence(pipeline);
+    }
+
+    private WeakReference<DetailsPipeline.Pin> pinAndRelease() {
+        DetailsPipeline.Pin pin = pipeline.pin(LogPoint.ORIGIN);
+        pin.release();
+        return new WeakReference<>(pin);
     }
 }

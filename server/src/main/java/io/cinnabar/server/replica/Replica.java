@@ -281,6 +281,9 @@ public final class Replica implements RequestHandler, AutoCloseable {
         latencyMonitor.tick(nowNanos, commands.getUncommittedNanos(nowNanos));
         state.tick(nowNanos, recovery.isServingTransfer());
         maintenance.tick(nowNanos, logTime, applier, recovery, raft);
+        if (isLeader && recovery.isLogOverLimit()) {
+            leadership.transferLeadership(Raft.NO_REPLICA);
+        }
         readFailures.tick(nowNanos, applier.isBasedOnCheckpoint());
         if (applier.isCurrent()) {
             requests.setDiskFull(maintenance.isDiskFull());

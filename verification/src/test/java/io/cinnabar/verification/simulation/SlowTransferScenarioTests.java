@@ -2,6 +2,7 @@ package io.cinnabar.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
@@ -16,6 +17,9 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A transfer over a slow link ends, and until then exhausts no replica's resources. */
 class SlowTransferScenarioTests {
@@ -95,13 +99,19 @@ class SlowTransferScenarioTests {
         assertThat(subject.getStatus().recovery().changedBytes()).isGreaterThan(BOOKING_COUNT * 60_000);
     }
 
-    @Test
-    void logAfterAGapThatStaysOpenDoesNotFillTheDisk() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void logAfterAGapThatStaysOpenDoesNotFillTheDisk(boolean isLeading) {
         missPurchases(new TestProfile().setCheckpointLogKib(128).setMinFreeKib(512), 60_000);
         subject.getDisk().setCapacityBytes(3000 * KIB);
         scenario.network.setBulkBlocked(true);
         subject.start();
         scenario.waitUntil(subject::hasGap);
+        if (isLeading) {
+            scenario.runMillis(500);
+            scenario.getLeader().administer(new AdminRequest(AdminRequest.Action.TRANSFER_LEADERSHIP, subject.getId()));
+            scenario.waitUntil(() -> subject.equals(scenario.cluster.findLeader()));
+        }
 
         replaceBookings(80, 60_000);
 
@@ -128,6 +138,20 @@ class SlowTransferScenarioTests {
         scenario.buySeat(scenario.getLeader(), BOOKING_COUNT);
     }
 
+    @Test
+    @ExpectedToFail("the replica needs every change, and the link delivers them more slowly than they are made")
+    void rejoinEndsWhileTheStateChangesFasterThanTheLinkDelivers() {
+        missPurchases(new TestProfile(), 60_000);
+        startTransfer(32 * KIB);
+        for (SimulatedMachine source : scenario.listOthers(List.of(subject))) {
+            scenario.network.setPathBytesPerSecond(source.getId(), subject.getId(), 16 * KIB);
+        }
+
+        replaceBookings(120, 60_000);
+
+        assertThat(isSubjectComplete()).isTrue();
+    }
+
     private void missPurchases(TestProfile profile, int detailsBytes) {
         scenario = new Scenario(3, profile.setRoute(RouteChoice.TRANSFER));
         subject = scenario.listFollowers().getFirst();
@@ -145,16 +169,21 @@ class SlowTransferScenarioTests {
     private void replaceBookings(int count, int detailsBytes) {
         for (int index = 0; index < count; index++) {
             if (references.size() == BOOKING_COUNT) {
-                scenario.execute(scenario.getLeader(), new Command.Cancel(references.remove()));
+                scenario.execute(getSource(), new Command.Cancel(references.remove()));
             }
             byte[] details = new byte[detailsBytes];
             scenario.context.random().nextBytes(details);
             Command.Buy purchase = new Command.Buy(
                     scenario.createBookingId(), Scenario.createLines(purchaseCount++ % BOOKING_COUNT), details);
-            references.add(
-                    scenario.execute(scenario.getLeader(), purchase).getValue().reference());
+            references.add(scenario.execute(getSource(), purchase).getValue().reference());
             scenario.runMillis(300);
         }
+    }
+
+    private SimulatedMachine getSource() {
+        return scenario.cluster
+                .listMachines(machine -> machine.isRunning() && !machine.equals(subject))
+                .getFirst();
     }
 
     private boolean isSubjectComplete() {
