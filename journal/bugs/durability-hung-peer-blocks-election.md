@@ -19,3 +19,10 @@ round trips.
 
 **Cost.** Such a replica applies the last committed entries only once there is a leader. It could answer no read before
 that anyway.
+
+**The simulator's check.** With persistent faults in every run, 5,000 seeds passed. With the backoff and the step-down for
+stalled commits disabled, 37 of 300 failed. Its first version kept the clients running, and 2 of 600 seeds timed out on
+slow disks although they had a leader that committed. The load now stops 3 s after the faults begin.
+
+**Not changed.** A hung replica still offers its log and state. A peer that chooses it as the only source of a transfer
+waits up to 20 s for each attempt.

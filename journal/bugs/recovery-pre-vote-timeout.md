@@ -21,3 +21,6 @@ takes 4.3 s at 700 ms, 10 s at 1.2 s and 24 s at 2.5 s. `failoverIsFastAgainAfte
 
 **Cost.** A leader that was elected over a slow link stays, even if another replica has a faster one. The backoff ends
 at 16 times, so round trips of many seconds still elect nobody.
+
+**On real processes.** Three replicas sold again 5.3 s after the kill at 700 ms, and 12.3 s after it at 1.2 s. At 1.2 s the
+term stayed the same for the 15 s before the kill. Each is one run on a loaded machine.

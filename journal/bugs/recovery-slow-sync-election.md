@@ -23,3 +23,6 @@ after 0.9 to 1.4 s with syncs of 150 ms, and after 5 to 9 s with 400 ms.
 
 **Cost.** None for a failover that takes one election: `ElectionTests.failoverTakesOneElection` keeps its bounds. After
 five failed elections a further one can take about 10 s, even if their cause has ended.
+
+**On real processes.** Three of five sold 2.3 s after their restart with syncs of 250 ms, and after 5.2 s with 400 ms. Each
+is one run on a loaded machine.
