@@ -9,7 +9,10 @@ import io.cinnabar.engine.details.MemoryDetailsStore;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.LogPoint;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.AfterEach;
@@ -87,6 +90,36 @@ final class ConcurrencyTests {
                 engine.start(snapshot.getPoint(), FormatVersion.CURRENT, copy.createDetailsStore(), (_, _) -> {})));
         dispatch(afterSnapshot);
         assertThat(dispatch(conflicting).join().getResult(0)).isEqualTo(lastResult);
+    }
+
+    @Test
+    void anotherWorkerTakesASingleCommandBesideALongChain() {
+        long lastTag = BLOCKING_TAG + 1;
+        CompletableFuture<Void> otherCommandDone = new CompletableFuture<>();
+        // With these settings two workers are active, but one queued command is too few to wake the second.
+        engine = new Engine(
+                () -> new ChaoticMachine(tag -> {
+                    blockIfTagged(tag);
+                    if (tag == lastTag) {
+                        otherCommandDone.orTimeout(20, TimeUnit.SECONDS).join();
+                    }
+                }),
+                EngineSettings.TINY
+                        .withScheduler(SchedulerKind.CHAIN, WORKER_COUNT)
+                        .withPacing(64, 0, 64),
+                runner.getExecutors());
+        runner.runOnCore(() -> engine.start(LogPoint.ORIGIN, FormatVersion.CURRENT, details));
+        byte[][] chain = new byte[100][];
+        Arrays.setAll(chain, index -> encodeCommand(index == 0 ? BLOCKING_TAG : index == 70 ? lastTag : 0, 1));
+        var chainResults = dispatch(chain);
+        blocked.join();
+        var otherResults = dispatch(encodeCommand(0, 2));
+
+        unblocked.complete(null);
+
+        assertThat(otherResults).succeedsWithin(Duration.ofSeconds(10));
+        otherCommandDone.complete(null);
+        assertThat(chainResults.join().getCount()).isEqualTo(chain.length);
     }
 
     @Test

@@ -72,6 +72,13 @@ final class ChainPool {
         wakeWorkers(pollingCount.get() == 0 || queuedCount > minShare ? 1 : 0);
     }
 
+    /** Is called by a worker that leaves the queued operations to others. */
+    void wakeAnotherWorker() {
+        if (pollingCount.get() == 0) {
+            wakeWorkers(1);
+        }
+    }
+
     /** Moves one worker's share, at most {@code maxCount} operations, to {@code target}. */
     synchronized void take(int maxCount, LongArrayList target) {
         int count = Math.min(Math.min(queuedCount, maxCount), Math.max(minShare, queuedCount / activeCount));

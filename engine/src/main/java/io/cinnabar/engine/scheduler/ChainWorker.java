@@ -99,6 +99,9 @@ final class ChainWorker extends Worker {
             pool.submitResumed(ready, readyIndex);
         } else if (groupLength <= group.length / 2 && pool.hasOperations() && pool.isActive(workerIndex)) {
             takeFromPool();
+        } else if (pool.hasOperations()) {
+            // This worker may fill its groups from one chain for seconds.
+            pool.wakeAnotherWorker();
         }
         ready.clear();
     }
