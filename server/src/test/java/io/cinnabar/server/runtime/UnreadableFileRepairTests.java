@@ -1,4 +1,4 @@
-package io.cinnabar.server.replica;
+package io.cinnabar.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.recovery.RouteChoice;
+import io.cinnabar.server.replica.ReplicaSettings;
+import io.cinnabar.server.replica.ReplicaStorage;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.file.MemoryFileSystem;
