@@ -67,8 +67,12 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
     /** The sizes of the runs that a step has replaced, and of the one that it has written. */
     public record Step(long readBytes, long writtenBytes) {}
 
-    /** A run to be replaced. Runs with consecutive values of {@code rank} among all runs may be merged. */
-    private record Victim(DetailsRun run, int rank, LongArrayList liveIds) {}
+    /**
+     * A run to be replaced. Runs with consecutive values of {@code rank} among all runs may be merged.
+     *
+     * @param plannedGarbageBytes its estimate when the collection was planned, which the marks supersede
+     */
+    private record Victim(DetailsRun run, int rank, int plannedGarbageBytes, LongArrayList liveIds) {}
 
     private DetailsCollection(
             CheckpointStore store,
@@ -89,7 +93,8 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
         for (int rank = 0; rank < runs.size(); rank++) {
             List<Victim> fileVictims = victimsByFile.get(runs.get(rank).getFile());
             if (fileVictims != null) {
-                fileVictims.add(new Victim(runs.get(rank), rank, new LongArrayList()));
+                fileVictims.add(
+                        new Victim(runs.get(rank), rank, runs.get(rank).getGarbageBytes(), new LongArrayList()));
                 victimsById.add(fileVictims.getLast());
             }
         }
@@ -166,6 +171,7 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
     public Step runStep() {
         List<DetailsRun> sources = new ArrayList<>();
         long readBytes = 0;
+        int firstIndex = nextIndex;
         output.truncate(0);
         try {
             Victim victim;
@@ -178,7 +184,7 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
                 sources.add(victim.run);
                 readBytes += victim.run.getExtent().length();
             } while (!isFinished() && victims.get(nextIndex).rank == victim.rank + 1 && isOutputSmall(readBytes));
-            details.replaceRuns(sources, writeRun(sources));
+            details.replaceRuns(sources, writeRun(victims.subList(firstIndex, nextIndex)));
             boolean isFileDone = false;
             for (DetailsRun source : sources) {
                 isFileDone |= remainingRunCounts.merge(source.getFile(), -1, Integer::sum) == 0;
@@ -241,7 +247,7 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
         return true;
     }
 
-    private @Nullable DetailsRun writeRun(List<DetailsRun> sources) {
+    private @Nullable DetailsRun writeRun(List<Victim> sources) {
         if (output.getLength() == 0) {
             return null;
         }
@@ -252,11 +258,15 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
             run.getFile().release();
             throw e;
         }
-        // Details that were released after the position have been copied, and remain garbage.
-        long liveBytes = sources.stream()
-                .mapToLong(source -> source.getDetailsBytes() - source.getGarbageBytes())
-                .sum();
-        run.addGarbage(Math.max(0, run.getDetailsBytes() - liveBytes));
+        // Details that were released after the marking have been copied, and remain garbage. An estimate may be too
+        // high, and a recount may have raised it since the planning, so each of the two differences is an upper bound.
+        long liveBytes = 0;
+        long releasedBytes = 0;
+        for (Victim source : sources) {
+            liveBytes += source.run.getDetailsBytes() - source.run.getGarbageBytes();
+            releasedBytes += source.run.getGarbageBytes() - source.plannedGarbageBytes;
+        }
+        run.addGarbage(Math.min(releasedBytes, run.getDetailsBytes() - liveBytes));
         return run;
     }
 

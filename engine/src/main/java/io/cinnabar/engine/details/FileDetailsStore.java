@@ -137,12 +137,12 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         int slot = buffer == null ? -1 : buffer.findSlot(id);
         if (buffer != null && slot >= 0) {
             buffer.release(slot, garbageBytes, isLastReference, position);
+            liveBytes.addAndGet(-garbageBytes);
         } else if (run != null) {
+            long formerBytes = run.getGarbageBytes();
             run.addGarbage(garbageBytes);
-        } else {
-            return;
+            liveBytes.addAndGet(formerBytes - run.getGarbageBytes());
         }
-        liveBytes.addAndGet(-garbageBytes);
     }
 
     @Override

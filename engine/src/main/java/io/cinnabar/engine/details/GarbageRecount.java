@@ -7,7 +7,8 @@ import java.util.function.Consumer;
 
 /**
  * Finds the garbage in the stored details from the references to them. The estimates of the runs lack what a transfer
- * has skipped, and what a state machine does not report. Thread-safe.
+ * has skipped, and what a state machine does not report, and they include the released shares of details that are
+ * still referred to. Thread-safe.
  *
  * <p>A bitmap over each run's id range counts shared details once. In a sparse run two ids may share a bit, which
  * overstates its garbage by at most 3% of its size on average. A race on a word only counts a reference twice.
@@ -62,11 +63,11 @@ public final class GarbageRecount {
         return index < 0 ? 0 : (int) Math.max(0, run.getDetailsBytes() - referencedBytes[index]);
     }
 
-    /** Adds the result to the store's estimates, once all partitions are counted. */
+    /** Corrects the store's estimates once all partitions are counted, and keeps what was released since the start. */
     public synchronized void finish() {
         for (int index = 0; index < runs.size(); index++) {
             long unreferencedBytes = estimatedBytes[index] - referencedBytes[index];
-            if (unreferencedBytes > 0) {
+            if (unreferencedBytes != 0) {
                 store.release(runs.get(index).getFirstId(), (int) unreferencedBytes, false, 0);
             }
         }

@@ -13,6 +13,7 @@ import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.storage.file.SimulatedCrashException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +89,55 @@ class GarbageCollectionTests {
                     .isBetween(countLiveBytes(replica) * 9 / 10, countLiveBytes(replica));
             replica.storeCheckpointAt(5000);
             assertThat(sumDetailsFileBytes()).isLessThan(getBoundBytes(replica));
+            replica.assertMatchesHistory();
+        }
+    }
+
+    /** So it is when some of the segments that share details release their part. A start is followed by a recount. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void estimateThatIsTooHighIsCorrected(boolean isRecountDue) {
+        try (SimulatedReplica replica = SimulatedReplica.start(disk, history, 1)) {
+            for (int count = 0; count < 3; count++) {
+                replica.storeCheckpointAt(2000);
+            }
+            try (Checkpoint checkpoint = replica.store.acquire()) {
+                checkpoint
+                        .getDetailsRuns()
+                        .forEach(run -> replica.details.release(
+                                run.getFirstId(), run.getDetailsBytes() - run.getGarbageBytes(), false, 0));
+            }
+            if (isRecountDue) {
+                replica.checkpointer.cancel();
+            }
+
+            for (int count = 0; count < 3; count++) {
+                replica.storeCheckpointAt(2000);
+            }
+            List<String> detailsFiles = disk.listFiles().stream()
+                    .filter(name -> name.endsWith(".details"))
+                    .toList();
+            replica.storeCheckpointAt(2000);
+
+            assertThat(disk.listFiles()).containsAll(detailsFiles);
+            assertThat(replica.details.getLiveBytes())
+                    .isGreaterThan(countLiveBytes(replica) * (isRecountDue ? 9 : 5) / 10);
+            replica.assertMatchesHistory();
+        }
+    }
+
+    @Test
+    void checkpointUsesTheReserveOnlyWhileItIsAvailable() {
+        try (SimulatedReplica replica = SimulatedReplica.start(disk, history, 1)) {
+            disk.setCapacityBytes(disk.getUsedBytes() + 30_000);
+            replica.storeCheckpointAt(5);
+            assertThat(replica.failures).singleElement().isInstanceOf(DiskFullException.class);
+
+            replica.failures.clear();
+            replica.store.setReserveAvailable(true);
+            replica.storeCheckpointAt(6);
+
+            assertThat(replica.completedIndex).isEqualTo(6);
             replica.assertMatchesHistory();
         }
     }

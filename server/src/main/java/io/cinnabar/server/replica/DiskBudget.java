@@ -68,6 +68,15 @@ record DiskBudget(
         return isFull() ? minFreeBytes / 2 : Long.MAX_VALUE;
     }
 
+    /**
+     * Returns whether a checkpoint may use the space reserved for the log, because it fits and frees more than it writes.
+     *
+     * @param newLogBytes the log after the stored checkpoint
+     */
+    boolean canCheckpointUseReserve(long newLogBytes) {
+        return imageBytes < Math.min(newLogBytes, freeBytes / 2);
+    }
+
     private long getUsableBytes() {
         return freeBytes - minFreeBytes - imageBytes;
     }

@@ -66,6 +66,7 @@ final class Maintenance {
 
     void onDispatched(LogEntry entry) {
         markers.onDispatched(entry);
+        purges.onDispatched(entry);
     }
 
     void tick(long nowNanos, long logTime, StateApplier applier, Recovery recovery, Raft raft) {
@@ -90,7 +91,7 @@ final class Maintenance {
         }
         isWriteRefused = false;
         if (applier.isCurrent()) {
-            purges.tick(logTime);
+            purges.tick(logTime, state.getEngine());
             if (isLeader) {
                 markers.proposeDueMarkers(recovery.isPeerRecovering() && !isDiskShort());
             } else if (recovery.isPeerRecovering() && isDiskShort()) {
@@ -139,6 +140,10 @@ final class Maintenance {
                 minFreeBytes,
                 markers.getIntervalBytes());
         storage.log().setSizeLimit(budget.getLogLimitBytes());
+        long checkpointIndex = storage.checkpoints().getPoint().index();
+        long newLogBytes =
+                storage.log().estimateBytes(checkpointIndex + 1, storage.log().getLastReadableIndex());
+        storage.checkpoints().setReserveAvailable(budget.canCheckpointUseReserve(newLogBytes));
         state.setDiskBudget(budget);
         long newCount = storage.checkpoints().getRefusedWriteCount();
         isWriteRefused |= newCount > refusedWriteCount;

@@ -1,16 +1,22 @@
 package io.cinnabar.server.replica;
 
+import io.cinnabar.engine.Engine;
+import io.cinnabar.engine.snapshot.Snapshot;
+import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.log.Log;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Periodically has every log and checkpoint file replaced, which bounds how long erased details stay on the disk. The
- * name of an empty file holds the log time at which the last complete purge began, so a restart repeats an interrupted
- * one. Confined to the core thread.
+ * name of an empty file holds a log time before which no erased details remain: that at which the last complete purge
+ * began, or that of an older entry that has arrived since. So a restart repeats an interrupted purge. Confined to the core thread.
  */
 final class PurgeScheduler {
     private static final Logger LOGGER = LoggerFactory.getLogger(PurgeScheduler.class);
@@ -26,9 +32,36 @@ final class PurgeScheduler {
     private final ReplicaStorage storage;
     private final Executor core;
     private final ReplicaObserver observer;
+
+    /** Whether an earlier process has left entries, and so files of unknown age if there is no marker. */
+    private final boolean hasEarlierEntries;
+
     private long completedPurgeTime = NO_TIME;
-    private long runningPurgeTime = NO_TIME;
+    private long oldestDispatchedTime = Long.MAX_VALUE;
+    private @Nullable Purge purge;
     private boolean isMarkerBusy;
+
+    /** Expires the files only once they have every entry up to its point, since a later file counts as purged. */
+    private static final class Purge {
+        private final Engine engine;
+        private final Snapshot snapshot;
+        private boolean isExecuted;
+        private boolean areFilesExpired;
+
+        Purge(Engine engine) {
+            this.engine = engine;
+            // A snapshot is ready once the details store has all that precedes it.
+            snapshot = engine.openSnapshot();
+            snapshot.whenReady(() -> {
+                isExecuted = true;
+                snapshot.close();
+            });
+        }
+
+        long getLogTime() {
+            return snapshot.getPoint().logTime();
+        }
+    }
 
     PurgeScheduler(
             ReplicaEnvironment environment,
@@ -42,33 +75,58 @@ final class PurgeScheduler {
         this.storage = storage;
         this.core = core;
         this.observer = observer;
+        Log log = storage.log();
+        hasEarlierEntries = log.getLastReadableIndex()
+                >= Math.min(
+                        log.getFirstIndex(), storage.checkpoints().getPoint().index() + 1);
     }
 
-    void tick(long logTime) {
+    void onDispatched(LogEntry entry) {
+        oldestDispatchedTime = Math.min(oldestDispatchedTime, entry.logTime());
+    }
+
+    /** @param logTime that of the last entry dispatched to {@code engine} */
+    void tick(long logTime, Engine engine) {
         if (isMarkerBusy || logTime == 0) {
             return;
         }
-        if (completedPurgeTime == NO_TIME) {
-            updateCompletedPurgeTime(() -> loadMarker(logTime));
-        } else if (runningPurgeTime == NO_TIME) {
-            if (logTime - completedPurgeTime >= intervalMillis) {
-                runningPurgeTime = logTime;
-                storage.log().expireFiles();
-                storage.checkpoints().expireFiles();
-            }
-        } else if (!storage.log().hasExpiredFiles() && !storage.checkpoints().hasExpiredFiles()) {
-            long purgeTime = runningPurgeTime;
-            runningPurgeTime = NO_TIME;
-            LOGGER.info("purged the details that were erased before logTime={}", purgeTime);
-            observer.onFilesPurged();
-            updateCompletedPurgeTime(() -> storeMarker(purgeTime));
+        // A new or repaired disk receives old entries, whose details may have been erased at any time since.
+        long oldestTime = Math.min(oldestDispatchedTime, storage.log().pollOldestAppendedTime());
+        oldestDispatchedTime = Long.MAX_VALUE;
+        if (purge != null && (oldestTime < purge.getLogTime() || (!purge.isExecuted && purge.engine != engine))) {
+            purge.snapshot.close();
+            purge = null;
+        }
+        if (completedPurgeTime == NO_TIME || oldestTime < completedPurgeTime) {
+            updateCompletedPurgeTime(() -> limitMarker(logTime, oldestTime));
+        } else if (purge != null) {
+            advancePurge(purge);
+        } else if (logTime - completedPurgeTime >= intervalMillis) {
+            purge = new Purge(engine);
         }
     }
 
     /** Returns whether the running purge has taken so long that it must no longer wait for the leases of peers. */
     boolean isOverdue(long logTime) {
-        return runningPurgeTime != NO_TIME
-                && (logTime - runningPurgeTime) / OVERDUE_CHECKPOINT_COUNT >= maxCheckpointMillis;
+        return purge != null && (logTime - purge.getLogTime()) / OVERDUE_CHECKPOINT_COUNT >= maxCheckpointMillis;
+    }
+
+    private void advancePurge(Purge running) {
+        if (!running.areFilesExpired) {
+            if (running.isExecuted
+                    && storage.log().getLastReadableIndex()
+                            >= running.snapshot.getPoint().index()) {
+                running.areFilesExpired = true;
+                storage.log().expireFiles();
+                storage.checkpoints().expireFiles();
+            }
+        } else if (!storage.log().hasExpiredFiles() && !storage.checkpoints().hasExpiredFiles()) {
+            long purgeTime = running.getLogTime();
+            purge = null;
+            LOGGER.info("purged the details that were erased before logTime={}", purgeTime);
+            observer.onFilesPurged();
+            updateCompletedPurgeTime(() -> storeMarker(purgeTime));
+        }
     }
 
     private void updateCompletedPurgeTime(LongSupplier blockingTask) {
@@ -82,13 +140,17 @@ final class PurgeScheduler {
         });
     }
 
-    /** Replicas start at different points of the interval, so that the others keep their logs while one purges. */
-    private long loadMarker(long logTime) {
-        long offsetMillis = intervalMillis / environment.getReplicaCount() * (environment.getReplicaId() - 1);
-        return listMarkers().stream()
+    /** Returns the marker's time, after storing one if there is none or if it is later than {@code maxTime}. */
+    private long limitMarker(long logTime, long maxTime) {
+        OptionalLong storedTime = listMarkers().stream()
                 .mapToLong(name -> Long.parseLong(name.substring(MARKER_PREFIX.length())))
-                .min()
-                .orElseGet(() -> storeMarker(Math.max(0, logTime - offsetMillis)));
+                .min();
+        if (storedTime.isPresent()) {
+            return storedTime.getAsLong() <= maxTime ? storedTime.getAsLong() : storeMarker(maxTime);
+        }
+        // Replicas start at different points of the interval, so that the others keep their logs while one purges.
+        long offsetMillis = intervalMillis / environment.getReplicaCount() * (environment.getReplicaId() - 1);
+        return storeMarker(hasEarlierEntries ? 0 : Math.max(0, Math.min(logTime - offsetMillis, maxTime)));
     }
 
     /** The next write of the metadata syncs the directory. */

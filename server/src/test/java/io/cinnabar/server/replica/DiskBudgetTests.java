@@ -7,6 +7,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class DiskBudgetTests {
+    @ParameterizedTest
+    @CsvSource({"3000, 2000, true", "3000, 900, false", "1500, 2000, false"})
+    void checkpointMayUseTheReserveIfItFitsAndFreesMoreThanItWrites(
+            long freeBytes, long newLogBytes, boolean expected) {
+        DiskBudget budget = new DiskBudget(freeBytes, newLogBytes, /* imageBytes= */ 1000, 1000, 5000, 100);
+
+        assertThat(budget.canCheckpointUseReserve(newLogBytes)).isEqualTo(expected);
+    }
+
     /** Commands are refused below 1,250 free bytes, and the headroom is 3,200. */
     @ParameterizedTest
     @CsvSource({

@@ -168,6 +168,11 @@ public final class CheckpointStore implements AutoCloseable {
         return new FileAppender(dataFiles, DataFile.Kind.DETAILS, settings, Priority.COLLECTION, purgeEpoch);
     }
 
+    /** Lets background writes borrow from the log's reserve, while a checkpoint would free more log than it writes. */
+    public void setReserveAvailable(boolean isAvailable) {
+        dataFiles.setReserveAvailable(isAvailable);
+    }
+
     /** Has the next checkpoints replace every current file, so that no byte remains that the state has dropped. */
     public void expireFiles() {
         dataFiles.expireAll();

@@ -15,6 +15,7 @@ final class DataFiles {
     private long nextId = 1;
     private long refusedWriteCount;
     private volatile int purgeEpoch;
+    private volatile boolean isReserveAvailable;
 
     DataFiles(FileSystem fileSystem, Executor background) {
         this.fileSystem = fileSystem;
@@ -47,6 +48,14 @@ final class DataFiles {
             missing.add(file);
         }
         return file;
+    }
+
+    boolean isReserveAvailable() {
+        return isReserveAvailable;
+    }
+
+    void setReserveAvailable(boolean isAvailable) {
+        isReserveAvailable = isAvailable;
     }
 
     int getPurgeEpoch() {

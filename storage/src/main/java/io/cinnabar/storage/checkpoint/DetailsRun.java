@@ -101,8 +101,9 @@ public final class DetailsRun {
         return garbageBytes.get();
     }
 
+    /** Changes the estimate by {@code byteCount}, which may be negative, within the size of the details. */
     public void addGarbage(long byteCount) {
-        garbageBytes.set((int) Math.min(getDetailsBytes(), getGarbageBytes() + byteCount));
+        garbageBytes.set(Math.clamp(getGarbageBytes() + byteCount, 0, getDetailsBytes()));
     }
 
     /** Returns this run without the ids above {@code position}, which is at least its first. */

@@ -11,6 +11,7 @@ public final class FileAppender implements AutoCloseable {
         /** Has long writes, which delay the log more. */
         URGENT,
 
+        /** May borrow as {@link #COLLECTION} does, while {@link CheckpointStore#setReserveAvailable} allows it. */
         BACKGROUND,
 
         /** Is {@link #BACKGROUND}, and may borrow most of the log's reserve, since it frees more than it writes. */
@@ -23,7 +24,7 @@ public final class FileAppender implements AutoCloseable {
     private final DataFile.Kind kind;
     private final StoreSettings settings;
     private final int writeBytes;
-    private final long reservedBytes;
+    private final Priority priority;
     private final int purgeEpoch;
     private final ArrayDeque<DataFile> idleFiles = new ArrayDeque<>();
     private boolean isClosed;
@@ -33,8 +34,7 @@ public final class FileAppender implements AutoCloseable {
         this.kind = kind;
         this.settings = settings;
         this.writeBytes = (priority == Priority.URGENT ? 4 : 1) * FileSystem.BACKGROUND_WRITE_BYTES;
-        this.reservedBytes =
-                settings.getReservedBytes() / (priority == Priority.COLLECTION ? COLLECTION_RESERVE_DIVISOR : 1);
+        this.priority = priority;
         this.purgeEpoch = purgeEpoch;
     }
 
@@ -62,7 +62,7 @@ public final class FileAppender implements AutoCloseable {
         DataFile file = takeFile();
         int fileOffset = (int) file.getLength();
         try {
-            file.append(array, offset, length, writeBytes, reservedBytes);
+            file.append(array, offset, length, writeBytes, getReservedBytes());
         } catch (StorageException e) {
             file.release();
             throw e;
@@ -74,6 +74,12 @@ public final class FileAppender implements AutoCloseable {
             }
         }
         return new Extent(file, fileOffset, length, Extent.computeChecksum(array, offset, length));
+    }
+
+    private long getReservedBytes() {
+        boolean mayBorrow =
+                priority == Priority.COLLECTION || (priority == Priority.BACKGROUND && dataFiles.isReserveAvailable());
+        return settings.getReservedBytes() / (mayBorrow ? COLLECTION_RESERVE_DIVISOR : 1);
     }
 
     private synchronized DataFile takeFile() {

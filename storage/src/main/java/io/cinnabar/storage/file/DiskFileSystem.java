@@ -35,7 +35,8 @@ public final class DiskFileSystem implements FileSystem {
     private static final FileAttribute<?> DIRECTORY_MODE =
             PosixFilePermissions.asFileAttribute(EnumSet.of(OWNER_READ, OWNER_WRITE, OWNER_EXECUTE));
 
-    private static final String UNUSED_NAME = "unused.tmp";
+    /** The name of a file during {@link #deleteUnused}. The next owner of the directory must delete a leftover. */
+    static final String UNUSED_NAME = "unused.tmp";
 
     /** With less free space than this, a deleted file's blocks are freed at once. */
     private static final long MIN_SPARE_BYTES = 4L << 30;

@@ -48,6 +48,7 @@ public final class GuardedFileSystem implements FileSystem {
         try {
             requireSameDirectory();
             disk.delete(COPY_NAME);
+            disk.delete(DiskFileSystem.UNUSED_NAME);
             disk.listFiles().stream().filter(isOpenedLazily).forEach(this::tryGuardFile);
         } catch (StorageException e) {
             releaseFiles(lock);

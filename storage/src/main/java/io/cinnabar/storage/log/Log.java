@@ -8,6 +8,7 @@ import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.UnreadableFileException;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
 /**
@@ -23,6 +24,7 @@ public final class Log implements AutoCloseable {
     private final WriteQueue queue;
     private final LogWriter writer;
     private final SpareFileProvider spareFileProvider;
+    private final AtomicLong oldestAppendedTime = new AtomicLong(Long.MAX_VALUE);
 
     Log(LogFileSet files, LogReader reader, WriteQueue queue, LogWriter writer, SpareFileProvider spareFileProvider) {
         this.files = files;
@@ -99,8 +101,16 @@ public final class Log implements AutoCloseable {
      * @param commitIndex the commit index that is valid for the log including {@code entries}
      */
     public void append(long sequence, List<LogEntry> entries, long commitIndex) {
+        if (!entries.isEmpty()) {
+            oldestAppendedTime.accumulateAndGet(entries.getFirst().logTime(), Math::min);
+        }
         queue.append(sequence, entries, commitIndex);
         writer.schedule();
+    }
+
+    /** Returns the lowest log time that was appended since the previous call, or {@code Long.MAX_VALUE}. */
+    public long pollOldestAppendedTime() {
+        return oldestAppendedTime.getAndSet(Long.MAX_VALUE);
     }
 
     /** Queues the removal of all entries. The log continues after {@code index}, which a durable checkpoint holds. */

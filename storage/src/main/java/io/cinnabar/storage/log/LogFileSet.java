@@ -18,6 +18,9 @@ final class LogFileSet implements AutoCloseable {
     /** One to take, and one that remains as the highest file. */
     private static final int SPARE_COUNT = 2;
 
+    /** A new file takes at most this fraction of the free space. */
+    private static final int FREE_SPACE_DIVISOR = 16;
+
     private final LogSettings settings;
     private final List<LogFile> usedFiles = new ArrayList<>();
     private final Deque<LogFile> spareFiles = new ArrayDeque<>();
@@ -171,6 +174,11 @@ final class LogFileSet implements AutoCloseable {
             dataBytes += Sectors.toBytes(file.getEndSector());
         }
         return Math.clamp(dataBytes, settings.minFileBytes(), settings.maxFileBytes());
+    }
+
+    /** Is {@link #getNewFileBytes()} on a disk that may be short, where a purge creates three files before it frees any. */
+    int getNewFileBytes(long freeBytes) {
+        return Math.clamp(freeBytes / FREE_SPACE_DIVISOR, settings.minFileBytes(), getNewFileBytes());
     }
 
     synchronized long getOldestFileBytes() {

@@ -137,7 +137,7 @@ final class SpareFileProvider implements AutoCloseable {
     }
 
     private void provideSpareFile() {
-        int fileBytes = files.getNewFileBytes();
+        int fileBytes = files.getNewFileBytes(fileSystem.getFreeBytes());
         // Deleting an extended file would leave none to recycle, and the next file would be extended too.
         LogFile excessFile = files.removeExcessFile(Math.max(fileBytes, files.getOldestFileBytes()));
         if (excessFile == null) {

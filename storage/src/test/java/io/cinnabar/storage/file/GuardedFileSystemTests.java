@@ -47,6 +47,15 @@ final class GuardedFileSystemTests {
     }
 
     @Test
+    void lockingCompletesAnInterruptedDeletion(@TempDir Path otherDirectory) throws IOException {
+        Path leftover = Files.write(otherDirectory.resolve("unused.tmp"), content);
+
+        try (DirectoryLock _ = new GuardedFileSystem(new DiskFileSystem(otherDirectory), _ -> false).lock("lock")) {
+            assertThat(leftover).doesNotExist();
+        }
+    }
+
+    @Test
     void metadataIsNotWrittenToAnotherDirectoryAtThePath() throws IOException {
         MetadataFile metadata = new MetadataFile(fileSystem);
         metadata.write(new byte[1]);

@@ -42,6 +42,20 @@ class LogTests {
     private final MemoryFileSystem fileSystem = fixture.fileSystem;
 
     @Test
+    void expiryOnAShortDiskLeavesMostOfTheFreeSpace() {
+        LogFixture growing = new LogFixture(1, new LogSettings(FILE_BYTES, 32 * FILE_BYTES, Long.MAX_VALUE));
+        growing.openAndStart(LogPoint.ORIGIN);
+        growing.appendEach(createEntries(1, 100, 1, FILE_BYTES));
+        long freeBytes = 80L * FILE_BYTES;
+        growing.fileSystem.setCapacityBytes(growing.fileSystem.getUsedBytes() + freeBytes);
+
+        growing.log.expireFiles();
+        growing.appendEach(createEntries(101, 110, 1, 10));
+
+        assertThat(growing.fileSystem.getFreeBytes()).isGreaterThan(freeBytes * 3 / 4);
+    }
+
+    @Test
     void aScrubOnAnotherThreadReusesTheBuffer() throws Exception {
         int scrubBytes = 1 << 20;
         LogFixture large = new LogFixture(1, new LogSettings(4 * scrubBytes, 4 * scrubBytes, 0));
