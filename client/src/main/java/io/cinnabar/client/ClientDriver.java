@@ -202,6 +202,7 @@ final class ClientDriver implements Network {
         private static final int MAX_EAGER_BYTES = 1024 * 1024;
 
         private final Endpoint endpoint;
+        private boolean hasCompletedFrame;
 
         Connection(Channel channel, Endpoint endpoint) {
             super(channel);
@@ -210,6 +211,7 @@ final class ClientDriver implements Network {
 
         @Override
         protected void handleFrame(FrameType type, int frameId, byte[] payload) {
+            hasCompletedFrame = true;
             router.handleFrame(endpoint, type, frameId, payload, getNowNanos());
             if (type == FrameType.WELCOME) {
                 setFrameLimits(Frame.MAX_RESPONSE_BYTES, MAX_EAGER_BYTES);
@@ -219,8 +221,12 @@ final class ClientDriver implements Network {
         @Override
         public void channelReadComplete(ChannelHandlerContext context) {
             if (!isClosed) {
+                if (!hasCompletedFrame) {
+                    router.handlePartialFrame(endpoint, getNowNanos());
+                }
                 advance();
             }
+            hasCompletedFrame = false;
         }
     }
 }

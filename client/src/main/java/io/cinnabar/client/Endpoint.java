@@ -64,6 +64,9 @@ final class Endpoint {
     /** While the replica's disk is full, when it gets commands again; otherwise {@link #NEVER}. Reads continue. */
     long commandPauseEndNanos = NEVER;
 
+    /** When a read last continued a frame without completing it. */
+    long partialFrameNanos = Long.MIN_VALUE;
+
     ReplicaLoad load = ReplicaLoad.IDLE_FOLLOWER;
 
     /** Null while connected, and until the first connection has failed. */
@@ -93,6 +96,10 @@ final class Endpoint {
     /** Returns the unresolved form of HOST:PORT. */
     boolean isConnected() {
         return state == State.SERVING || state == State.SUSPENDED || state == State.PINGED;
+    }
+
+    long getTimerStartNanos(Attempt attempt) {
+        return Math.max(attempt.timerStartNanos(), partialFrameNanos);
     }
 
     long getInFlightBytes() {

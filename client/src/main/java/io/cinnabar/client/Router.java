@@ -112,6 +112,14 @@ final class Router {
         }
     }
 
+    /** Follows a read that completed no frame. A large response takes long on a slow link, and delays the others. */
+    void handlePartialFrame(Endpoint endpoint, long nowNanos) {
+        endpoint.partialFrameNanos = nowNanos;
+        if (endpoint.state == State.PINGED) {
+            endpoint.enterState(State.PINGED, nowNanos + PING_TIMEOUT_NANOS);
+        }
+    }
+
     void handleClosed(Endpoint endpoint, Failure failure, long nowNanos) {
         endpoint.failure = failure;
         endpoint.backOff(State.DISCONNECTED, nowNanos);
@@ -354,7 +362,9 @@ final class Router {
     private void checkAttemptTimeouts(Endpoint endpoint, long nowNanos) {
         long overdueNanos = nowNanos - attemptTimeout.getNanos();
         Attempt attempt = endpoint.findOldestAttempt();
-        for (; attempt != null && attempt.timerStartNanos() <= overdueNanos; attempt = endpoint.findOldestAttempt()) {
+        for (;
+                attempt != null && endpoint.getTimerStartNanos(attempt) <= overdueNanos;
+                attempt = endpoint.findOldestAttempt()) {
             endpoint.isOverloaded = false;
             if (selector.isSpreading(nowNanos)) {
                 endpoint.halveWindow();
@@ -408,7 +418,7 @@ final class Router {
             dueNanos = Math.min(dueNanos, Math.min(endpoint.stateEndNanos, endpoint.commandPauseEndNanos));
             Attempt oldest = endpoint.findOldestAttempt();
             if (oldest != null) {
-                dueNanos = Math.min(dueNanos, oldest.timerStartNanos() + attemptTimeout.getNanos());
+                dueNanos = Math.min(dueNanos, endpoint.getTimerStartNanos(oldest) + attemptTimeout.getNanos());
             }
         }
         return dueNanos;

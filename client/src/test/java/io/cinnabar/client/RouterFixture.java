@@ -145,6 +145,11 @@ final class RouterFixture implements Network {
         submitQueued();
     }
 
+    void receivePartialFrame(Endpoint endpoint) {
+        router.handlePartialFrame(endpoint, nowNanos);
+        advance();
+    }
+
     SentFrame takeRequest() {
         return requests.remove();
     }

@@ -64,6 +64,38 @@ final class RouterTests {
     }
 
     @Test
+    void responseThatKeepsArrivingKeepsItsConnection() {
+        CompletableFuture<String> future = fixture.submit(false);
+        SentFrame first = fixture.takeRequest();
+        fixture.passMillis(600);
+        fixture.requests.clear();
+        assertThat(first.endpoint().state).isEqualTo(Endpoint.State.PINGED);
+
+        for (int step = 0; step < 40; step++) {
+            fixture.receivePartialFrame(first.endpoint());
+            fixture.passMillis(200);
+        }
+
+        assertThat(fixture.disconnected).doesNotContain(first.endpoint());
+        fixture.answer(first, ResultCode.EXECUTED);
+        assertThat(future).isCompletedWithValue(RouterFixture.RESULT);
+    }
+
+    @Test
+    void partialResponsePostponesTheSecondAttempt() {
+        fixture.submit(false);
+        SentFrame first = fixture.takeRequest();
+        fixture.passMillis(200);
+
+        fixture.receivePartialFrame(first.endpoint());
+
+        fixture.passMillis(299);
+        assertThat(fixture.requests).isEmpty();
+        fixture.passMillis(1);
+        assertThat(fixture.requests).hasSize(1);
+    }
+
+    @Test
     void attemptTimeoutGrowsWithLatency() {
         for (int index = 0; index < 30; index++) {
             fixture.submit(true);
