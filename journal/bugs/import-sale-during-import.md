@@ -15,5 +15,10 @@ of every unbooked departure was not chosen, because each first sale on a slightl
 **Test.** `LoadOrderTests`, `RandomDisruptionTests`, `DepartureStateTests`, `ModelAgreementTests`.
 
 **Cost.** Two new opcodes. An unconfirmed departure that moves takes two commands, and is off sale between them, or until
-the repeat of an interrupted import. The time was not measured. Two imports of different editions at one time are still
-detected only if one has loaded something before the other starts its load.
+the repeat of an interrupted import. Seconds for 36,000 unnumbered departures into one replica, in alternating runs at a
+load average of about 40; the next edition changes every trip id and time:
+
+| Version | First | Repeat | Next edition |
+|---|---|---|---|
+| Before | 5.8, 6.3, 5.3 | 7.8, 7.0, 6.3 | 13.7, 11.6, 10.4 |
+| After | 5.6, 6.0, 5.3 | 7.3, 6.5, 6.8 | 13.6, 12.9, 13.1 |

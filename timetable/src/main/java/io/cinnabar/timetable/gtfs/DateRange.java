@@ -14,7 +14,7 @@ public record DateRange(LocalDate first, LocalDate last) {
         return !date.isBefore(first) && !date.isAfter(last);
     }
 
-    DateRange addMargin(int dayCount) {
+    public DateRange addMargin(int dayCount) {
         return new DateRange(first.minusDays(dayCount), last.plusDays(dayCount));
     }
 

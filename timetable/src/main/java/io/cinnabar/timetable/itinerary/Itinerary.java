@@ -3,6 +3,7 @@ package io.cinnabar.timetable.itinerary;
 import static java.util.Objects.requireNonNullElse;
 
 import io.cinnabar.protocol.inventory.Stop;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -64,6 +65,15 @@ public record Itinerary(long originSeconds, List<Call> calls) {
     /** Returns the epoch second of the last arrival. */
     public long getEndSeconds() {
         return originSeconds + calls.getLast().arrivalSeconds();
+    }
+
+    /** Returns the number of whole days from its first departure to its last arrival, or 0 if either has no time. */
+    public long countWholeDays() {
+        return calls.getFirst().hasTime() && calls.getLast().hasTime()
+                ? Math.max(
+                        0,
+                        Duration.ofSeconds(getEndSeconds() - getStartSeconds()).toDays())
+                : 0;
     }
 
     /** Returns whether {@code next} starts where and after this ends, and does not turn back. */

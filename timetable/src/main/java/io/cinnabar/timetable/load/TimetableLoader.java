@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One import into a cluster: {@link #compare} only reads, and {@link #load} then sends what differs. A new import
@@ -106,6 +107,9 @@ public final class TimetableLoader {
             createdCount = executor.createdCount;
             expiredCount = executor.expiredCount;
         }
+        if (createdCount > 0) {
+            requireNoOtherCreation();
+        }
     }
 
     public Report getReport() {
@@ -138,6 +142,19 @@ public final class TimetableLoader {
                         departure -> departure.getState().importSource()));
         for (DepartureSummary summary : reader.listDepartures(timetable.comparedDates())) {
             if (!summary.state().importSource().equals(sources.get(summary.id()))) {
+                throw new ConcurrentChangeException(summary.id());
+            }
+        }
+    }
+
+    /** Two imports that run together may each have created a departure for one train, which only a repeat withdraws. */
+    private void requireNoOtherCreation() {
+        Set<DepartureId> knownIds = Stream.concat(
+                        departures.stream().map(LoadedDeparture::getId),
+                        plan.loads.stream().map(load -> load.match().id()))
+                .collect(Collectors.toSet());
+        for (DepartureSummary summary : reader.listDepartures(timetable.comparedDates())) {
+            if (!knownIds.contains(summary.id())) {
                 throw new ConcurrentChangeException(summary.id());
             }
         }

@@ -6,6 +6,7 @@ import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.timetable.csv.NumberDigits;
 import io.cinnabar.timetable.csv.TrainNumbers;
+import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.gtfs.Train;
 import io.cinnabar.timetable.itinerary.Itinerary;
 import java.time.Instant;
@@ -109,10 +110,12 @@ public final class LoadedDeparture {
                 state.delayMinutes());
     }
 
-    /** Returns its service date and the dates before and after it. */
+    /** Returns its date, or all dates of its run if it is protected, and the dates before and after them. */
     public List<LocalDate> listAdjacentDates() {
         LocalDate date = getId().getServiceDate();
-        return List.of(date.minusDays(1), date, date.plusDays(1));
+        return new DateRange(date, date.plusDays(isProtected() ? itinerary.countWholeDays() : 0))
+                .addMargin(1)
+                .listDates();
     }
 
     public String getFeedName() {

@@ -30,9 +30,17 @@ public record Matching(List<Match> matches, List<LoadedDeparture> unmatched, Lis
             return dates.contains(train.getDate()) || dates.contains(id.getServiceDate());
         }
 
-        /** Returns the service dates of the train and of the departure. */
+        /** Returns the dates of the train's run, and that of the departure. */
         public List<LocalDate> listDates() {
-            return List.of(train.getDate(), id.getServiceDate());
+            return Stream.concat(
+                            new DateRange(
+                                            train.getDate(),
+                                            train.getDate()
+                                                    .plusDays(
+                                                            train.getItinerary().countWholeDays()))
+                                    .listDates().stream(),
+                            Stream.of(id.getServiceDate()))
+                    .toList();
         }
     }
 

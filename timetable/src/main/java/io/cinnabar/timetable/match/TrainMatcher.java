@@ -194,7 +194,7 @@ public final class TrainMatcher {
         CandidateGraph graph = CandidateGraph.create(candidates.filter(this::isOpen));
         graph.byDeparture().forEach((departure, sections) -> {
             if (sections.stream().allMatch(this::isOpen)) {
-                Sections.joinTrains(sections.stream().map(Candidate::train).toList())
+                joinTrains(sections.stream().map(Candidate::train).toList(), departure)
                         .ifPresent(train -> {
                             sections.forEach(this::remove);
                             matches.add(new Match(train, departure.getId(), departure));
@@ -258,7 +258,7 @@ public final class TrainMatcher {
                     other -> remainingTrains.contains(other)
                             && Candidate.haveCompatibleNumbers(other, loaded)
                             && hasShiftOf(match, Candidate.compare(other, loaded)));
-            Optional<Train> joined = Sections.joinTrains(trains);
+            Optional<Train> joined = joinTrains(trains, loaded);
             joined.ifPresent(_ -> trains.forEach(remainingTrains::remove));
             Match extended = new Match(joined.orElse(match.train()), match.id(), loaded);
             List<Match> cut = Sections.cutTrain(
@@ -268,6 +268,20 @@ public final class TrainMatcher {
             matches.addAll(cut.isEmpty() ? List.of(extended) : cut);
             cut.forEach(section -> remainingDepartures.remove(section.loaded()));
         }
+    }
+
+    /** A departure has one composition, so it cannot stand for sections with different coaches. */
+    private Optional<Train> joinTrains(List<Train> sections, LoadedDeparture departure) {
+        return Sections.joinTrains(sections)
+                .filter(_ -> sections.stream()
+                                .filter(train -> timetable.settings().dates().contains(train.getDate()))
+                                .map(train -> timetable
+                                        .settings()
+                                        .createDefinition(train, departure.getId())
+                                        .coaches())
+                                .distinct()
+                                .count()
+                        <= 1);
     }
 
     /** A section of another number is kept only for its bookings or an operator's changes. */

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.Stop;
+import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.load.Difference.Kind;
 import io.cinnabar.timetable.load.LoadOptions.Policy;
 import java.util.List;
@@ -57,6 +58,26 @@ class ConfirmationTests extends ImportTestBase {
     void loadsSimultaneousTrainsWhoseNumbersShareOnlyAPart() {
         assertThat(load("t 97-64 A=8:00 B=18:00", "u 64 A=11:00 C=16:00").createdCount())
                 .isEqualTo(2);
+    }
+
+    @Test
+    void asksAboutALongTrainWhoseLastSectionIsListedOnALaterDate() {
+        harness.serviceDates = harness.dates;
+        load("t 412 A=8:00 B=30:00 C=56:00 D=58:00");
+        sell("412", "C", "D");
+        harness.dates = new DateRange(DATE, DATE.plusDays(2));
+        harness.serviceDates = harness.dates;
+        harness.calendarDateRows = "s,%s,2\ns,%s,2".formatted(DATE, DATE.plusDays(1));
+        assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "u 9 C=8:05 D=10:05");
+    }
+
+    @Test
+    void joinsNoSectionsWithDifferentCoaches() {
+        load("t 412 A=8:00 B=9:00 C=10:00");
+        harness.compositions += "\n412-B,NIGHT,open";
+        load(CLOSE_WITHDRAWN, "u 412 A=8:00 B=9:00", "v 412 B=9:00 C=10:00");
+        assertThat(harness.getDefinition(createId("412-B")).coaches().getFirst().label())
+                .isEqualTo("NIGHT");
     }
 
     @Test

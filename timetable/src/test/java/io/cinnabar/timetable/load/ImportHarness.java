@@ -66,6 +66,7 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
     String stopRows;
 
     String frequencyRows = "";
+    String calendarDateRows = "";
 
     /** Runs before each command of an import. */
     Runnable beforeImportCommand = () -> {};
@@ -176,6 +177,7 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
         writeFile("routes.txt", "route_id,route_type,route_short_name\nr,2,R1\nq,2,R2");
         writeFile("stops.txt", stopRows == null ? stops : "stop_id,stop_name\n" + stopRows);
         writeFile("frequencies.txt", "trip_id,start_time,end_time,headway_secs,exact_times\n" + frequencyRows);
+        writeFile("calendar_dates.txt", "service_id,date,exception_type\n" + calendarDateRows);
         writeFile("trips.txt", tripRows);
         writeFile("stop_times.txt", stopTimes);
         writeFile(

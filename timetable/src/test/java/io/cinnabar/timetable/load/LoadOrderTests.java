@@ -4,6 +4,7 @@ import static io.cinnabar.timetable.load.ImportHarness.CLOSE_WITHDRAWN;
 import static io.cinnabar.timetable.load.ImportHarness.DATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.timetable.gtfs.DateRange;
@@ -14,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No train gains a section before the departure that had it has lost it. */
 class LoadOrderTests extends ImportTestBase {
@@ -115,6 +117,34 @@ class LoadOrderTests extends ImportTestBase {
                 .filteredOn(summary -> summary.id().getTrain().equals("200"))
                 .extracting(summary -> summary.id().getServiceDate())
                 .containsExactly(DATE.plusDays(2));
+    }
+
+    @Test
+    void reportsAnotherImportThatCreatesDeparturesDuringTheLoad() {
+        assertThat(loadTwoEditionsTogether()).hasMessageContaining("repeat the import");
+        load(CLOSE_WITHDRAWN, "t - A=8:00 B=9:00");
+        assertThat(harness.listDepartures())
+                .filteredOn(DepartureSummary::salesOpen)
+                .hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail("Imports do not exclude each other")
+    void createsOneDepartureIfTwoImportsRunTogether() {
+        loadTwoEditionsTogether();
+        assertThat(harness.listDepartures())
+                .filteredOn(DepartureSummary::salesOpen)
+                .hasSize(1);
+    }
+
+    /** Returns the failure of the import that ends last. */
+    private Throwable loadTwoEditionsTogether() {
+        TimetableLoader other = harness.compare(CLOSE_WITHDRAWN, "u - A=8:00 B=9:00");
+        harness.beforeImportCommand = () -> {
+            harness.beforeImportCommand = () -> {};
+            other.load();
+        };
+        return catchThrowable(() -> load("t - A=8:00 B=9:00"));
     }
 
     private void assertThroughTrainAloneAfterSkipping(String... trips) {
