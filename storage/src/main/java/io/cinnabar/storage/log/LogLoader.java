@@ -25,6 +25,9 @@ final class LogLoader {
     private final List<LogFile> openedFiles = new ArrayList<>();
     private final List<String> obsoleteNames = new ArrayList<>();
 
+    /** The unusable files after the last intact one, and the spare files after those, newest first. */
+    private final List<String> droppedNames = new ArrayList<>();
+
     private int nextFileNumber = 1;
     private int tornEndSector;
     private @Nullable String damage;
@@ -49,7 +52,6 @@ final class LogLoader {
         try {
             List<LogFile> usedFiles = openFiles();
             if (usedFiles.isEmpty()) {
-                requireReadableHeaders();
                 recordDamage(missingFilesReason);
                 return resetToCheckpoint();
             }
@@ -63,24 +65,49 @@ final class LogLoader {
         }
     }
 
-    /** Opens the files from the newest back to a reset, a missing file or damage, and returns the used ones, oldest first. */
+    /**
+     * Opens the files from the newest intact one back to a reset, a missing file or damage, and returns the used ones,
+     * oldest first.
+     */
     private List<LogFile> openFiles() {
         List<Integer> numbers = LogFile.listNumbers(fileSystem);
         nextFileNumber = numbers.isEmpty() ? 1 : numbers.getLast() + 1;
         List<LogFile> usedFiles = new ArrayList<>();
         List<LogFile> spareFiles = new ArrayList<>();
+        String tailReason = null;
+        UnreadableFileException tailReadFailure = null;
         while (!numbers.isEmpty()
                 && (usedFiles.isEmpty() || !usedFiles.getLast().getHeader().isReset())) {
             int expectedNumber = nextFileNumber - 1 - usedFiles.size() - spareFiles.size();
             LogFile file = openFile(expectedNumber, numbers.getLast(), usedFiles.isEmpty());
-            if (file == null) {
+            if (file == null && !usedFiles.isEmpty()) {
                 break;
+            }
+            if (file == null) {
+                // The older files are an intact prefix. Spare files must follow it without a hole in their numbers.
+                tailReason = missingFilesReason;
+                tailReadFailure = headerReadFailure == null ? tailReadFailure : headerReadFailure;
+                headerReadFailure = null;
+                for (LogFile spareFile : spareFiles) {
+                    spareFile.close();
+                    droppedNames.add(LogFile.getName(spareFile.getNumber()));
+                }
+                spareFiles.clear();
+                if (numbers.getLast() == expectedNumber) {
+                    droppedNames.add(LogFile.getName(numbers.removeLast()));
+                }
+                nextFileNumber = numbers.isEmpty() ? expectedNumber : numbers.getLast() + 1;
+                continue;
             }
             (file.isSpare() ? spareFiles : usedFiles).add(file);
             numbers.removeLast();
         }
+        // No used file follows a spare, so a remaining spare proves that the dropped files held no entry.
+        if (spareFiles.isEmpty() && tailReadFailure != null) {
+            throw tailReadFailure;
+        }
         if (spareFiles.isEmpty() && !usedFiles.isEmpty()) {
-            recordDamage(describeMissingFile(nextFileNumber));
+            recordDamage(tailReason == null ? describeMissingFile(nextFileNumber) : tailReason);
         }
         for (LogFile file : spareFiles.reversed()) {
             files.addSpareFile(file);
@@ -134,7 +161,9 @@ final class LogLoader {
         long startIndex = Math.max(checkpoint.index(), gapEnd.index());
         long baseIndex = files.getFirstIndex() - (oldestHeader.isReset() ? 1 : 0);
         if (baseIndex > startIndex) {
-            requireReadableHeaders();
+            if (headerReadFailure != null) {
+                throw headerReadFailure;
+            }
             recordDamage("the log starts at index=%d, after the checkpoint at index=%d: %s"
                     .formatted(files.getFirstIndex(), checkpoint.index(), missingFilesReason));
             if (!keepsLaterStart || gapEnd.index() > 0 || scan.commitIndex() < baseIndex) {
@@ -195,12 +224,6 @@ final class LogLoader {
         return entries;
     }
 
-    private void requireReadableHeaders() {
-        if (headerReadFailure != null) {
-            throw headerReadFailure;
-        }
-    }
-
     private OpenedLog resetToCheckpoint() {
         for (LogFile file : files.removeUsedFiles()) {
             file.close();
@@ -220,7 +243,8 @@ final class LogLoader {
             @Nullable BeginFile repair) {
         files.setLastReadableIndex(commitIndex);
         WriteQueue queue = new WriteQueue(files, commitIndex + tail.size(), commitIndex, repair);
-        SpareFileProvider spareFileProvider = new SpareFileProvider(fileSystem, files, nextFileNumber, obsoleteNames);
+        SpareFileProvider spareFileProvider =
+                new SpareFileProvider(fileSystem, files, nextFileNumber, droppedNames, obsoleteNames);
         LogWriter writer = new LogWriter(settings, files, queue, spareFileProvider, tornEndSector);
         Log log = new Log(files, reader, queue, writer, spareFileProvider);
         return new OpenedLog(log, files.getFirstIndex(), commitIndex, term, logTime, List.copyOf(tail), gapEnd, damage);

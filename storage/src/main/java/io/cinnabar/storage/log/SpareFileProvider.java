@@ -26,6 +26,10 @@ final class SpareFileProvider implements AutoCloseable {
 
     private final FileSystem fileSystem;
     private final LogFileSet files;
+
+    /** Deleted before anything else, because new spare files take their numbers. */
+    private final ArrayDeque<String> droppedNames;
+
     private final SerialTask task = new SerialTask(this::runStep);
     private final Deque<String> obsoleteNames;
 
@@ -39,7 +43,13 @@ final class SpareFileProvider implements AutoCloseable {
     private volatile boolean isWriterBlocked;
 
     /** Deletes the files in {@code obsoleteNames}, which are not part of the log and may hold invalid sectors. */
-    SpareFileProvider(FileSystem fileSystem, LogFileSet files, int nextFileNumber, List<String> obsoleteNames) {
+    SpareFileProvider(
+            FileSystem fileSystem,
+            LogFileSet files,
+            int nextFileNumber,
+            List<String> droppedNames,
+            List<String> obsoleteNames) {
+        this.droppedNames = new ArrayDeque<>(droppedNames);
         this.fileSystem = fileSystem;
         this.files = files;
         this.nextFileNumber = nextFileNumber;
@@ -107,7 +117,9 @@ final class SpareFileProvider implements AutoCloseable {
     }
 
     private boolean runStep() {
-        if (isExpiryRequested) {
+        if (!droppedNames.isEmpty()) {
+            fileSystem.delete(droppedNames.removeFirst());
+        } else if (isExpiryRequested) {
             files.expireFilesBefore(nextFileNumber);
             isExpiryRequested = false;
         } else if (newFile != null && creditSectors.get() > 0) {

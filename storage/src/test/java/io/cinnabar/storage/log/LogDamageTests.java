@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LogDamageTests {
     private static final int LAST_INDEX = 39;
@@ -84,6 +86,35 @@ class LogDamageTests {
                 assertThat(isDamageReported("memory")).isEqualTo(from < names.size() - 1);
             }
         }
+    }
+
+    /** Only the highest file is provably a spare. The one below it may have been the last used file. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, true"})
+    void damagedSpareFileCostsNoEntry(int rankFromEnd, boolean isDamaged) {
+        List<String> names = List.copyOf(image.files().keySet());
+        overwrite(names.get(names.size() - rankFromEnd), 0, new byte[8 * SECTOR_BYTES]);
+
+        OpenedLog opened = fixture.openAndStart(LogPoint.ORIGIN);
+        assertThat(opened.isDamaged()).isEqualTo(isDamaged);
+        fixture.appendEach(createEntries(opened.getLastIndex() + 1, LAST_INDEX + 20, 2, 900));
+        fileSystem.losePower();
+
+        OpenedLog reopened = fixture.open(LogPoint.ORIGIN);
+        assertThat(reopened.damage()).isNull();
+        assertThat(reopened.getLastIndex()).isEqualTo(LAST_INDEX + 20);
+        assertThat(describe(fixture.readAbove(0, reopened)))
+                .startsWith(describe(entries).toArray(String[]::new));
+    }
+
+    @Test
+    void damagedHeaderOfTheLastUsedFileKeepsTheOlderFiles() {
+        overwrite(lastFileName, 0, new byte[8 * SECTOR_BYTES]);
+
+        OpenedLog opened = fixture.open(LogPoint.ORIGIN);
+
+        assertThat(opened.damage()).contains(lastFileName);
+        assertThat(opened.getLastIndex()).isBetween(1L, LAST_INDEX - 1L);
     }
 
     @Test
