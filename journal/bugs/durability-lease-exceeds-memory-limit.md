@@ -14,7 +14,7 @@ can still serve a transfer. Beyond that the oldest lease ends, and the next chec
 general bound counts the images' allocated bytes.
 
 **Test.** `LeaseTests.undoLimitEndsOnlyTheOldestLease` and
-`MemoryMonitorTests.undoLogsGetTheRestOfTheLimitButAtLeastTheirReserve`. The original case now peaks at 1.00 times the
+`MemoryMonitorTests.undoLogsGetTheRestOfTheLimitButAtLeastTheirReserve`. The original case now peaks at 1.00 to 1.01 times the
 limit.
 
 **Cost.** Near the memory limit, a slow transfer under load starts again more often. The undo logs of a checkpoint or a

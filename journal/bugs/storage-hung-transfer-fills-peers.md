@@ -21,5 +21,8 @@ from the others.
 `SlowTransferScenarioTests.sourcesCollectTheirGarbageBeforeTheirDisksAreFull` fail without the fix.
 `LeaseTests.transferThatProgressesKeepsItsLeases` guards the other side.
 
+On real processes with disks of 1,000 MiB, a replica took 3 s for each write of details. Each source ended its lease twice,
+all 10,000 replacements of bookings succeeded, and the replica completed once its disk was fast again.
+
 **Cost.** A slow transfer from nearly full disks starts again at a newer snapshot, as often as once for each checkpoint,
 and keeps its saved progress.
