@@ -21,6 +21,9 @@ final class RaftContext {
     private static final int MAX_DEFERRED_MESSAGES = 256;
     private static final long NANOS_PER_MILLI = 1_000_000;
 
+    /** Below the slowest rate at which a leader advances log time. */
+    private static final double MIN_LOG_TIME_RATE = 0.98;
+
     private record DeferredMessage(int to, RaftMessage message) {}
 
     final RaftSettings settings;
@@ -52,7 +55,7 @@ final class RaftContext {
     private boolean isCatchingUp;
     private boolean hasKnownLeader;
 
-    /** The log time of the last entry, and the first tick at which the log ended with that time. */
+    /** The log time of the last entry that was not late, and the first tick at which the log ended with that time. */
     private long lastEntryLogTime;
 
     private long lastEntryNanos;
@@ -101,7 +104,7 @@ final class RaftContext {
             long maxStepNanos = settings.electionTimeoutMillis() * NANOS_PER_MILLI / 5;
             timerNanos += Math.clamp(nowNanos - monotonicNanos, 0, maxStepNanos);
         }
-        if (!hasTicked || lastEntryLogTime != log.getLastLogTime()) {
+        if (!hasTicked || !isLastEntryLate(nowNanos)) {
             lastEntryLogTime = log.getLastLogTime();
             lastEntryNanos = nowNanos;
         }
@@ -112,6 +115,12 @@ final class RaftContext {
         hasTicked = true;
         monotonicNanos = nowNanos;
         wallMillis = newWallMillis;
+    }
+
+    /** Returns whether an earlier entry shows that log time has passed the last one's, as after a pause or a catch-up. */
+    private boolean isLastEntryLate(long nowNanos) {
+        long advanceMillis = log.getLastLogTime() - lastEntryLogTime;
+        return advanceMillis >= 0 && advanceMillis < MIN_LOG_TIME_RATE * (nowNanos - lastEntryNanos) / NANOS_PER_MILLI;
     }
 
     /** Returns the clock of all timeouts, which starts at 0. */

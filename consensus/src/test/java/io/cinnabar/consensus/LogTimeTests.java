@@ -160,6 +160,32 @@ class LogTimeTests {
         assertThat(getErrorMillis(cluster)).isBetween(-500L, 0L);
     }
 
+    @Test
+    void entryThatArrivesLateDoesNotHideALeaderlessInterval() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica leader = cluster.waitUntilStable();
+        List<TestReplica> followers = cluster.getOthers(List.of(leader));
+        TestReplica survivor = followers.getFirst();
+        TestReplica restarted = followers.getLast();
+        cluster.run(500);
+        survivor.isPaused = true;
+        cluster.commit(leader);
+        cluster.kill(leader);
+        cluster.kill(restarted);
+        cluster.run(50_000);
+        survivor.isPaused = false;
+        cluster.run(1_000);
+
+        restarted.wallOffsetMillis = -HOUR_MILLIS;
+        cluster.restart(restarted);
+        restarted.isCatchingUp = true; // It votes, but does not campaign.
+        cluster.runUntil(() -> cluster.getLeader() == survivor);
+        restarted.isCatchingUp = false;
+        cluster.commit(survivor);
+
+        assertThat(getErrorMillis(cluster)).isBetween(-500L, 0L);
+    }
+
     /** Two clocks that are 40 s ahead, after an outage of 10 s, would give the leader the same readings and log. */
     @Test
     @ExpectedToFail("a slow clock that is not behind the log cannot be told from fast clocks of the other voters")
