@@ -3,6 +3,7 @@ package io.cinnabar.engine;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.MalformedMessageException;
 import java.util.Objects;
 
 /**
@@ -16,6 +17,15 @@ public final class SweepEntry {
         return new ByteWriter(Integer.BYTES)
                 .writeInt(FormatVersion.pack(Objects.checkIndex(partitionNumber, Partition.COUNT)))
                 .finish();
+    }
+
+    /** Throws {@link MalformedMessageException} unless {@link #encode} can return {@code payload}. */
+    public static void validate(byte[] payload) {
+        if (payload.length != Integer.BYTES
+                || getFormatVersion(payload) != FormatVersion.CURRENT
+                || FormatVersion.unpackValue(Bytes.getInt(payload, 0)) >= Partition.COUNT) {
+            throw new MalformedMessageException("a sweep must name one partition and the current format version");
+        }
     }
 
     public static int getPartitionNumber(byte[] payload) {

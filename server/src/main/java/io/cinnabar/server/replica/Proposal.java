@@ -1,6 +1,7 @@
 package io.cinnabar.server.replica;
 
 import io.cinnabar.engine.PayloadCodec;
+import io.cinnabar.engine.SweepEntry;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
@@ -41,6 +42,7 @@ record Proposal(int originId, long term, long incarnation, long number, EntryTyp
         }
         switch (proposal.type) {
             case COMMANDS -> PayloadCodec.validate(proposal.payload);
+            case SWEEP -> SweepEntry.validate(proposal.payload);
             case CHECKPOINT, DIGEST, SNAPSHOT -> {}
             default -> throw new MalformedMessageException("a peer may not propose type=" + proposal.type);
         }

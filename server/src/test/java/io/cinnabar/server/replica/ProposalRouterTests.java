@@ -1,6 +1,7 @@
 package io.cinnabar.server.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.consensus.RaftMessage;
@@ -10,10 +11,12 @@ import io.cinnabar.consensus.RaftOutput;
 import io.cinnabar.consensus.RaftSettings;
 import io.cinnabar.consensus.RestartState;
 import io.cinnabar.engine.CommandBatch;
+import io.cinnabar.engine.SweepEntry;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.SkipPoint;
@@ -22,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -103,6 +107,27 @@ class ProposalRouterTests implements PeerTransport {
         }
 
         assertThat(raft.getLastIndex()).isEqualTo(startIndex + 4);
+    }
+
+    @Test
+    void leaderAppendsAPeersSweepUnlessItIsMalformed() {
+        Raft raft = createSingleLeader();
+        ProposalRouter router = createRouter(raft, LEADER_ID, 1, createResolver(LEADER_ID));
+        Function<byte[], Runnable> decoder = payload ->
+                router.decodeProposal(new ByteReader(new Proposal(1, raft.getTerm(), 7, 1, EntryType.SWEEP, payload)
+                        .encodeHeader(new ByteWriter())
+                        .writeBytes(payload)
+                        .finish()));
+
+        decoder.apply(SweepEntry.encode(5)).run();
+        router.flush(0);
+
+        assertThat(raft.getEntry(raft.getLastIndex()))
+                .extracting(LogEntry::payload)
+                .isEqualTo(SweepEntry.encode(5));
+        for (byte[] payload : List.of(new byte[0], new byte[] {-1, -1, 3, 0}, new byte[] {0, 0, -1, 0})) {
+            assertThatExceptionOfType(MalformedMessageException.class).isThrownBy(() -> decoder.apply(payload));
+        }
     }
 
     @Override
