@@ -158,6 +158,22 @@ class SkipTests {
     }
 
     @Test
+    void storedCommitIndexCoversASkipOnlyOnceItIsDurable() {
+        cluster.kill(first);
+        commitBeyondTail(leader);
+        first.minSyncMillis = 20;
+        cluster.restart(first);
+        cluster.runUntil(first.raft::isSkipPending);
+
+        while (first.raft.isSkipPending()) {
+            assertThat(first.raft.getStoredCommitIndex()).isLessThanOrEqualTo(first.disk.getLastIndex());
+            cluster.step();
+        }
+
+        assertThat(first.raft.getStoredCommitIndex()).isGreaterThanOrEqualTo(first.raft.getGapIndex());
+    }
+
+    @Test
     void leaderWithAGapCommitsButSetsNoSkipPointAndIsConfirmedOnceTheGapCloses() {
         createGap(first);
         assertThat(leader.raft.transferLeadership(first.id)).isTrue();
