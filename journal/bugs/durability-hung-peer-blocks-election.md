@@ -22,7 +22,10 @@ that anyway.
 
 **The simulator's check.** With persistent faults in every run, 5,000 seeds passed. With the backoff and the step-down for
 stalled commits disabled, 37 of 300 failed. Its first version kept the clients running, and 2 of 600 seeds timed out on
-slow disks although they had a leader that committed. The load now stops 3 s after the faults begin.
+slow disks although they had a leader that committed. With the load kept on, an independent model-run check saw
+15 of 510 seeds time out. None had stalled: each committed 104 to 812 entries in 40 s, while 207 to 1,259 proposals
+waited at the leader, whose window is a few KiB in the simulator. So the log must grow under load, and a sale and a read must
+succeed once the load has stopped and its commands have committed.
 
 **Not changed.** A hung replica still offers its log and state. A peer that chooses it as the only source of a transfer
 waits up to 20 s for each attempt.

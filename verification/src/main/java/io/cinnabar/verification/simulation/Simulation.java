@@ -96,6 +96,7 @@ public final class Simulation {
         if (context.drawChance(0.3)) {
             List<SimulatedMachine> intact = new PersistentFaults(cluster).injectFaults(faults.countSpareReplicas());
             context.events().runFor(3 * EventQueue.SECOND);
+            ProgressChecker.checkCommits(cluster);
             clients.forEach(SimulatedClient::stop); // Slow disks and links need not sustain the load.
             ProgressChecker.checkSales(cluster, intact);
         }

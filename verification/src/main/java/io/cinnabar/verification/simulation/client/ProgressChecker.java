@@ -3,6 +3,7 @@ package io.cinnabar.verification.simulation.client;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.storage.EntryType;
 import io.cinnabar.verification.simulation.check.Invariant;
 import io.cinnabar.verification.simulation.cluster.EventQueue;
 import io.cinnabar.verification.simulation.cluster.SimulatedCluster;
@@ -11,11 +12,14 @@ import io.cinnabar.verification.simulation.cluster.SimulationContext;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /** Checks that a cluster without faults becomes fully healthy. */
 public final class ProgressChecker {
     public static final long TIMEOUT_NANOS = 60 * EventQueue.SECOND;
 
+    private static final int MIN_COMMIT_COUNT = 10;
+    private static final long BACKLOG_POLL_NANOS = 2 * EventQueue.SECOND;
     private static final long POLL_NANOS = 50 * EventQueue.MILLISECOND;
     private static final long RETRY_NANOS = EventQueue.SECOND;
     private static final long SLOW_RETRY_NANOS = 5 * EventQueue.SECOND;
@@ -41,10 +45,34 @@ public final class ProgressChecker {
         checker.checkDigests(machines);
     }
 
+    /** Waits until the log has grown, which it must also under a load that delays every new request for long. */
+    public static void checkCommits(SimulatedCluster cluster) {
+        SimulationContext context = cluster.getContext();
+        long endIndex = context.oracle().getLastIndex() + MIN_COMMIT_COUNT;
+        if (!context.events().runUntil(() -> context.oracle().getLastIndex() >= endIndex, TIMEOUT_NANOS)) {
+            throw Invariant.PROGRESS.createViolation(
+                    "index=%d is not committed after %d s without new faults:%s",
+                    endIndex, TIMEOUT_NANOS / EventQueue.SECOND, cluster.describeReplicas());
+        }
+    }
+
     /** Waits until one of {@code machines}, whose disks and links may be slow, has answered a command and a read. */
     public static void checkSales(SimulatedCluster cluster, List<SimulatedMachine> machines) {
+        waitForBacklog(cluster.getContext());
         ProgressChecker checker = new ProgressChecker(cluster, SLOW_RETRY_NANOS);
         checker.checkRequests(() -> checker.context.drawElement(machines));
+    }
+
+    /** A leader's window is a few KiB here, so on slow disks and links the commands of a stopped load commit for long. */
+    private static void waitForBacklog(SimulationContext context) {
+        long endNanos = context.events().getNanos() + 10 * TIMEOUT_NANOS;
+        long startIndex;
+        do {
+            startIndex = context.oracle().getLastIndex();
+            context.events().runFor(BACKLOG_POLL_NANOS);
+        } while (context.events().getNanos() < endNanos
+                && LongStream.rangeClosed(startIndex + 1, context.oracle().getLastIndex())
+                        .anyMatch(index -> context.oracle().getEntry(index).type() == EntryType.COMMANDS));
     }
 
     private void checkRequests(Supplier<SimulatedMachine> machines) {
