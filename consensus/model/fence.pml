@@ -65,6 +65,12 @@ inline becomeStale(p) {
     answers[p] = 0
 }
 
+inline loseClaim(p) {
+    disk[p] = (disk[p] == INTACT -> COPY : STALE);
+    hasClaimed[p] = 0;
+    answers[p] = 0
+}
+
 /* A handshake, and then an answer of the peer. */
 inline exchangeTables(p, peer) {
     known[peer] = MAX(known[peer], seen[p]);
@@ -74,7 +80,7 @@ inline exchangeTables(p, peer) {
 #ifdef SUPERSEDED_STAYS_INTACT
         hasClaimed[p] = 0
 #else
-        becomeStale(p)
+        loseClaim(p)
 #endif
     :: else ->
         if
@@ -100,7 +106,7 @@ inline takeClaim(p) {
         own[p] = ((seen[p] >> 5) + 1) << 5 | p << 4 | p;
         hasClaimed[p] = 1
 #endif
-    :: disk[p] == INTACT && seen[p] > own[p] -> becomeStale(p)
+    :: disk[p] == INTACT && seen[p] > own[p] -> loseClaim(p)
     :: disk[p] == INTACT && seen[p] == own[p] ->
         own[p] = ((own[p] >> 1) + 1) << 1 | p;
         hasClaimed[p] = 1

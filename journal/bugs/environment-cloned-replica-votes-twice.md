@@ -50,4 +50,5 @@ an empty directory, a copy or an old image. `MemberTableTests`, `PeerTransportTe
 - The hello and `members` (version 2) carry the claims. Version 1 stays readable.
 - Every start writes `members` before its first message, which takes two syncs.
 - A takeover makes each peer hold its messages for two syncs, and a copy probes twice. None of this was timed.
-- A duplicate that starts by mistake ends the original. If a third replica of three is down, sales stop until it returns.
+- A duplicate that starts by mistake is [refused](duplicate-stops-cluster.md) while the original is connected. Otherwise it
+  ends the original, and if a third replica of three is down, sales stop until that returns.

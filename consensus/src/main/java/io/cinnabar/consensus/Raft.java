@@ -319,7 +319,7 @@ public final class Raft {
         return guard.pollClaim();
     }
 
-    /** Reports a claim above this process's own. Its maker may have voted and acknowledged, so this disk is stale. */
+    /** Reports a claim above this process's own. Its maker may have voted and acknowledged, so this disk is suspect. */
     public void onSuperseded() {
         guard.onSuperseded();
     }

@@ -22,7 +22,10 @@ final class RestartGuard {
 
     private final RaftContext context;
     private final MetadataWriter metadata;
-    private final long counterAtStart;
+
+    /** By peer id, the highest counter that the peer can have from this disk when it answers the current probe. */
+    private final long[] expectedCounters;
+
     private final boolean[] hasAnswered;
     private final long[] peerNonces;
 
@@ -50,7 +53,8 @@ final class RestartGuard {
         nonce = context.createUniqueId();
         incarnation = context.createUniqueId();
         restartEpoch = context.createUniqueId();
-        counterAtStart = metadata.getCounter();
+        expectedCounters = new long[context.replicaCount + 1];
+        Arrays.fill(expectedCounters, metadata.getCounter());
         hasAnswered = new boolean[context.replicaCount + 1];
         peerNonces = new long[context.replicaCount + 1];
 
@@ -115,22 +119,32 @@ final class RestartGuard {
         // Only an INCARNATION entry or an answer that follows the claim shows that a peer has stored it.
         incarnation = context.createUniqueId();
         if (metadata.getDiskState() == DiskState.COPY) {
-            nonce = context.createUniqueId();
-            Arrays.fill(hasAnswered, false);
-            answerCount = 1;
-            for (int peerId : context.peerIds) {
-                probeIfUnanswered(peerId);
+            restartProbe();
+        }
+    }
+
+    private void restartProbe() {
+        nonce = context.createUniqueId();
+        answerCount = 1;
+        for (int peerId : context.peerIds) {
+            if (hasAnswered[peerId]) {
+                hasAnswered[peerId] = false;
+                expectedCounters[peerId] = metadata.getCounter();
             }
+            probeIfUnanswered(peerId);
         }
     }
 
     void onSuperseded() {
-        if (metadata.getDiskState() == DiskState.FORCED) {
-            pendingClaim = ClaimKind.TAKE_OVER;
-        } else {
-            becomeStale(
-                    isAwaitingRepair() ? DiskState.DAMAGED : DiskState.STALE,
-                    "another process has claimed its replica id since the disk was written");
+        String reason = "another process has claimed its replica id since the disk was written";
+        switch (metadata.getDiskState()) {
+            case FORCED -> pendingClaim = ClaimKind.TAKE_OVER;
+            case INTACT -> {
+                // That process may never have counted. As for a copy, the counters of all peers decide.
+                restartProbe();
+                becomeStale(DiskState.COPY, reason);
+            }
+            default -> becomeStale(isAwaitingRepair() ? DiskState.DAMAGED : DiskState.STALE, reason);
         }
     }
 
@@ -188,7 +202,7 @@ final class RestartGuard {
         answerCount++;
         long witnessedCounter = response.witnessedCounter();
         highestWitnessedCounter = Math.max(highestWitnessedCounter, witnessedCounter);
-        if (witnessedCounter > counterAtStart) {
+        if (witnessedCounter > expectedCounters[from]) {
             handleRollback(from, witnessedCounter);
         }
         if (metadata.getDiskState() == DiskState.COPY && answerCount == context.replicaCount) {
@@ -199,7 +213,7 @@ final class RestartGuard {
 
     private void handleRollback(int witnessId, long witnessedCounter) {
         String reason = "replica %d has seen counter=%d, but its disk had counter=%d"
-                .formatted(witnessId, witnessedCounter, counterAtStart);
+                .formatted(witnessId, witnessedCounter, expectedCounters[witnessId]);
         DiskState diskState = metadata.getDiskState();
         if (isConfirmed || diskState == DiskState.FORCED) {
             restoreCounter();

@@ -46,4 +46,37 @@ final class ClaimTests {
         cluster.runUntil(follower::isConfirmed);
         assertThat(follower.raft.pollClaim()).isEqualTo(ClaimKind.TAKE_OVER);
     }
+
+    @Test
+    void claimsWhoseProcessesNeverVotedLeaveAMajorityOfDisksUsable() {
+        List<TestReplica> followers = cluster.getOthers(List.of(leader));
+        cluster.kill(leader);
+        cluster.run(2_000);
+
+        followers.forEach(replica -> replica.raft.onSuperseded());
+        cluster.run(2_000);
+        assertThat(followers).allMatch(replica -> replica.raft.getVotingState() == VotingState.STALE);
+
+        cluster.restart(leader);
+        cluster.waitUntilStable();
+        assertThat(followers).allMatch(replica -> replica.raft.pollClaim() == ClaimKind.TAKE_OVER);
+    }
+
+    @Test
+    void diskIsStaleIfTheProcessThatSupersededItHasVoted() {
+        TestReplica other = cluster.getOthers(List.of(leader, follower)).getFirst();
+        cluster.kill(follower);
+        TestDisk originalDisk = follower.disk;
+        cluster.restart(follower, new TestDisk());
+        cluster.runUntil(follower::isConfirmed);
+        cluster.run(1_000);
+        cluster.restart(other, new TestDisk());
+        cluster.restart(leader);
+
+        cluster.restart(follower, originalDisk);
+        follower.raft.onSuperseded();
+        cluster.run(5_000);
+
+        assertThat(follower.raft.getVotingState()).isEqualTo(VotingState.STALE);
+    }
 }

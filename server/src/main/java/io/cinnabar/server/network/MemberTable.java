@@ -46,6 +46,7 @@ public final class MemberTable {
     private ProcessClaim ownClaim;
 
     private boolean isClaimHeld;
+    private boolean isStoreQueued;
     private long changeCount;
     private long refusedProcessId;
     private String rivalAddress = "unknown";
@@ -150,6 +151,24 @@ public final class MemberTable {
                 && known.claim().isAbove(hello.getSender().claim());
     }
 
+    /**
+     * Keeps a duplicate, which counts in no quorum, from displacing the connections of the process that does.
+     *
+     * @throws ConnectionException if the hello has no claim, and {@code connectedProcessId} holds the highest
+     */
+    void refuseIfDuplicate(PeerHello hello, long connectedProcessId) {
+        Member known = members.get(hello.senderId() - 1);
+        if (!hello.hasClaim()
+                && hello.processId() != connectedProcessId
+                && known.claim().processId() == connectedProcessId
+                && known.generation() == hello.getSenderGeneration()) {
+            throw new ConnectionException(
+                    Code.REPLACED,
+                    "another process, at address=%s, runs as replicaId=%d; run only one of the two"
+                            .formatted(known.address(), hello.senderId()));
+        }
+    }
+
     private ProcessClaim getClaim(int memberId) {
         return members.get(memberId - 1).claim();
     }
@@ -185,7 +204,7 @@ public final class MemberTable {
                 : (isSuperseded ? known : ownClaim).takeOver(processId, wallClock.getAsLong());
         isClaimHeld = true;
         markNotDurable();
-        background.execute(this::storeMembers);
+        queueStore();
     }
 
     /**
@@ -221,13 +240,16 @@ public final class MemberTable {
         List<Member> merged = new ArrayList<>(members);
         boolean hasChanged = false;
         boolean needsStore = false;
+        boolean hasNewAddress = false;
         for (int index = 0; index < merged.size(); index++) {
             Member known = merged.get(index);
             Member member = announced.get(index);
             if (member.generation() > known.generation()
                     || (index == senderId - 1 && !member.address().equals(known.address()))) {
                 merged.set(index, member.generation() > known.generation() ? member : member.withClaim(known.claim()));
-                needsStore = true;
+                // Two processes without a claim alternate their addresses, which must not hold messages for ever.
+                needsStore |= member.generation() > known.generation();
+                hasNewAddress = true;
                 LOGGER.info(
                         "replicaId={} now has address={} generation={}",
                         index + 1,
@@ -249,12 +271,12 @@ public final class MemberTable {
         if (needsStore) {
             markNotDurable();
         }
-        if (hasChanged || needsStore) {
+        if (hasChanged || hasNewAddress) {
             members = List.copyOf(merged);
             changeListener.run();
         }
-        if (needsStore) {
-            background.execute(this::storeMembers);
+        if (needsStore || hasNewAddress) {
+            queueStore();
         }
         refuseIfReplaced(replicaId, generation);
     }
@@ -276,11 +298,19 @@ public final class MemberTable {
         isDurable = false;
     }
 
+    private synchronized void queueStore() {
+        if (!isStoreQueued) {
+            isStoreQueued = true;
+            background.execute(this::storeMembers);
+        }
+    }
+
     private void storeMembers() {
         synchronized (storeLock) {
             StoredMembers snapshot;
             long storedChangeCount;
             synchronized (this) {
+                isStoreQueued = false;
                 snapshot = new StoredMembers(members, ownClaim);
                 storedChangeCount = changeCount;
             }

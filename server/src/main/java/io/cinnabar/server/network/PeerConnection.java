@@ -116,6 +116,9 @@ final class PeerConnection extends FramedConnection {
 
     private void handleHello(PeerHello hello) {
         Lane target = transport.checkHello(hello, channel);
+        if (target.peer.getLane(Lane.CONTROL_INDEX).isConnected()) {
+            transport.getMemberTable().refuseIfDuplicate(hello, target.peer.getProcessId());
+        }
         try {
             transport.getMemberTable().acceptHello(hello);
         } catch (ConnectionException replaced) {

@@ -119,6 +119,21 @@ final class MemberTableTests {
     }
 
     @Test
+    void alternatingAddressesOfAPeerHoldNoMessageAndShareOneWrite() {
+        List<Runnable> storeTasks = new ArrayList<>();
+        MemberTable table = new MemberTable(CLUSTER, 1, 0, stored, content -> stored = content, storeTasks::add);
+
+        for (String address : List.of("x:1", "b:1", "x:1")) {
+            table.mergeMembers(2, List.of(FORMATTED.get(0), new Member(0, address), FORMATTED.get(2)));
+        }
+
+        assertThat(table.isDurable()).isTrue();
+        assertThat(storeTasks).hasSize(1);
+        storeTasks.getFirst().run();
+        assertThat(openTable(1, 0, "a:1", "b:1", "c:1").getMembers()).contains(new Member(0, "x:1"));
+    }
+
+    @Test
     void tableOfTheFirstVersionKeepsItsReplacement() {
         ByteWriter writer = new ByteWriter();
         for (int index = 0; index < REPLACED.size(); index++) {

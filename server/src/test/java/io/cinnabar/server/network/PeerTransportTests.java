@@ -275,6 +275,24 @@ final class PeerTransportTests {
     }
 
     @Test
+    void refusesAProcessWithoutAClaimOnlyWhileTheClaimsHolderIsConnected() throws Exception {
+        cluster = new TestCluster(directory, 3, false);
+        Replica replica = startReplica(1, createSettings(MEBIBYTE, Duration.ofMinutes(10)));
+        List<Member> members = new ArrayList<>(cluster.listMembers());
+        members.set(1, members.get(1).withClaim(ProcessClaim.NONE.resume(7)));
+        RawConnection original = sendHello(new PeerHello(cluster.configuration.clusterId(), 2, 1, 0, 7, members));
+        await().until(() -> replica.listener().connectedPeers.contains(2));
+        PeerHello duplicateHello = new PeerHello(cluster.configuration.clusterId(), 2, 1, 0, 8, members);
+
+        assertThat(sendHello(duplicateHello).readError().message()).contains("run only one");
+
+        original.close();
+        await().until(() -> !replica.listener().connectedPeers.contains(2));
+        sendHello(duplicateHello);
+        await().until(() -> replica.listener().connectedPeers.contains(2));
+    }
+
+    @Test
     void dialsTheOverriddenAddress() throws Exception {
         cluster = new TestCluster(directory, 3, false);
         ServerSocket proxy = cluster.closeLater(new ServerSocket(0, 50, InetAddress.getLoopbackAddress()));

@@ -1,11 +1,14 @@
 package io.cinnabar.storage.file;
 
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +22,7 @@ public final class GuardedFileSystem implements FileSystem {
     private static final Logger LOGGER = LoggerFactory.getLogger(GuardedFileSystem.class);
     private static final String COPY_NAME = "restored.tmp";
     private static final String DIRECTORY_NAME = ".";
+    private static final int MAX_ATTEMPT_COUNT = 100;
 
     private final DiskFileSystem disk;
     private final Predicate<String> isOpenedLazily;
@@ -91,24 +95,20 @@ public final class GuardedFileSystem implements FileSystem {
 
     @Override
     public void rename(String sourceName, String targetName) {
-        GuardedFile source = files.get(sourceName);
-        if (source != null) {
-            restoreIfLost(sourceName, source);
+        callWithFile(sourceName, () -> renameFile(sourceName, targetName)).ifPresent(GuardedFile::release);
+    }
+
+    /** Returns the file that had {@code targetName}. */
+    private synchronized Optional<GuardedFile> renameFile(String sourceName, String targetName) {
+        requireSameDirectory();
+        disk.rename(sourceName, targetName);
+        GuardedFile replaced = files.remove(targetName);
+        GuardedFile renamed = files.remove(sourceName);
+        if (renamed != null) {
+            renamed.getInode().setName(targetName);
+            files.put(targetName, renamed);
         }
-        GuardedFile replaced;
-        synchronized (this) {
-            requireSameDirectory();
-            disk.rename(sourceName, targetName);
-            replaced = files.remove(targetName);
-            GuardedFile renamed = files.remove(sourceName);
-            if (renamed != null) {
-                renamed.getInode().setName(targetName);
-                files.put(targetName, renamed);
-            }
-        }
-        if (replaced != null) {
-            replaced.release();
-        }
+        return Optional.ofNullable(replaced);
     }
 
     @Override
@@ -120,7 +120,13 @@ public final class GuardedFileSystem implements FileSystem {
     @Override
     public void deleteUnused(String name) {
         releaseName(name);
-        disk.deleteUnused(name);
+        try {
+            disk.deleteUnused(name);
+        } catch (StorageException e) {
+            if (!isFileAbsent(e)) {
+                throw e;
+            }
+        }
     }
 
     @Override
@@ -153,7 +159,28 @@ public final class GuardedFileSystem implements FileSystem {
     @Override
     public FileIdentity getIdentity(String name) {
         requireSameDirectory();
-        return disk.getIdentity(name);
+        return callWithFile(name, () -> disk.getIdentity(name));
+    }
+
+    /** Outlasts a concurrent deletion, since a failure would stop the replica and close every deleted file. */
+    private <T> T callWithFile(String name, Supplier<T> operation) {
+        for (int attemptCount = 1; ; attemptCount++) {
+            GuardedFile file = files.get(name);
+            try {
+                if (file != null) {
+                    restoreIfLost(name, file);
+                }
+                return operation.get();
+            } catch (StorageException e) {
+                if (file == null || !isFileAbsent(e) || attemptCount == MAX_ATTEMPT_COUNT) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private static boolean isFileAbsent(@Nullable Throwable failure) {
+        return failure != null && (failure instanceof NoSuchFileException || isFileAbsent(failure.getCause()));
     }
 
     /** Metadata that was written to another directory would vouch for a log that lacks the acknowledged entries. */

@@ -84,6 +84,15 @@ final class GuardedFileSystemTests {
     }
 
     @Test
+    void deletionBetweenTheStepsOfAMetadataWriteFailsNoStep() throws IOException {
+        fileSystem.replaceFile("metadata", content);
+        Files.delete(directory.resolve("metadata"));
+
+        assertThat(fileSystem.getIdentity("metadata")).isEqualTo(new DiskFileSystem(directory).getIdentity("metadata"));
+        assertThat(directory.resolve("metadata")).hasBinaryContent(content);
+    }
+
+    @Test
     void ownDeletionsAndRenamesAreNotUndone() throws IOException {
         fileSystem.replaceFile("first", content);
         Files.delete(directory.resolve("first"));
