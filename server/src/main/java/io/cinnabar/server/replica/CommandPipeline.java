@@ -3,9 +3,7 @@ package io.cinnabar.server.replica;
 import io.cinnabar.engine.BatchResults;
 import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.engine.PayloadCodec;
-import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.Refusal;
-import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import java.util.ArrayDeque;
@@ -17,7 +15,6 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,7 +118,7 @@ final class CommandPipeline {
         }
         return results -> {
             // A refusal is not stored, so a later copy of this payload could still execute the command.
-            if (isEveryCommandExecuted(results)) {
+            if (group.isEveryResultFinal(results)) {
                 group.complete(results);
             } else {
                 group.refuse(Refusal.OUTCOME_UNKNOWN);
@@ -160,10 +157,5 @@ final class CommandPipeline {
         if (router.propose(EntryType.COMMANDS, payload.bytes)) {
             payload.sendCount++;
         }
-    }
-
-    private static boolean isEveryCommandExecuted(BatchResults results) {
-        return IntStream.range(0, results.getCount())
-                .allMatch(index -> ResultCode.read(new ByteReader(results.getResult(index))) == ResultCode.EXECUTED);
     }
 }

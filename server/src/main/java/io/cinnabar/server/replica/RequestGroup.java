@@ -1,7 +1,11 @@
 package io.cinnabar.server.replica;
 
 import io.cinnabar.engine.BatchResults;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.Deadlines;
+import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Refusal;
+import io.cinnabar.protocol.ResultCode;
 import java.util.List;
 
 /** Admitted batches that execute as one. The first answer wins. Confined to the core thread. */
@@ -23,6 +27,21 @@ final class RequestGroup {
 
     boolean isAnswered() {
         return isAnswered;
+    }
+
+    /** Returns whether each command was executed, or is a lookup, no copy of which takes effect. */
+    boolean isEveryResultFinal(BatchResults results) {
+        int index = 0;
+        for (RequestBatch batch : batches) {
+            byte[] envelopes = batch.envelopes();
+            for (int offset = 0; offset < envelopes.length; offset += Envelope.getLength(envelopes, offset)) {
+                if (ResultCode.read(new ByteReader(results.getResult(index++))) != ResultCode.EXECUTED
+                        && !Deadlines.isLookup(Envelope.getDeadline(envelopes, offset))) {
+                    return false;
+                }
+            }
+        }
+        return true;
     }
 
     void complete(BatchResults results) {
