@@ -10,8 +10,8 @@ the booking id changed.
 
 **Fix:** `enable-tls` marks a cluster that ran without TLS, and its tokens end with `~`. Under such a token a key is first
 looked up without a scope. If that id belongs to another request, the scoped one is used. Letting one token inherit the empty
-scope was rejected: it protects only that token, and `restore` would change its scope again. A `restore` that turns TLS on or
-off still changes the scope, because a backup does not say which scope its keys had.
+scope was rejected: it protects only that token, and `restore` would change its scope again. `restore` had
+[the same bug](restore-changes-key-scope.md).
 
 **Test:** `IdempotencyKeyTests.aRetrySurvivesEnablingTlsAndNewKeysBelongToTheirToken`.
 

@@ -3,12 +3,12 @@ package io.cinnabar.cli.server;
 import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.ReplicaAddress;
-import io.cinnabar.storage.file.FileSystem;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -38,10 +38,7 @@ public class FormatCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         ClusterConfiguration cluster = ClusterFormatter.format(
-                directory,
-                addresses.stream().map(ReplicaAddress::parse).toList(),
-                isTlsForced,
-                this::writeInitialState);
+                directory, addresses.stream().map(ReplicaAddress::parse).toList(), isTlsForced, getInitialState());
         PrintWriter out = spec.commandLine().getOut();
         out.printf("Created cluster %s. Move each directory to its machine, and run there:%n", cluster.clusterId());
         for (int replicaId = 1; replicaId <= cluster.getReplicaCount(); replicaId++) {
@@ -53,6 +50,8 @@ public class FormatCommand implements Callable<Integer> {
         return 0;
     }
 
-    /** Adds nothing: a formatted cluster has no departures. */
-    void writeInitialState(int replicaId, FileSystem dataDirectory) throws IOException {}
+    /** Returns null: a formatted cluster has no departures. */
+    ClusterFormatter.@Nullable InitialState getInitialState() {
+        return null;
+    }
 }

@@ -1,6 +1,7 @@
 package io.cinnabar.cli.server;
 
 import io.cinnabar.server.backup.BackupReader;
+import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.ReplicaAddress;
 import io.cinnabar.server.security.ServerSecurity;
 import io.cinnabar.storage.file.FileSystem;
@@ -40,7 +41,11 @@ public final class RestoreCommand extends FormatCommand {
     }
 
     @Override
-    void writeInitialState(int replicaId, FileSystem dataDirectory) throws IOException {
+    ClusterFormatter.InitialState getInitialState() {
+        return this::writeInitialState;
+    }
+
+    private void writeInitialState(int replicaId, FileSystem dataDirectory) throws IOException {
         try (ByteProgressBar progress = new ByteProgressBar("Replica " + replicaId)) {
             BackupReader.restore(file, dataDirectory, progress);
         }

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Creates a new cluster: a directory for each replica, to be moved to its machine, and the clients' settings. */
 public final class ClusterFormatter {
@@ -29,12 +30,12 @@ public final class ClusterFormatter {
     /** Creates a cluster with an empty state. */
     public static ClusterConfiguration format(Path directory, List<ReplicaAddress> addresses, boolean forceTls)
             throws IOException {
-        return format(directory, addresses, forceTls, (replicaId, dataDirectory) -> {});
+        return format(directory, addresses, forceTls, null);
     }
 
-    /** Uses TLS if {@code forceTls} or if any address is not on loopback. */
+    /** Uses TLS if {@code forceTls} or if any address is not on loopback. A null {@code initialState} is empty. */
     public static ClusterConfiguration format(
-            Path directory, List<ReplicaAddress> addresses, boolean forceTls, InitialState initialState)
+            Path directory, List<ReplicaAddress> addresses, boolean forceTls, @Nullable InitialState initialState)
             throws IOException {
         ClusterConfiguration cluster = new ClusterConfiguration(UUID.randomUUID(), addresses);
         cluster.requireDisjointPorts();
@@ -43,7 +44,7 @@ public final class ClusterFormatter {
         }
         requireAbsent(directory.resolve(CredentialIssuer.CLIENT_PROPERTIES));
 
-        CredentialIssuer.format(directory, cluster, forceTls);
+        CredentialIssuer.format(directory, cluster, forceTls, /* isRestored= */ initialState != null);
         for (int replicaId = 1; replicaId <= cluster.getReplicaCount(); replicaId++) {
             FileSystem dataDirectory = new DiskFileSystem(
                     resolveReplicaDirectory(directory, replicaId).resolve(DATA_DIRECTORY));
@@ -51,7 +52,9 @@ public final class ClusterFormatter {
             if (SecurityFiles.hasCredentials(CredentialIssuer.resolveSecurityDirectory(directory, replicaId))) {
                 TlsMarker.createIfAbsent(dataDirectory);
             }
-            initialState.write(replicaId, dataDirectory);
+            if (initialState != null) {
+                initialState.write(replicaId, dataDirectory);
+            }
         }
         // These come last, so that no replica of an interrupted restore can start without its state.
         for (int replicaId = 1; replicaId <= cluster.getReplicaCount(); replicaId++) {

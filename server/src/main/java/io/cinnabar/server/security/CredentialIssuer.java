@@ -45,7 +45,7 @@ public final class CredentialIssuer {
     private static final String PREVIOUS_TOKEN_SUFFIX = ".previous";
     private static final String REVOKED_TOKENS = "revoked-tokens";
 
-    /** An empty file in the authority's directory, if the cluster ran without TLS first. */
+    /** An empty file in the authority's directory, if the cluster, or that of its backup, may have run without TLS. */
     private static final String PLAIN_CLUSTER_MARKER = "ran-without-tls";
 
     /** Ends the tokens of such a cluster. No secret contains it. */
@@ -66,10 +66,20 @@ public final class CredentialIssuer {
     /** Writes what a new cluster needs: with TLS if {@code forceTls} or if any address is not on loopback. */
     public static void format(Path clusterDirectory, ClusterConfiguration configuration, boolean forceTls)
             throws IOException {
+        format(clusterDirectory, configuration, forceTls, /* isRestored= */ false);
+    }
+
+    /** If {@code isRestored}, the state may have keys without a scope: a backup does not say when TLS was enabled. */
+    public static void format(
+            Path clusterDirectory, ClusterConfiguration configuration, boolean forceTls, boolean isRestored)
+            throws IOException {
         CredentialIssuer issuer = new CredentialIssuer(clusterDirectory, configuration);
         ClusterFile.write(clusterDirectory, configuration);
         if (forceTls
                 || !configuration.addresses().stream().map(ReplicaAddress::host).allMatch(ServerSecurity::isLoopback)) {
+            if (isRestored) {
+                issuer.markPlainCluster();
+            }
             issuer.enableTls();
         } else {
             PrivateFiles.writeFile(clusterDirectory.resolve(CLIENT_PROPERTIES), issuer.formatClientProperties());
@@ -100,7 +110,7 @@ public final class CredentialIssuer {
         }
         if (Files.exists(clusterDirectory.resolve(CLIENT_PROPERTIES))
                 && !Files.exists(clusterDirectory.resolve(SecurityFiles.CA_CERTIFICATE))) {
-            PrivateFiles.writeFile(authorityDirectory.resolve(PLAIN_CLUSTER_MARKER), "");
+            markPlainCluster();
         }
         try {
             Credential authority =
@@ -189,6 +199,10 @@ public final class CredentialIssuer {
     /** Returns whether the holder of {@code token} may have sent requests before its cluster had tokens. */
     public static boolean followsPlainCluster(String token) {
         return token.endsWith(PLAIN_CLUSTER_SUFFIX);
+    }
+
+    private void markPlainCluster() throws IOException {
+        PrivateFiles.writeFile(authorityDirectory.resolve(PLAIN_CLUSTER_MARKER), "");
     }
 
     private static void requireUnusedName(List<TokenEntry> entries, String name) {

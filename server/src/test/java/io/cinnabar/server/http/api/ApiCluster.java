@@ -8,6 +8,8 @@ import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.server.Server;
+import io.cinnabar.server.backup.BackupReader;
+import io.cinnabar.server.backup.OnlineBackup;
 import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.ServerConfiguration;
@@ -61,6 +63,17 @@ final class ApiCluster implements AutoCloseable {
 
     ApiCluster(Path directory, int replicaCount, boolean useTls, Set<Integer> fullDiskIds, HttpSettings httpSettings)
             throws IOException, GeneralSecurityException {
+        this(directory, replicaCount, useTls, fullDiskIds, httpSettings, null);
+    }
+
+    private ApiCluster(
+            Path directory,
+            int replicaCount,
+            boolean useTls,
+            Set<Integer> fullDiskIds,
+            HttpSettings httpSettings,
+            ClusterFormatter.InitialState initialState)
+            throws IOException, GeneralSecurityException {
         this.httpSettings = httpSettings;
         this.fullDiskIds = fullDiskIds;
         this.directory = directory;
@@ -68,7 +81,8 @@ final class ApiCluster implements AutoCloseable {
         configuration = ClusterFormatter.format(
                 directory,
                 Stream.generate(FreePorts::findAddress).limit(replicaCount).toList(),
-                useTls);
+                useTls,
+                initialState);
         for (int replicaId = 1; replicaId <= replicaCount; replicaId++) {
             servers.add(startServer(replicaId));
         }
@@ -115,6 +129,23 @@ final class ApiCluster implements AutoCloseable {
                 .version(HttpClient.Version.HTTP_1_1)
                 .sslContext(loadTrust())
                 .build();
+    }
+
+    /** Closes this cluster of one replica, and returns one that is restored from its backup into a subdirectory. */
+    ApiCluster restore(boolean restoreWithTls) throws IOException, GeneralSecurityException {
+        close();
+        Path backup = directory.resolve("backup");
+        Path dataDirectory =
+                ClusterFormatter.resolveReplicaDirectory(directory, 1).resolve(ClusterFormatter.DATA_DIRECTORY);
+        new OnlineBackup(configuration.clusterId(), !useTls, 1, dataDirectory)
+                .copyStoredCheckpoint(backup, (_, _) -> {});
+        return new ApiCluster(
+                directory.resolve("restored"),
+                1,
+                restoreWithTls,
+                Set.of(),
+                httpSettings,
+                (_, target) -> BackupReader.restore(backup, target, (_, _) -> {}));
     }
 
     Server getServer(int replicaId) {

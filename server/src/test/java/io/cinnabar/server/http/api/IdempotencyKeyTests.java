@@ -10,6 +10,7 @@ import io.cinnabar.client.named.NamedInventory;
 import io.cinnabar.client.named.NamedLineRequest;
 import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.protocol.inventory.BookingId;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Which requests share an Idempotency-Key. */
@@ -95,6 +97,32 @@ class IdempotencyKeyTests {
     }
 
     @Test
+    void aRetrySurvivesARestoreThatAddsTls() throws Exception {
+        JsonNode receipt = sell(client, "order-1");
+        cluster = cluster.restore(true);
+        assertThat(sell(connectSeller(), "order-1")).isEqualTo(receipt);
+    }
+
+    @Test
+    void retriesFromBeforeAndAfterEnablingTlsSurviveARestore() throws Exception {
+        JsonNode unscopedReceipt = sell(client, "order-1");
+        cluster.enableTls();
+        JsonNode scopedReceipt = sell(connectSeller(), "order-2");
+        cluster = cluster.restore(true);
+        assertThat(sell(connectSeller(), "order-1")).isEqualTo(unscopedReceipt);
+        assertThat(sell(connectSeller(), "order-2")).isEqualTo(scopedReceipt);
+    }
+
+    @Test
+    @ExpectedToFail("a request without a token does not say which application's key it repeats")
+    void aRetrySurvivesARestoreThatRemovesTls() throws Exception {
+        cluster.enableTls();
+        JsonNode receipt = sell(connectSeller(), "order-1");
+        cluster = cluster.restore(false);
+        assertThat(sell(cluster.connect(1, null), "order-1")).isEqualTo(receipt);
+    }
+
+    @Test
     void aReusedKeyLoadsNoDeparture() {
         JsonNode results = loadDepartures("T1").expectStatus(200);
         loadDepartures("T2", "T3").expectProblem(422, "idempotency-key-reused");
@@ -107,6 +135,10 @@ class IdempotencyKeyTests {
         String definitions =
                 Stream.of(trains).map(train -> formatLine(train, DEFINITION)).collect(Collectors.joining(","));
         return client.send("POST", "/v1/departures", "{'departures': [%s]}".formatted(definitions), "nightly-load");
+    }
+
+    private ApiClient connectSeller() throws IOException {
+        return cluster.connect(1, cluster.readToken("client-sell.properties"));
     }
 
     private int countBookings(ApiClient reader) {
