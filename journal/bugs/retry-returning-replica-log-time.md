@@ -19,4 +19,4 @@ then fails as unknown.
 **Test:** `DeadlineTests.commandThatMissedAnOutdatedDeadlineIsSentWithACurrentOne` and
 `pongOfALaggingReplicaDoesNotSetTheEstimateBack`; `RetryTests.aDeadlineFromAnOutdatedLogTimeIsCorrected`.
 
-**Cost:** One more log entry for such a command. Clients of commit 8a3e90a keep the bug.
+**Cost:** One more log entry for such a command. Clients of commit 8a3e90a needed [a fix in the replica](returning-replica-announces-old-time.md).

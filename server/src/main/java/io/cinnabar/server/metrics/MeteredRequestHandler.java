@@ -91,6 +91,11 @@ public final class MeteredRequestHandler implements RequestHandler {
     }
 
     @Override
+    public boolean canAnnounceLogTime() {
+        return delegate.canAnnounceLogTime();
+    }
+
+    @Override
     public MemoryPressure getMemoryPressure() {
         return delegate.getMemoryPressure();
     }

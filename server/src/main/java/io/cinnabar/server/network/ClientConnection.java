@@ -308,7 +308,8 @@ final class ClientConnection extends FramedConnection {
 
     /** Reads the log time second, so that it is current whenever the replica is reported to serve. */
     private ServingState getServingState() {
-        return new ServingState(context.handler().isServing(), context.handler().getLogTime());
+        return new ServingState(
+                context.handler().canAnnounceLogTime(), context.handler().getLogTime());
     }
 
     /** Encodes the answer to one frame on the handler's thread, and writes it on the event loop. */

@@ -95,7 +95,7 @@ final class ConnectionSupervisor {
 
     /** Delays the answer until the replica serves, so that clients return at once without polling. */
     void answerPing(ClientConnection connection) {
-        if (context.handler().isServing()) {
+        if (context.handler().canAnnounceLogTime()) {
             connection.sendPong();
             return;
         }
@@ -116,7 +116,7 @@ final class ConnectionSupervisor {
     }
 
     private void pollServing(long startNanos) {
-        if (context.handler().isServing() || System.nanoTime() - startNanos >= MAX_PONG_DELAY_NANOS) {
+        if (context.handler().canAnnounceLogTime() || System.nanoTime() - startNanos >= MAX_PONG_DELAY_NANOS) {
             awaitingPong.forEach(ClientConnection::sendPong);
             awaitingPong.clear();
             isPollScheduled = false;

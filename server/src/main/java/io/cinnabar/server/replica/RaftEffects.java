@@ -18,6 +18,7 @@ final class RaftEffects implements RaftOutput {
     private final ReplicaEnvironment environment;
     private final ReplicaStorage storage;
     private final ReadPipeline reads;
+    private final LogTimeMonitor logTimeMonitor;
     private final Executor core;
     private final Raft raft;
     private final PayloadResolver payloads;
@@ -33,10 +34,12 @@ final class RaftEffects implements RaftOutput {
             ReplicaSettings settings,
             ReplicaStorage storage,
             ReadPipeline reads,
+            LogTimeMonitor logTimeMonitor,
             Executor core) {
         this.environment = environment;
         this.storage = storage;
         this.reads = reads;
+        this.logTimeMonitor = logTimeMonitor;
         this.core = core;
         raft = new Raft(
                 settings.raft(),
@@ -168,11 +171,19 @@ final class RaftEffects implements RaftOutput {
 
     @Override
     public void onReadIndex(long id, long index) {
-        reads.onReadIndex(id, index);
+        if (id == LogTimeMonitor.READ_ID) {
+            logTimeMonitor.onReadIndex(index);
+        } else {
+            reads.onReadIndex(id, index);
+        }
     }
 
     @Override
     public void onReadIndexFailed(long id) {
-        reads.onReadIndexFailed(id);
+        if (id == LogTimeMonitor.READ_ID) {
+            logTimeMonitor.endConfirmation();
+        } else {
+            reads.onReadIndexFailed(id);
+        }
     }
 }

@@ -42,6 +42,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private final ProposalRouter proposals;
     private final LatencyMonitor latencyMonitor = new LatencyMonitor();
     private final LagMonitor lagMonitor = new LagMonitor();
+    private final LogTimeMonitor logTimeMonitor = new LogTimeMonitor();
     private final LogRateMonitor logRate;
     private final CommandPipeline commands;
     private final ReadPipeline reads;
@@ -75,7 +76,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         core = new FlushingExecutor(environment.executors().core(), this::flush);
         logRate = new LogRateMonitor(environment.getReplicaCount());
         reads = new ReadPipeline(settings.requests(), latencyMonitor);
-        raftEffects = new RaftEffects(environment, settings, storage, reads, core);
+        raftEffects = new RaftEffects(environment, settings, storage, reads, logTimeMonitor, core);
         raft = raftEffects.getRaft();
         leadership = new LeadershipMonitor(raft, observer, settings.requests().leaderlessNanos());
         proposals = new ProposalRouter(
@@ -190,6 +191,11 @@ public final class Replica implements RequestHandler, AutoCloseable {
     @Override
     public boolean isServing() {
         return requests.getRefusal() == null;
+    }
+
+    @Override
+    public boolean canAnnounceLogTime() {
+        return isServing() && logTimeMonitor.isCurrent(logTime, environment.getNanos());
     }
 
     @Override
@@ -313,6 +319,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         recoveryDriver.flush();
         applier.dispatchEntries();
         logTime = applier.getLogTime();
+        logTimeMonitor.update(logTime, applier.getDispatchedIndex(), nowNanos, raft::requestReadIndex);
         sendRequests(nowNanos); // Dispatch makes room in the pipeline, and recovery appends entries.
         raft.releaseEntries(applier.getDispatchedIndex());
         lagMonitor.update(raft.getLeaderCommitIndex(), applier.getDispatchedIndex(), nowNanos);

@@ -14,6 +14,11 @@ public interface RequestHandler {
     /** Returns whether requests are accepted now. */
     boolean isServing();
 
+    /** Returns whether requests are accepted, and {@link #getLogTime} is recent enough for a client's deadlines. */
+    default boolean canAnnounceLogTime() {
+        return isServing();
+    }
+
     /** Returns which commands a front end may submit. Batches are refused whole, so it must check each command. */
     default MemoryPressure getMemoryPressure() {
         return MemoryPressure.NONE;
@@ -24,6 +29,6 @@ public interface RequestHandler {
     /** See {@link io.cinnabar.protocol.wire.ReplicaLoad#isLogRateHigh}. */
     boolean isLogRateHigh();
 
-    /** Returns the latest log time that this replica knows. It is current only while {@link #isServing}. */
+    /** Returns the latest log time that this replica knows. It is current only while {@link #canAnnounceLogTime}. */
     long getLogTime();
 }

@@ -18,14 +18,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The real client against real listeners whose handlers are fakes. */
 @Timeout(60)
@@ -101,6 +104,35 @@ final class ClientOverTcpTests {
         long field = Envelope.getDeadline(envelope, 0);
         assertThat(Deadlines.getDeadline(field) - FakeHandler.LOG_TIME).isBetween(0L, 120_000L);
         assertThat(Deadlines.getExtraRetentionMillis(field)).isEqualTo(600_000L);
+    }
+
+    @Test
+    @ExpectedToFail("a repeat cannot know for how long the first call had its result kept")
+    void repeatWithALongerRetentionCannotExecuteAfterTheFirstResultHasExpired() throws IOException {
+        Queue<Long> fields = new ConcurrentLinkedQueue<>();
+        handlers.forEach(handler -> handler.behavior = batch -> {
+            fields.add(Envelope.getDeadline(batch.envelopes(), 0));
+            FakeHandler.answerBatch(batch);
+        });
+        CinnabarClient client = cluster.connect(cluster.loadClientSettings());
+        UUID requestId = UUID.randomUUID();
+        client.submit(Echo.createCommand(1), requestId, Duration.ofSeconds(2)).join();
+        client.submit(Echo.createCommand(1), requestId).join();
+
+        long retentionEnd = Deadlines.getRetentionEnd(fields.remove());
+        assertThat(fields).allMatch(field -> Deadlines.getDeadline(field) <= retentionEnd);
+    }
+
+    @Test
+    void sendsNoCommandUntilAReplicaHasACurrentLogTime() throws IOException {
+        handlers.forEach(handler -> handler.isLogTimeOutdated = true);
+        CinnabarClient client = cluster.connect(cluster.loadClientSettings());
+        CompletableFuture<Long> result = client.submit(Echo.createCommand(1));
+        // Long enough for the handshake and for a pong that the replica has delayed in vain.
+        await().during(Duration.ofSeconds(1)).until(() -> !result.isDone());
+
+        handlers.getFirst().isLogTimeOutdated = false;
+        assertThat(result.join()).isEqualTo(1);
     }
 
     @Test

@@ -21,6 +21,7 @@ final class FakeHandler implements RequestHandler {
     final Queue<AdminRequest> adminRequests = new ConcurrentLinkedQueue<>();
     volatile Consumer<RequestBatch> behavior = FakeHandler::answerBatch;
     volatile boolean isServing = true;
+    volatile boolean isLogTimeOutdated;
     volatile boolean answersAdminRequests = true;
     volatile boolean isLeader;
     volatile boolean isLogRateHigh;
@@ -90,6 +91,11 @@ final class FakeHandler implements RequestHandler {
     @Override
     public boolean isServing() {
         return isServing;
+    }
+
+    @Override
+    public boolean canAnnounceLogTime() {
+        return isServing && !isLogTimeOutdated;
     }
 
     @Override
