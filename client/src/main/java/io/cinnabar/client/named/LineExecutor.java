@@ -20,6 +20,13 @@ import java.util.function.Function;
 
 /** Resolves the lines of a sale or an exchange, and executes it. An unknown name is rejected in its order of precedence. */
 final class LineExecutor {
+    private enum SaleStatus {
+        OPEN,
+        CLOSED,
+        /** The resolver's definition is not the current one. */
+        REPLACED
+    }
+
     private final OperationSubmitter submitter;
     private final DefinitionCache cache;
 
@@ -79,21 +86,49 @@ final class LineExecutor {
     /** Closed sales precede an unknown name on the same line. */
     private CompletableFuture<NamedResult<DescribedReceipt>> rejectLine(
             CompletedLine line, NamedRejection unresolved, int lineIndex, Definitions definitions) {
-        NameResolver resolver =
-                definitions.resolvers().get(line.request().toRange().toDepartureId());
-        LegRange range = resolver == null ? null : resolver.findSellableRange(resolver.findLatestFromStop(line));
-        if (range == null) {
+        DepartureId departure = line.request().toRange().toDepartureId();
+        NameResolver resolver = definitions.resolvers().get(departure);
+        if (resolver == null) {
             return completedFuture(NamedResult.reject(unresolved.withLineIndex(lineIndex)));
         }
-        return submitter.submit(new Query.GetAvailability(List.of(range)), null).thenApply(results -> {
+        return readSaleStatus(departure, resolver, resolver.findLatestFromStop(line))
+                .thenApply(status -> switch (status) {
+                    case OPEN -> NamedResult.reject(unresolved.withLineIndex(lineIndex));
+                    case CLOSED ->
+                        NamedResult.reject(new NamedRejection(Rejection.Cause.SALES_CLOSED).withLineIndex(lineIndex));
+                    case REPLACED -> {
+                        definitions.replacedDepartures().add(departure);
+                        yield NamedResult.reject(NamedRejection.DEFINITION_CHANGED);
+                    }
+                });
+    }
+
+    /** Only a sellable range has an availability. If it starts before {@code fromStop}, that stop may still be ahead. */
+    private CompletableFuture<SaleStatus> readSaleStatus(DepartureId departure, NameResolver resolver, int fromStop) {
+        LegRange range = resolver.findSellableRange(fromStop);
+        if (range == null) {
+            return readDepartureStatus(departure, resolver);
+        }
+        return submitter.submit(new Query.GetAvailability(List.of(range)), null).thenCompose(results -> {
             Result<Availability> result = results.getValue().get(0);
-            if (!definitions.isCurrent(range, result)) {
-                definitions.replacedDepartures().add(range.departure());
-                return NamedResult.reject(NamedRejection.DEFINITION_CHANGED);
+            if (!result.isAccepted() || result.getValue().definitionHash() != resolver.getHash()) {
+                return completedFuture(SaleStatus.REPLACED);
             }
-            NamedRejection rejection =
-                    result.getValue().salesOpen() ? unresolved : new NamedRejection(Rejection.Cause.SALES_CLOSED);
-            return NamedResult.reject(rejection.withLineIndex(lineIndex));
+            if (result.getValue().salesOpen()) {
+                return completedFuture(SaleStatus.OPEN);
+            }
+            return range.fromStop() < fromStop
+                    ? readDepartureStatus(departure, resolver)
+                    : completedFuture(SaleStatus.CLOSED);
+        });
+    }
+
+    private CompletableFuture<SaleStatus> readDepartureStatus(DepartureId departure, NameResolver resolver) {
+        return submitter.submit(new Query.GetDeparture(departure), null).thenApply(result -> {
+            if (!result.isAccepted() || result.getValue().definitionHash() != resolver.getHash()) {
+                return SaleStatus.REPLACED;
+            }
+            return result.getValue().salesOpen() ? SaleStatus.OPEN : SaleStatus.CLOSED;
         });
     }
 

@@ -150,12 +150,12 @@ final class NameResolver {
         return found;
     }
 
-    /** Returns the index of the last call at which {@code line} may start; the last stop's if it names none. */
+    /** Returns the index of the last call at which {@code line} may start; the last but one if it names no stop. */
     int findLatestFromStop(CompletedLine line) {
         try {
             return Collections.max(findFromStops(line.request().from(), line.from()));
         } catch (UnresolvedNameException e) {
-            return stops.size() - 1;
+            return stops.size() - 2;
         }
     }
 

@@ -136,6 +136,33 @@ class NameResolutionTests extends NamedInventoryTestBase {
         assertRejected(Cause.STOP_NOT_FOUND, 0, createRangeLine("1", "Genf", "S2"));
     }
 
+    @Test
+    void anEarlierDepartedStopDoesNotCloseTheStopsThatOnlySetDown() {
+        Instant start = Instant.ofEpochMilli(logTime);
+        load(
+                "1",
+                IntStream.range(0, 3)
+                        .mapToObj(index -> new Stop(
+                                "S" + index, "", null, start.plus(Duration.ofHours(1 + index)), index == 0, true))
+                        .toList(),
+                COACHES);
+        advanceTime(Duration.ofMinutes(90));
+        assertRejected(Cause.PICKUP_NOT_ALLOWED, 0, createRangeLine("1", "S1", "S2"));
+        assertRejected(Cause.STOP_NOT_FOUND, 0, createRangeLine("1", "Genf", "S2"));
+
+        operate(new Command.SetSalesOpen(new DepartureId("1", DATE), false));
+        assertRejected(Cause.SALES_CLOSED, 0, createRangeLine("1", "S1", "S2"));
+    }
+
+    @Test
+    void closedSalesPrecedeAnUnknownNameOnATrainWithoutASellableRange() {
+        load("1", List.of(new Stop("S0", "", null, null, false, true), new Stop("S1", "")), COACHES);
+        assertRejected(Cause.PICKUP_NOT_ALLOWED, 0, createRangeLine("1", null, null));
+
+        operate(new Command.SetSalesOpen(new DepartureId("1", DATE), false));
+        assertRejected(Cause.SALES_CLOSED, 0, createRangeLine("1", null, null));
+    }
+
     /** Also checks that a retry gets the same rejection, and returns its message. */
     private String assertRejected(Cause expectedCause, int expectedLineIndex, NamedLineRequest... lines) {
         UUID key = UUID.randomUUID();
