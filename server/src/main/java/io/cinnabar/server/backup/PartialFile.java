@@ -16,13 +16,39 @@ import java.nio.file.StandardOpenOption;
  */
 record PartialFile(Path path, FileChannel channel) implements AutoCloseable {
     private static final String SUFFIX = ".cinnabar.partial";
+    private static final int MAX_ATTEMPT_COUNT = 10;
+
+    /** Creates an empty file with a new name. */
+    interface Factory {
+        Path createFile() throws IOException;
+    }
 
     static PartialFile create(Path directory, String backupName) throws IOException {
-        Path path = Files.createTempFile(directory, backupName + ".", SUFFIX);
-        path.toFile().deleteOnExit();
+        return create(() -> Files.createTempFile(directory, backupName + ".", SUFFIX));
+    }
+
+    /** Until a new file is locked, another backup takes it for abandoned, and may delete it. */
+    static PartialFile create(Factory factory) throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            Path path = factory.createFile();
+            path.toFile().deleteOnExit();
+            try {
+                return lockFile(path);
+            } catch (NoSuchFileException e) {
+                if (attempt == MAX_ATTEMPT_COUNT) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private static PartialFile lockFile(Path path) throws IOException {
         PartialFile file = new PartialFile(path, FileChannel.open(path, StandardOpenOption.WRITE));
         try {
             file.channel().lock();
+            if (!Files.exists(path)) {
+                throw new NoSuchFileException(path.toString());
+            }
         } catch (IOException e) {
             file.close();
             throw e;
