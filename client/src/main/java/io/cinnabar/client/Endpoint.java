@@ -233,6 +233,17 @@ final class Endpoint {
         return attempts.isEmpty() ? null : attempts.values().iterator().next();
     }
 
+    /** Returns the earliest expiry of an unfinished batch in flight that has {@code minBytes}, or {@link #NEVER}. */
+    long findEarliestExpiryNanos(int minBytes) {
+        long expiryNanos = NEVER;
+        for (Attempt attempt : attempts.values()) {
+            if (!attempt.batch().isFinished && attempt.batch().payload.length >= minBytes) {
+                expiryNanos = Math.min(expiryNanos, attempt.batch().expiryNanos);
+            }
+        }
+        return expiryNanos;
+    }
+
     void restartTimer(Attempt attempt, long nowNanos) {
         attempts.remove(attempt.frameId());
         attempts.put(attempt.frameId(), new Attempt(attempt.frameId(), attempt.batch(), attempt.sendNanos(), nowNanos));

@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class Router {
     private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final int LARGE_BATCH_BYTES = 16 * 1024;
+    private static final int PING_TIMEOUT_AGE_FACTOR = 4;
     private static final byte[] NO_PAYLOAD = {};
 
     private final ClientSettings settings;
@@ -116,7 +118,7 @@ final class Router {
     void handlePartialFrame(Endpoint endpoint, long nowNanos) {
         endpoint.partialFrameNanos = nowNanos;
         if (endpoint.state == State.PINGED) {
-            endpoint.enterState(State.PINGED, nowNanos + PING_TIMEOUT_NANOS);
+            endpoint.enterState(State.PINGED, Math.max(endpoint.stateEndNanos, nowNanos + PING_TIMEOUT_NANOS));
         }
     }
 
@@ -494,8 +496,19 @@ final class Router {
     }
 
     private void ping(Endpoint endpoint, long nowNanos) {
-        endpoint.enterState(State.PINGED, nowNanos + PING_TIMEOUT_NANOS);
+        endpoint.enterState(State.PINGED, nowNanos + computePingTimeoutNanos(endpoint, nowNanos));
         network.send(endpoint, FrameType.PING, 0, NO_PAYLOAD);
+    }
+
+    /** On a slow uplink a ping waits behind a large batch, so each further connection gets longer to deliver that. */
+    private long computePingTimeoutNanos(Endpoint endpoint, long nowNanos) {
+        long expiryNanos = endpoint.findEarliestExpiryNanos(LARGE_BATCH_BYTES);
+        if (expiryNanos == Endpoint.NEVER) {
+            return PING_TIMEOUT_NANOS;
+        }
+        long remainingNanos = expiryNanos - nowNanos;
+        long ageNanos = settings.requestTimeout().toNanos() - remainingNanos;
+        return Math.max(PING_TIMEOUT_NANOS, Math.min(remainingNanos, PING_TIMEOUT_AGE_FACTOR * ageNanos));
     }
 
     private static void suspend(Endpoint endpoint, long nowNanos) {

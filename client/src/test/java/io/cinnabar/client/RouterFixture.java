@@ -35,7 +35,11 @@ final class RouterFixture implements Network {
         }
     }
 
-    private record FixedOperation(boolean isCommand) implements Operation<String> {
+    private record FixedOperation(boolean isCommand, int bodyBytes) implements Operation<String> {
+        FixedOperation(boolean isCommand) {
+            this(isCommand, 0);
+        }
+
         @Override
         public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
             int offset = Envelope.begin(writer, 1);
@@ -43,7 +47,7 @@ final class RouterFixture implements Network {
             if (isCommand) {
                 Envelope.writeCommandFields(writer, offset, requestIdHigh, requestIdLow, deadline);
             }
-            Envelope.end(writer, offset);
+            Envelope.end(writer.writeBytes(new byte[bodyBytes]), offset);
         }
 
         @Override
@@ -136,6 +140,18 @@ final class RouterFixture implements Network {
         FutureCallback<String> future = new FutureCallback<>();
         long relativeDeadline = Deadlines.pack(settings.requestTimeout().toMillis(), extraRetentionMillis);
         queue.add(new FixedOperation(true), new UUID(1, 2), relativeDeadline, Batch.ANY_REPLICA, future);
+        submitQueued();
+        return future;
+    }
+
+    CompletableFuture<String> submitLargeCommand() {
+        FutureCallback<String> future = new FutureCallback<>();
+        queue.add(
+                new FixedOperation(true, 128 * 1024),
+                null,
+                settings.requestTimeout().toMillis(),
+                Batch.ANY_REPLICA,
+                future);
         submitQueued();
         return future;
     }

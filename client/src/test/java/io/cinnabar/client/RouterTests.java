@@ -82,6 +82,27 @@ final class RouterTests {
     }
 
     @Test
+    void largeRequestGetsLongerOnALaterConnection() {
+        CompletableFuture<String> future = fixture.submitLargeCommand();
+        Endpoint endpoint = fixture.takeRequest().endpoint();
+        fixture.passMillis(2000);
+        fixture.closeConnection(endpoint);
+        fixture.passMillis(300);
+        fixture.requests.clear();
+        fixture.recoverEndpoints();
+
+        fixture.passMillis(7500);
+
+        assertThat(fixture.disconnected).doesNotContain(endpoint);
+        SentFrame resent = fixture.requests.stream()
+                .filter(request -> request.endpoint() == endpoint)
+                .findFirst()
+                .orElseThrow();
+        fixture.answer(resent, ResultCode.EXECUTED);
+        assertThat(future).isCompletedWithValue(RouterFixture.RESULT);
+    }
+
+    @Test
     void partialResponsePostponesTheSecondAttempt() {
         fixture.submit(false);
         SentFrame first = fixture.takeRequest();
