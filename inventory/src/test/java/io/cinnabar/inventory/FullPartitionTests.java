@@ -9,11 +9,13 @@ import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.KeyedCommand;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fills the image of one partition to its real limit, with blocks that nothing refers to. */
 class FullPartitionTests extends InventoryTestBase {
@@ -66,6 +68,19 @@ class FullPartitionTests extends InventoryTestBase {
 
         assertRefused(createHold(requestBest(TRAIN_A, 1)));
         buy(requestBest(TRAIN_B, 1));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a key selects the partition of its result", withExceptions = AssertionError.class)
+    void partitionWithoutReserveRefusesNoKeyedCommandOnAnotherDeparture() {
+        freeSmallBlocksOfImage(THIRD_MAX_LENGTH - MEBIBYTE);
+        KeyedCommand<?> command =
+                KeyedCommand.Request.forDeparture(0, true).createExecution(new Command.SetSalesOpen(TRAIN_B, true));
+
+        for (int index = 0; index < 4096; index++) {
+            assertThat(inventory.executeEncoded(inventory.encode(command), true))
+                    .startsWith(ResultCode.EXECUTED.ordinal());
+        }
     }
 
     private void assertRefused(Command<?> command) {
