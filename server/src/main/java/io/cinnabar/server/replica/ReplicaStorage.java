@@ -46,6 +46,11 @@ public record ReplicaStorage(
                         "directory=%s is from an earlier release: start the replica once to upgrade it, and stop it again"
                                 .formatted(fileSystem.getDirectoryPath()));
             }
+            if (CheckpointStore.isDiverged(fileSystem)) {
+                throw new StorageException(
+                        "the replica's state differed from the majority's, so its checkpoint could sell a seat twice: move file=%s out of its directory, and force the vote again"
+                                .formatted(fileSystem.getPath(CheckpointStore.MANIFEST_NAME)));
+            }
             if (directory.getCondition() == DataDirectory.Condition.EMPTY) {
                 Log.format(fileSystem);
             }

@@ -15,6 +15,7 @@ import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.storage.file.StorageException;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -60,7 +61,10 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         this.observer = observer;
         this.damageListener = damageListener;
         digestMonitor = new DigestMonitor(
-                environment.getReplicaId(), environment.getReplicaCount(), environment.transport(), damageListener);
+                environment.getReplicaId(),
+                environment.getReplicaCount(),
+                environment.transport(),
+                this::reportDivergence);
         checkpointer = new Checkpointer(
                 store,
                 settings.checkpoint().staggerForReplica(environment.getReplicaId()),
@@ -214,6 +218,18 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
                 environment.stateMachines(),
                 settings.engine(),
                 new EngineExecutors(core, executors.workers(), executors.background()));
+    }
+
+    /** A forced vote clears the need for a repair, and no checksum would reveal this damage again. */
+    private void reportDivergence(String cause) {
+        damageListener.accept(cause);
+        environment.executors().background().execute(() -> {
+            try {
+                store.markDiverged();
+            } catch (StorageException e) {
+                LOGGER.error("cannot mark the checkpoint as diverged: {}", e.getMessage());
+            }
+        });
     }
 
     /** Thread-safe. */

@@ -26,6 +26,9 @@ public final class CheckpointStore implements AutoCloseable {
     /** An empty file, whose presence makes {@link #open} verify every extent. */
     static final String SUSPECT_NAME = "checkpoint.verify";
 
+    /** An empty file, present from {@link #markDiverged} until the next checkpoint. */
+    private static final String DIVERGED_NAME = "checkpoint.diverged";
+
     private static final String TEMPORARY_NAME = "checkpoint.index.tmp";
 
     private final FileSystem fileSystem;
@@ -233,6 +236,19 @@ public final class CheckpointStore implements AutoCloseable {
         fileSystem.syncDirectory();
     }
 
+    /** Records that the stored checkpoint may be wrong although its checksums are right, with blocking I/O. */
+    public void markDiverged() {
+        synchronized (manifestLock) {
+            fileSystem.create(DIVERGED_NAME).close();
+            fileSystem.syncDirectory();
+        }
+    }
+
+    /** Returns whether a store that is not open still has the checkpoint that {@link #markDiverged} marked. */
+    public static boolean isDiverged(FileSystem fileSystem) {
+        return fileSystem.exists(DIVERGED_NAME) && fileSystem.exists(MANIFEST_NAME);
+    }
+
     /** Closes all files. No task may be running. */
     @Override
     public void close() {
@@ -282,6 +298,10 @@ public final class CheckpointStore implements AutoCloseable {
                 fileSystem.delete(PROGRESS_NAME);
             }
             fileSystem.syncDirectory();
+            if (name.equals(MANIFEST_NAME) && fileSystem.exists(DIVERGED_NAME)) {
+                fileSystem.delete(DIVERGED_NAME);
+                fileSystem.syncDirectory();
+            }
         } catch (StorageException e) {
             throw new UncertainCommitException(fileSystem.getPath(name), e);
         }

@@ -1,10 +1,13 @@
 package io.cinnabar.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
+import io.cinnabar.verification.simulation.fault.Divergence;
 import java.util.Collection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -67,6 +70,49 @@ class ForcedVoteScenarioTests {
 
             scenario.checkPurchased(purchase);
         }
+    }
+
+    @Test
+    void divergedReplicaIsForcedOnlyWithoutItsCheckpoint() {
+        try (Scenario scenario =
+                new Scenario(3, new TestProfile().setCheckpointMillis(600_000).setRetentionKib(64))) {
+            SimulatedMachine lost = scenario.getLeader();
+            SimulatedMachine diverged = scenario.listFollowers().getFirst();
+            scenario.discardLogPrefix();
+            divergeUntilRepairStarts(scenario, diverged);
+            scenario.getMachines().forEach(SimulatedMachine::kill);
+            scenario.network.setBulkBlocked(false);
+            lost.getDisk().erase();
+
+            assertThatThrownBy(diverged::forceVoting).hasMessageContaining(CheckpointStore.MANIFEST_NAME);
+
+            diverged.getDisk().delete(CheckpointStore.MANIFEST_NAME);
+            diverged.forceVoting();
+            scenario.startAll();
+            scenario.checkProgress();
+        }
+    }
+
+    @Test
+    void repairedReplicaCanBeForced() {
+        try (Scenario scenario = new Scenario(3, new TestProfile().setCheckpointMillis(600_000))) {
+            SimulatedMachine repaired = scenario.listFollowers().getFirst();
+            divergeUntilRepairStarts(scenario, repaired);
+            scenario.network.setBulkBlocked(false);
+            scenario.checkProgress();
+            repaired.kill();
+
+            assertThatCode(repaired::forceVoting).doesNotThrowAnyException();
+        }
+    }
+
+    private static void divergeUntilRepairStarts(Scenario scenario, SimulatedMachine machine) {
+        scenario.network.setBulkBlocked(true);
+        Divergence.inject(scenario.cluster, machine);
+        scenario.waitUntil(machine.getChecker()::mayBeDiverged);
+        scenario.storeCheckpoint();
+        scenario.waitUntil(() -> !machine.mayDiverge());
+        scenario.runMillis(100);
     }
 
     @ParameterizedTest
