@@ -15,6 +15,9 @@ import java.util.List;
  * log unless that takes only a round trip or two to pull, and never waits for the state. Confined to the core thread.
  */
 final class LogCatchUp {
+    /** Even an idle cluster commits several entries in this time. */
+    private static final long SAMPLE_INTERVAL_NANOS = 1_000_000_000;
+
     private final RecoveryContext context;
     private final SourceSet sources;
     private final List<RecoveryEffect> effects;
@@ -22,6 +25,11 @@ final class LogCatchUp {
     private Mode mode = Mode.FOLLOWING;
     private long lastOutOfReachNanos;
     private long maxBytesAfterGap = Long.MAX_VALUE;
+    private long sampleNanos;
+    private long sampledCommitIndex = Long.MAX_VALUE;
+
+    /** The peers' commit index one to two sample intervals ago. A peer that lags or hangs has not passed it. */
+    private long earlierCommitIndex = Long.MAX_VALUE;
 
     enum Mode {
         /** The leader sends the entries, if its tail reaches the log. */
@@ -38,6 +46,7 @@ final class LogCatchUp {
         this.sources = sources;
         this.effects = effects;
         puller = new LogPuller(context, sources);
+        sampleNanos = context.getNanos();
     }
 
     Mode getMode() {
@@ -51,6 +60,14 @@ final class LogCatchUp {
     /** See {@link Recovery#setMaxBytesAfterGap}. */
     void setMaxBytesAfterGap(long byteCount) {
         maxBytesAfterGap = byteCount;
+    }
+
+    void sampleCommitIndex(LogView log) {
+        if (context.getNanos() - sampleNanos >= SAMPLE_INTERVAL_NANOS) {
+            sampleNanos = context.getNanos();
+            earlierCommitIndex = sampledCommitIndex;
+            sampledCommitIndex = Math.max(log.commitIndex(), sources.getHighestCommitIndex());
+        }
     }
 
     /** Returns whether the leader can supply the next entry or, without a leader, no peer has committed more. */
@@ -69,7 +86,7 @@ final class LogCatchUp {
         // The majority behind the skip point may have lost its disks. A peer that is strictly ahead never relies on
         // this log in turn.
         boolean isSkipping = log.canSkip()
-                && sources.hasCompleteCopyAfter(log.lastIndex())
+                && sources.countCompleteCopiesAfter(log.lastIndex()) > 0
                 && (mode == Mode.SUSPENDED
                         || isDiscarded
                         || isOverLimit(log)
@@ -149,7 +166,7 @@ final class LogCatchUp {
         return maxBytesAfterGap != Long.MAX_VALUE
                 && log.hasGap()
                 && log.hasLeader()
-                && sources.countCompleteCopies() > context.replicaCount() / 2
+                && sources.countCompleteCopiesAfter(earlierCommitIndex) > context.replicaCount() / 2
                 && context.log().estimateBytes(log.gapIndex() + 1, log.lastIndex()) > maxBytesAfterGap;
     }
 

@@ -161,6 +161,7 @@ final class Rejoin {
         probe.expireStatuses();
         LogView log = context.host().getLogView();
         StateView state = context.host().getStateView();
+        logCatchUp.sampleCommitIndex(log);
         if (probe.isRequestDue() && (needsPeers(log, state) || !log.hasLeader())) {
             sendStatusRequests();
         }

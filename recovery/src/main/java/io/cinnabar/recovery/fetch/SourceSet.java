@@ -85,24 +85,17 @@ public final class SourceSet {
         return false;
     }
 
-    /** Returns whether a source without a gap or known damage has synced and committed an entry after {@code index}. */
-    public boolean hasCompleteCopyAfter(long index) {
+    /** Returns how many sources without a gap or known damage have synced and committed an entry after {@code index}. */
+    public int countCompleteCopiesAfter(long index) {
+        int count = 0;
         for (Source source : sources) {
             // The commit index of a later fetch response does not say whether the source has skipped since.
             StatusResponse status = source.getStatus();
             if (status != null && status.isCompleteCopy() && status.commitIndex() > index) {
-                return true;
+                count++;
             }
         }
-        return false;
-    }
-
-    /** Returns the number of responsive sources without a gap or known damage. */
-    public long countCompleteCopies() {
-        return sources.stream()
-                .map(Source::getStatus)
-                .filter(status -> status != null && status.isCompleteCopy())
-                .count();
+        return count;
     }
 
     /** Returns the time without progress after which a transfer or a pull is abandoned. It grows on slow links. */

@@ -11,6 +11,7 @@ import io.cinnabar.verification.simulation.check.Counter;
 import io.cinnabar.verification.simulation.client.Workload;
 import io.cinnabar.verification.simulation.cluster.EventQueue;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
+import io.cinnabar.verification.simulation.fault.PersistentFaults;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -136,6 +137,31 @@ class SlowTransferScenarioTests {
 
         assertThat(subject.getStatus().isVoting()).isTrue();
         scenario.buySeat(scenario.getLeader(), BOOKING_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replicaWithAGapAndAFullDiskVotesBesideAPeerWhoseDiskHangs(boolean hangsAfterTheVoteEnds) {
+        missPurchases(new TestProfile().setCheckpointLogKib(128).setMinFreeKib(512), 60_000);
+        SimulatedMachine leader = scenario.getLeader();
+        SimulatedMachine hung = scenario.listOthers(List.of(subject, leader)).getFirst();
+        scenario.network.setBulkBlocked(true);
+        subject.start();
+        scenario.waitUntil(subject::hasGap);
+        replaceBookings(5, 60_000);
+
+        if (!hangsAfterTheVoteEnds) {
+            PersistentFaults.hangDisk(hung);
+        }
+        subject.getDisk().setCapacityBytes(subject.getDisk().getUsedBytes() + 400 * KIB);
+        if (hangsAfterTheVoteEnds) {
+            scenario.waitUntil(() -> !subject.getStatus().isVoting());
+            PersistentFaults.hangDisk(hung);
+        }
+        scenario.runMillis(3000);
+
+        assertThat(subject.getStatus().isVoting()).isTrue();
+        scenario.buySeat(leader, BOOKING_COUNT);
     }
 
     @Test
