@@ -93,6 +93,7 @@ public final class MemoryFileSystem implements FileSystem {
         unreadableNameFilter = nameFilter;
     }
 
+    /** Counts only the failures that an immediate retry meets again, since the others must have no effect. */
     public synchronized long getFailedReadCount() {
         return failedReadCount;
     }
@@ -392,11 +393,12 @@ public final class MemoryFileSystem implements FileSystem {
             synchronized (MemoryFileSystem.this) {
                 checkOpen("read");
                 boolean isScheduled = readsBeforeFailure != NEVER && readsBeforeFailure-- == 0;
+                boolean isRepeated = (isScheduled && isReadFailureRepeated) || unreadableNameFilter.test(name);
                 if (isScheduled && isReadFailureRepeated) {
                     failReadAfter(0, false);
                 }
-                if (isScheduled || unreadableNameFilter.test(name)) {
-                    failedReadCount++;
+                if (isScheduled || isRepeated) {
+                    failedReadCount += isRepeated ? 1 : 0;
                     throw createFailure("read", name, "Input/output error");
                 }
                 return file.read(position, target);
