@@ -4,6 +4,8 @@ One entry for each design decision: the problem, the options with their numbers,
 of their time; [performance](../docs/performance.md) has the current ones. Entries that speak of heads and parts describe the
 state layout of release 0.1, which [images](state-images.md) replaced.
 
+[`bugs/`](bugs) has one file for each bug that a test found: its symptom, cause, fix, test and cost.
+
 ## Design
 
 - [What the design takes from prior work](research.md)
