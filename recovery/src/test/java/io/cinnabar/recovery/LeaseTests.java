@@ -78,6 +78,31 @@ class LeaseTests {
         assertThat(source.recovery.getRetainIndex()).isEqualTo(laterIndex + 1);
     }
 
+    @Test
+    void leaseRetainsUndoLogsInProportionToTheImages() {
+        RecoverySettings base = cluster.settings;
+        RecoverySettings settings = new RecoverySettings(
+                base.route(),
+                base.chunkBytes(),
+                base.shortLogBytes(),
+                base.maxBacklogEntries(),
+                base.progressIntervalNanos(),
+                /* maxSnapshotRetainedBytes= */ 1);
+        try (TestCluster limited = new TestCluster(1, 3, settings)) {
+            limited.commitLargeSegments(TestCluster.KEY_COUNT);
+            limited.runFor(4000);
+            limited.peersWithoutLeases.add(2);
+            limited.commitEntry(EntryType.SNAPSHOT, new SnapshotMarker(3, 7).encode());
+            long snapshotIndex = limited.entries.size();
+
+            limited.commitCommands(5);
+            limited.runFor(1000);
+
+            assertThat(limited.get(2).getMemoryUsage().undoBytes()).isGreaterThan(1);
+            assertThat(limited.get(2).recovery.getRetainIndex()).isEqualTo(snapshotIndex + 1);
+        }
+    }
+
     private void startTransfer(int linkBytesPerMillisecond) {
         cluster.listRunning().forEach(replica -> replica.linkBytesPerMillisecond = linkBytesPerMillisecond);
         subject.start();

@@ -55,8 +55,12 @@ final class TestCluster implements AutoCloseable {
     private record Packet(long dueMillis, long sequence, int senderId, int receiverId, byte[] message) {}
 
     TestCluster(long seed, int replicaCount, RouteChoice route) {
+        this(seed, replicaCount, RecoverySettings.create(route, CHUNK_BYTES));
+    }
+
+    TestCluster(long seed, int replicaCount, RecoverySettings settings) {
         random = new Random(seed);
-        settings = RecoverySettings.create(route, CHUNK_BYTES);
+        this.settings = settings;
         for (int replicaId = 1; replicaId <= replicaCount; replicaId++) {
             replicas.add(new TestReplica(this, replicaId, replicaCount));
         }
