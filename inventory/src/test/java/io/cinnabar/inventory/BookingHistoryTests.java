@@ -30,9 +30,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Late retries, old references and erasures of bookings that have ended or moved. */
 class BookingHistoryTests extends InventoryTestBase {
@@ -323,6 +325,47 @@ class BookingHistoryTests extends InventoryTestBase {
     private byte[] executeLookup(byte[] request) {
         Envelope.setDeadline(request, 0, Envelope.LOOKUP_ONLY);
         return inventory.executeEncoded(request, true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 5})
+    void retiringConnectingBookingsFreesMemoryAndKeepsTheirForwards(int departureCount) {
+        assertRetirementFreesMemory(departureCount);
+    }
+
+    @Test
+    @ExpectedToFail(
+            "a forward with over five departures is not packed; see journal/bugs/engine-retirement-raises-memory.md")
+    void retiringBookingsOfEightDeparturesFreesMemory() {
+        assertRetirementFreesMemory(Limits.MAX_DEPARTURES_PER_BOOKING);
+    }
+
+    private void assertRetirementFreesMemory(int departureCount) {
+        List<DepartureId> trains = IntStream.range(0, departureCount)
+                .mapToObj(index -> createDepartureId("L" + index))
+                .toList();
+        List<Coach> coaches = IntStream.range(0, 32)
+                .mapToObj(index -> Coach.createNumbered("C" + index, "standard", 64))
+                .toList();
+        trains.forEach(train -> load(new DepartureDefinition(train, STOPS, coaches)));
+        List<LineRequest> lines =
+                trains.stream().map(train -> requestBest(train, 1)).toList();
+        List<BookingReference> references = IntStream.range(0, 32 * 64)
+                .mapToObj(_ -> accept(new Command.Buy(createBookingId(), lines, new byte[0]))
+                        .reference())
+                .toList();
+        advanceAndSweep(Duration.ofMinutes(11));
+        long requiredBytes = inventory.engine.getMemoryUsage().getRequiredBytes();
+
+        trains.forEach(this::retire);
+        advanceAndSweep(Duration.ofMinutes(11));
+
+        for (BookingReference reference : references) {
+            Query.GetBooking query = new Query.GetBooking(reference.id(), trains.getFirst());
+            assertThat(assertRejected(query, Cause.STALE_REFERENCE).currentReference())
+                    .isEqualTo(reference);
+        }
+        assertThat(inventory.engine.getMemoryUsage().getRequiredBytes()).isLessThan(requiredBytes);
     }
 
     private Command.Buy createBuy(DepartureId departure) {

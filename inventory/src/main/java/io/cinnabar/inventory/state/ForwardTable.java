@@ -7,36 +7,30 @@ import java.time.Duration;
 import java.util.function.IntPredicate;
 
 /**
- * For each booking whose departures changed, its reference after that change. Forwards are records of a {@link SlotPool}.
+ * For each booking whose departures changed, its reference after that change. Forwards are {@link ForwardCodec records} of a {@link SlotPool}.
  * The table's block also has the fields of the purchases' {@link UsedIds}, for which the root has no room.
  *
  * <pre>
  * block       0 the pool, 12 i32 the slot index after the last eviction or 0, 16 i64 when a sweep next scans the table,
  *             24, 40 and 56 the ring of purchases
- * state       the discard time; the kind tells whether a command or the departure's retirement wrote the forward
- * body        32 bits of version, 32 of the first extension
- * extensions  the key count; per departure: the low and high half of its segment key, its coach mask
  * </pre>
  */
 final class ForwardTable {
     static final int NOT_FOUND = Image.NULL;
 
-    private static final int BY_COMMAND = 1;
-    private static final int BY_RETIREMENT = 2;
     private static final int EVICTION_INDEX_OFFSET = SlotPool.FIELDS_BYTES;
     private static final int SCAN_TIME_OFFSET = 16;
-    private static final int EXTENSION_OFFSET = SlotPool.BODY_OFFSET + Integer.BYTES;
     private static final long MIN_SCAN_INTERVAL_MILLIS = Duration.ofDays(1).toMillis();
     private static final long NO_SCAN_TIME = Long.MAX_VALUE;
-    private static final int MAX_WORD_COUNT = 28;
 
     private final StoredDeparture departure;
     private final HistoryIndex historyIndex;
-    private final int[] words = new int[MAX_WORD_COUNT];
+    private final ForwardCodec codec;
 
     ForwardTable(StoredDeparture departure, HistoryIndex historyIndex) {
         this.departure = departure;
         this.historyIndex = historyIndex;
+        codec = new ForwardCodec(departure);
     }
 
     int getSlotCount() {
@@ -59,18 +53,12 @@ final class ForwardTable {
     /** Returns the forward of the draft's id, or {@link #NOT_FOUND}. */
     int find(BookingDraft booking) {
         int forward = findStored(booking);
-        return forward != NOT_FOUND && departure.logTime < getDiscardTime(forward) ? forward : NOT_FOUND;
+        return forward != NOT_FOUND && departure.logTime < codec.getDiscardTime(forward) ? forward : NOT_FOUND;
     }
 
     /** Replaces the draft's version and reference by those of {@code forward}. */
     void read(int forward, BookingDraft booking) {
-        Image image = departure.image;
-        SlotPool.readExtensions(image, image.getInt(forward + EXTENSION_OFFSET), words);
-        booking.version = image.getInt(forward + SlotPool.BODY_OFFSET);
-        booking.referenceKeyCount = 0;
-        for (int index = 0; index < words[0]; index++) {
-            booking.addReferenceKey(BookingDraft.unpackSegmentKey(words, 1 + 3 * index), words[3 + 3 * index]);
-        }
+        codec.read(forward, booking);
     }
 
     /** Stores the draft's version and reference, in place of an earlier forward of its id. */
@@ -93,24 +81,14 @@ final class ForwardTable {
             markEvicted();
             return;
         }
-        words[0] = booking.referenceKeyCount;
-        int wordCount = 1;
-        for (int index = 0; index < booking.referenceKeyCount; index++) {
-            wordCount = booking.packReferenceKey(index, words, wordCount);
-        }
-        int forward = SlotPool.allocateHead(image, getBlock(), booking.idHigh, booking.idLow);
-        image.putInt(forward + SlotPool.BODY_OFFSET, booking.version);
-        image.putInt(forward + EXTENSION_OFFSET, SlotPool.writeExtensions(image, getBlock(), words, wordCount));
-        image.putLong(
-                forward + SlotPool.STATE_OFFSET,
-                (long) (isByCommand ? BY_COMMAND : BY_RETIREMENT) << SlotPool.KIND_SHIFT | discardTime);
+        int forward = codec.write(getBlock(), booking, isByCommand, discardTime);
         historyIndex.add(SlotPool.hashId(image, forward), forward | HistoryIndex.FORWARD_FLAG);
     }
 
     /** Discards the forwards that a retirement wrote. Every issued reference of those bookings lists their other keys. */
     void discardRetirementForwards() {
         if (!isEmpty()) {
-            removeIf(forward -> SlotPool.getKind(departure.image, forward) == BY_RETIREMENT);
+            removeIf(codec::isByRetirement);
         }
     }
 
@@ -120,7 +98,7 @@ final class ForwardTable {
                 markEvicted();
             }
             departure.image.putLong(getBlock() + SCAN_TIME_OFFSET, departure.logTime + MIN_SCAN_INTERVAL_MILLIS);
-            removeIf(forward -> departure.logTime >= getDiscardTime(forward));
+            removeIf(forward -> departure.logTime >= codec.getDiscardTime(forward));
         }
     }
 
@@ -198,12 +176,8 @@ final class ForwardTable {
     private void remove(int forward) {
         Image image = departure.image;
         historyIndex.remove(SlotPool.hashId(image, forward), forward | HistoryIndex.FORWARD_FLAG);
-        SlotPool.freeExtensions(image, getBlock(), image.getInt(forward + EXTENSION_OFFSET));
+        SlotPool.freeExtensions(image, getBlock(), codec.getExtension(forward));
         SlotPool.free(image, getBlock(), forward);
-    }
-
-    private long getDiscardTime(int forward) {
-        return departure.image.getLong(forward + SlotPool.STATE_OFFSET) & ((1L << SlotPool.KIND_SHIFT) - 1);
     }
 
     int getBlock() {

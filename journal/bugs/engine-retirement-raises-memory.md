@@ -1,0 +1,13 @@
+# Retiring departures with connecting bookings raised the memory
+
+- **Found by** a model-run test of the engine.
+- **Symptom.** At the limit, retiring departures whose bookings had two departures each raised the utilization from 0.97 to 1.13. Cancellations were then refused too.
+- **Cause.** Each share of 64 bytes became a forward of 64 bytes and a used id of 8.
+- **Fix.** From state version 4, a retirement's forward omits the departure's own key and has coach indexes for masks (`ForwardCodec`). For two departures it takes 32
+  bytes, and for three to five it is one slot smaller than the share. Replies are unchanged.
+- **Rejected.** Discarding a forward once the other departures are retired: a departure cannot see them, as they are in other partitions. Storing it once for each set of
+  departures: with the coach masks, the sets of real bookings are nearly all different.
+- **Still open.** A booking with over five departures, or with several coaches on one, keeps the unpacked forward, and can take 8 bytes more after a retirement than before.
+  A state that consists mostly of such bookings is not relieved for 90 days. A `Cancel` that drops a departure also writes forwards; the 3% above the limit bound that.
+- **Tests.** `BookingHistoryTests.retiringConnectingBookingsFreesMemoryAndKeepsTheirForwards`; `retiringBookingsOfEightDeparturesFreesMemory` is expected to fail.
+- **Cost.** State version 4. Speed not measured.
