@@ -27,7 +27,7 @@ final class DetailsPipelineTests {
     private final List<BatchResults> delivered = new ArrayList<>();
     private final Engine engine = new Engine(
             ChaoticMachine::new,
-            EngineSettings.TINY.withWindow(2_000, 8_000, 256),
+            EngineSettings.TINY.withWindow(4_000, 8_000, 256),
             new EngineExecutors(
                     runner.getExecutors().core(), runner.getExecutors().workers(), backgroundTasks::add));
 
@@ -101,6 +101,29 @@ final class DetailsPipelineTests {
     }
 
     @Test
+    void readsThatWaitForAPeerAreBoundedAndHoldUpNoOtherRead() {
+        int waitingCount = 40;
+        dispatch(encodeCommand(1, 1));
+        store.isReceiving = true;
+        for (int number = 0; number < waitingCount; number++) {
+            engine.dispatchReads(encodeRead(1), 0, 1, delivered::add);
+            runAllTasks();
+        }
+        engine.dispatchReads(encodeRead(2), 0, 1, delivered::add);
+        runAllTasks();
+        assertThat(delivered).hasSize(1);
+        assertThat(delivered.removeFirst().getResult(0)).isNotEmpty();
+        assertThat(store.reads).hasSizeBetween(1, waitingCount - 2);
+
+        store.reads.getFirst().complete(null);
+        runAllTasks();
+        assertThat(delivered).map(results -> results.getResult(0).length).containsExactly(2 * Long.BYTES, 0);
+        store.reads.forEach(read -> read.complete(null));
+        runAllTasks();
+        assertThat(delivered).hasSize(waitingCount);
+    }
+
+    @Test
     void oldestOpenSnapshotIsRetained() {
         dispatch(encodeCommand(0, 1));
         Snapshot first = engine.openSnapshot();
@@ -130,6 +153,12 @@ final class DetailsPipelineTests {
         final List<String> calls = new ArrayList<>();
         final List<CompletableFuture<Void>> reads = new ArrayList<>();
         long retainedPosition;
+        boolean isReceiving;
+
+        @Override
+        public boolean isMissing(long id) {
+            return isReceiving;
+        }
 
         @Override
         public void append(long id, byte[] array, int offset, int length, int checksum) {

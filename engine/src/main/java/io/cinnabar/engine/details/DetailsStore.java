@@ -19,6 +19,11 @@ public interface DetailsStore {
      */
     CompletableFuture<?> read(long id, byte[] target, int targetOffset, int length);
 
+    /** Returns whether a {@link #read} of the id would wait for a peer. */
+    default boolean isMissing(long id) {
+        return false;
+    }
+
     /** Promises that no read or snapshot before {@code position} is open, or will be. It never decreases. */
     void setRetainedPosition(long position);
 

@@ -146,6 +146,11 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
     }
 
     @Override
+    public synchronized boolean isMissing(long id) {
+        return receiveAppender != null && id <= receivedPosition && findRun(id) == null;
+    }
+
+    @Override
     public CompletableFuture<?> read(long id, byte[] target, int targetOffset, int length) {
         DetailsRun run;
         LongConsumer listener = _ -> {};

@@ -5,6 +5,7 @@ import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,18 @@ final class BatchOutput implements BatchResults {
         return lastId;
     }
 
+    /** Returns whether any details note has an id that satisfies {@code predicate}. */
+    boolean hasNotedId(LongPredicate predicate) {
+        for (WorkerOutput output : outputs) {
+            for (int note = 0; output != null && note < output.getNoteCount(); note++) {
+                if (predicate.test(output.getId(note))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     /** Passes the details notes in the order of their operations. */
     void forEachNote(NoteConsumer consumer) {
         int noteCount = 0;
@@ -89,6 +102,12 @@ final class BatchOutput implements BatchResults {
     /** Replaces a result by the empty one, before the results are delivered. */
     synchronized void skip(int operation) {
         locate(operation, 1)[operation] = SKIPPED;
+    }
+
+    /** Is {@link #skip} for every result, and frees their memory. */
+    synchronized void skipAll() {
+        Arrays.fill(outputs, null);
+        locations = null;
     }
 
     @Override

@@ -38,6 +38,7 @@ final class DetailsPipeline {
     private final State state;
     private final EngineExecutors executors;
     private final Runnable progressListener;
+    private final MissingDetailsQueue missingDetails;
 
     /** In log order. A snapshot's pin may outlast millions of later ones, so each is removed when it is released. */
     private final SequencedSet<Pin> pins = new LinkedHashSet<>();
@@ -59,7 +60,13 @@ final class DetailsPipeline {
     private long storedPosition;
 
     DetailsPipeline(
-            DetailsStore store, State state, EngineExecutors executors, long position, Runnable progressListener) {
+            DetailsStore store,
+            State state,
+            EngineExecutors executors,
+            long position,
+            long maxMissingBytes,
+            Runnable progressListener) {
+        missingDetails = new MissingDetailsQueue(maxMissingBytes);
         this.store = store;
         this.state = state;
         this.executors = executors;
@@ -175,22 +182,32 @@ final class DetailsPipeline {
 
     private void readDetails(Batch batch, Runnable callback) {
         runInBackground(() -> {
-            List<CompletableFuture<?>> copies = new ArrayList<>();
-            batch.output.forEachNote((output, note) -> {
-                int offset = (int) output.getArgument(note);
-                copies.add(store.read(output.getId(note), output.results.getArray(), offset, output.getLength(note))
-                        .whenComplete((_, failure) -> {
-                            if (failure != null) {
-                                batch.output.skip(output.getOperation(note));
-                            }
-                        }));
-            });
-            var _ = CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new))
-                    .whenComplete((_, _) -> runOnCore(() -> {
-                        callback.run();
-                        progressListener.run();
+            if (batch.output.hasNotedId(store::isMissing)) {
+                runOnCore(() -> missingDetails.add(
+                        batch, completion -> runInBackground(() -> copyDetails(batch, completion)), callback));
+            } else {
+                copyDetails(batch, callback);
+            }
+        });
+    }
+
+    /** Blocks, so it runs in a background task. */
+    private void copyDetails(Batch batch, Runnable callback) {
+        List<CompletableFuture<?>> copies = new ArrayList<>();
+        batch.output.forEachNote((output, note) -> {
+            int offset = (int) output.getArgument(note);
+            copies.add(store.read(output.getId(note), output.results.getArray(), offset, output.getLength(note))
+                    .whenComplete((_, failure) -> {
+                        if (failure != null) {
+                            batch.output.skip(output.getOperation(note));
+                        }
                     }));
         });
+        var _ = CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> runOnCore(() -> {
+                    callback.run();
+                    progressListener.run();
+                }));
     }
 
     private void runInBackground(Runnable task) {

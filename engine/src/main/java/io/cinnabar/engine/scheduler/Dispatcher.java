@@ -88,8 +88,13 @@ public final class Dispatcher {
         appliedPoint = origin.point();
         readEnvironment = new Batch.ReadEnvironment(stateMachines.get(), settings, new AtomicLong());
         maxWindowBytes = chooseMaxWindowBytes();
-        details =
-                new DetailsPipeline(origin.details(), state, executors, appliedPoint.position(), this::reportProgress);
+        details = new DetailsPipeline(
+                origin.details(),
+                state,
+                executors,
+                appliedPoint.position(),
+                2L * settings.maxReadResultBytes(),
+                this::reportProgress);
         WorkerEnvironment environment =
                 new WorkerEnvironment(settings, executors.workers(), stateMachines, state, installer, this::postRetire);
         scheduler = switch (settings.scheduler()) {

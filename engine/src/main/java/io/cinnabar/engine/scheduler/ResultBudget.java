@@ -24,8 +24,10 @@ final class ResultBudget {
         undeliveredBytes.addAndGet(byteCount);
     }
 
-    /** Is called once, when the results are delivered. */
-    void refund() {
-        undeliveredBytes.addAndGet(-spentBytes.get());
+    /** Is called after all reads have executed. Returns the bytes that were spent and not yet refunded. */
+    long refund() {
+        long byteCount = spentBytes.getAndSet(0);
+        undeliveredBytes.addAndGet(-byteCount);
+        return byteCount;
     }
 }

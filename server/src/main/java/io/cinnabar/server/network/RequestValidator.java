@@ -62,6 +62,11 @@ public final class RequestValidator {
         return invalidRequests;
     }
 
+    /** Returns whether a valid read may return details. */
+    public boolean readsDetails(byte[] envelope) {
+        return stateMachine.readsDetails(envelope, 0);
+    }
+
     static InvalidRequest createForbidden(int index, Role role, Role requiredRole) {
         return new InvalidRequest(
                 index, Refusal.FORBIDDEN, "requires role=%s, but role=%s".formatted(requiredRole, role));

@@ -68,6 +68,10 @@ final class BatchingSubmitter {
     private final ByteWriter encoder = new ByteWriter();
     private Batch commands = new Batch(true);
     private Batch reads = new Batch(false);
+
+    /** A batch is answered whole, and details may still be in transit, so no other read shares a batch with these. */
+    private Batch detailsReads = new Batch(false);
+
     private boolean isFlushScheduled;
 
     BatchingSubmitter(RequestHandler handler, RequestValidator validator, Executor eventLoop) {
@@ -124,10 +128,11 @@ final class BatchingSubmitter {
                                     : new ProblemException(ProblemType.from(invalid.refusal())));
             return;
         }
-        if ((isCommand ? commands : reads).isFull()) {
+        boolean readsDetails = !isCommand && validator.readsDetails(envelope);
+        if (selectBatch(isCommand, readsDetails).isFull()) {
             flush();
         }
-        (isCommand ? commands : reads).add(new Call<>(call.operation(), call.future(), isMemoryFull), envelope);
+        selectBatch(isCommand, readsDetails).add(new Call<>(call.operation(), call.future(), isMemoryFull), envelope);
         if (!isFlushScheduled) {
             // Tasks run after the loop has read every ready socket.
             isFlushScheduled = true;
@@ -138,9 +143,17 @@ final class BatchingSubmitter {
         }
     }
 
+    private Batch selectBatch(boolean isCommand, boolean readsDetails) {
+        if (isCommand) {
+            return commands;
+        }
+        return readsDetails ? detailsReads : reads;
+    }
+
     private void flush() {
         commands = commands.submit();
         reads = reads.submit();
+        detailsReads = detailsReads.submit();
     }
 
     private static void checkExecuted(ResultCode code) {
