@@ -27,6 +27,9 @@ final class ProposalRouter {
      */
     private static final int LEADER_SHARING_DIVISOR = 8;
 
+    /** While a follower lags, it shares payloads down to this length. The headers of shorter ones would outweigh them. */
+    private static final int MIN_RELAYED_BYTES = 256;
+
     private final int replicaId;
     private final int replicaCount;
     private final long incarnation;
@@ -36,6 +39,7 @@ final class ProposalRouter {
     private final PeerTransport transport;
     private final LongSupplier nanoClock;
     private final BatchPacer pacer;
+    private final FollowerLagMonitor followerLag = new FollowerLagMonitor();
 
     /** The shared payloads that the network's thread has decoded, and that wait for the core thread. */
     private final AtomicLong unhandledBytes = new AtomicLong();
@@ -124,6 +128,12 @@ final class ProposalRouter {
         if (queue.isEmpty() || !pacer.tryStartBatch(raft.getCommitIndex() < raft.getLastIndex(), nowNanos)) {
             return;
         }
+        if (followerLag.isSampleDue(nowNanos)) {
+            followerLag.recordSample(raft.getFollowerStatuses(), raft.getCommitIndex(), nowNanos);
+        }
+        int minSharedBytes = Math.min(
+                sharedPayloadBytes / LEADER_SHARING_DIVISOR,
+                followerLag.hasLaggedRecently() ? MIN_RELAYED_BYTES : Integer.MAX_VALUE);
         for (Proposal next; (next = queue.peek()) != null; ) {
             long index = raft.propose(next.type(), next.payload());
             if (index == Raft.REFUSED) {
@@ -135,7 +145,7 @@ final class ProposalRouter {
             if (next.type() == EntryType.COMMANDS) {
                 queuedPayloadIds.remove(new PayloadId(next.payload()));
                 int length = next.payload().length;
-                if (length < sharedPayloadBytes && length >= sharedPayloadBytes / LEADER_SHARING_DIVISOR) {
+                if (length < sharedPayloadBytes && length >= minSharedBytes) {
                     share(next);
                 }
             }

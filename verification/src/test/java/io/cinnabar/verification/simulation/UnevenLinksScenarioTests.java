@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One replica takes every command, while paths carry half of the log's byte rate. Times are simulated. */
 class UnevenLinksScenarioTests {
@@ -24,6 +25,23 @@ class UnevenLinksScenarioTests {
 
     @Test
     void followerBehindOneSlowPathKeepsUp() {
+        checkSalesBesideOneSlowPath();
+    }
+
+    @Test
+    void smallPayloadsAreRelayedOnceAFollowerLags() {
+        detailsBytes = 1000;
+        checkSalesBesideOneSlowPath();
+    }
+
+    @Test
+    @ExpectedToFail("headers outweigh such payloads; see journal/bugs/recovery-small-payload-path.md")
+    void followerBehindOneSlowPathKeepsUpWithTinyPayloads() {
+        detailsBytes = 150;
+        checkSalesBesideOneSlowPath();
+    }
+
+    private void checkSalesBesideOneSlowPath() {
         try (Scenario scenario = createScenario()) {
             SimulatedMachine leader = scenario.getLeader();
             scenario.network.setPathBytesPerSecond(
