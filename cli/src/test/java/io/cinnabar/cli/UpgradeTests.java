@@ -21,10 +21,12 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Starts five replicas of release 0.1.2 that were killed. Replicas 1 to 3 have a checkpoint of 40 bookings and a log of
@@ -43,9 +45,7 @@ class UpgradeTests {
         try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/upgrade/five-replicas-0.1.2.zip"))) {
             Directories.copy(zip.getPath("/"), directory);
         }
-        String addresses = EmbeddedCluster.findFreeAddresses(REPLICA_COUNT).stream()
-                .map(ReplicaAddress::toString)
-                .collect(Collectors.joining(","));
+        String addresses = formatFreeAddresses(REPLICA_COUNT);
         for (Path file : findFiles(".*\\.properties")) {
             Files.writeString(
                     file, Files.readString(file).replaceAll("(?m)^(addresses|replicas)=.*$", "$1=" + addresses));
@@ -76,12 +76,64 @@ class UpgradeTests {
         assertUpgrades();
     }
 
+    @Test
+    void storedBackupConvertsADirectoryWithoutChangingIt(@TempDir Path outputDirectory) throws IOException {
+        List<Path> files = findFiles(".*");
+        Path backup = outputDirectory.resolve("backup");
+
+        Invocation.run("backup", directory.resolve("replica-1").toString(), backup.toString(), "--stored")
+                .assertExitCode(0);
+
+        assertThat(findFiles(".*")).containsExactlyInAnyOrderElementsOf(files);
+        assertThat(outputDirectory.toFile().list()).containsExactly("backup");
+        Path restored = outputDirectory.resolve("restored");
+        Invocation.run(
+                        "restore",
+                        restored.toString(),
+                        "--from",
+                        backup.toString(),
+                        "--no-tls",
+                        "--replicas",
+                        formatFreeAddresses(1))
+                .assertExitCode(0);
+        try (EmbeddedCluster cluster = new EmbeddedCluster(restored, InventoryStateMachine::create).startAll();
+                CinnabarClient client = connectClient(cluster)) {
+            SoldSeats.assertSoldExactly(client, BOOKING_COUNT);
+        }
+    }
+
+    @Test
+    @Tag("full")
+    @ExpectedToFail("a converting replica sends no state; see journal/bugs/operator-upgrade-deadlock.md")
+    void aMajorityServesAlthoughOneOfItNeedsATransfer() throws IOException, InterruptedException {
+        for (int replicaId = 3; replicaId <= REPLICA_COUNT; replicaId++) {
+            Directories.clear(directory.resolve("replica-%d/data".formatted(replicaId)));
+        }
+        Invocation.run("force-vote", directory.resolve("replica-3").toString(), "--accept-data-loss")
+                .assertExitCode(0);
+        // With the log from its first entry, replica 3 would replay instead.
+        for (Path file : findFiles("log-000000000[12]")) {
+            Files.delete(file);
+        }
+
+        assertUpgrades();
+    }
+
+    private static String formatFreeAddresses(int replicaCount) throws IOException {
+        return EmbeddedCluster.findFreeAddresses(replicaCount).stream()
+                .map(ReplicaAddress::toString)
+                .collect(Collectors.joining(","));
+    }
+
+    private static CinnabarClient connectClient(EmbeddedCluster cluster) throws IOException {
+        return CinnabarClient.connect(ClientSettings.load(cluster.getClientPropertiesFile()).toBuilder()
+                .requestTimeout(TIMEOUT)
+                .build());
+    }
+
     private void assertUpgrades() throws IOException, InterruptedException {
         try (EmbeddedCluster cluster = new EmbeddedCluster(directory, InventoryStateMachine::create).startAll();
-                CinnabarClient client =
-                        CinnabarClient.connect(ClientSettings.load(cluster.getClientPropertiesFile()).toBuilder()
-                                .requestTimeout(TIMEOUT)
-                                .build())) {
+                CinnabarClient client = connectClient(cluster)) {
             SoldSeats.assertSoldExactly(client, BOOKING_COUNT);
             SoldSeats.sell(client, BOOKING_COUNT, BOOKING_COUNT + 4);
             ClusterAdministrator administrator = new ClusterAdministrator(client, TIMEOUT);

@@ -65,23 +65,23 @@ final class BackupSource implements AutoCloseable {
     /**
      * Replays the entries after the checkpoint, up to a gap or damage. That includes those above the recorded commit
      * index, because a command is acknowledged before the log records that it is committed.
+     *
+     * @param committedLogTime the time of the last committed entry that the checkpoint covers
      */
-    void replayLog(OpenedLog opened) {
+    void replayLog(OpenedLog opened, long committedLogTime) {
         String damage = opened.damage();
+        completeLogTime = committedLogTime;
         try {
-            List<LogEntry> entries;
-            do {
-                entries = opened.log()
-                        .read(point.index() + 1, opened.committedIndex(), READ_BYTES)
-                        .decode();
-                entries.forEach(this::replayEntry);
-            } while (!entries.isEmpty() && point.index() < opened.committedIndex());
+            for (List<LogEntry> entries = readEntriesAfter(opened, point.index());
+                    !entries.isEmpty();
+                    entries = readEntriesAfter(opened, point.index())) {
+                for (LogEntry entry : entries) {
+                    replayEntry(entry);
+                    completeLogTime = entry.index() <= opened.committedIndex() ? entry.logTime() : completeLogTime;
+                }
+            }
         } catch (DamagedFileException e) {
             damage = e.getMessage();
-        }
-        completeLogTime = point.logTime();
-        if (point.index() == opened.committedIndex()) {
-            opened.tail().forEach(this::replayEntry);
         }
         if (damage != null || point.index() < opened.getLastIndex()) {
             LOGGER.warn(
@@ -89,6 +89,15 @@ final class BackupSource implements AutoCloseable {
                     point.index(),
                     damage == null ? "it has a gap" : damage);
         }
+    }
+
+    /** Returns some of the entries that directly follow {@code index}, or none at a gap or at the end. */
+    static List<LogEntry> readEntriesAfter(OpenedLog opened, long index) {
+        return index < opened.committedIndex()
+                ? opened.log()
+                        .read(index + 1, opened.committedIndex(), READ_BYTES)
+                        .decode()
+                : opened.tail().stream().filter(entry -> entry.index() > index).toList();
     }
 
     /** Replaces the content of {@code target}. */

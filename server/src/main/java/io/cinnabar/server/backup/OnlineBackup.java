@@ -11,6 +11,7 @@ import io.cinnabar.storage.log.OpenedLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 
 /** Takes a backup from the data directory of a replica, which may be running. */
@@ -40,11 +41,17 @@ public record OnlineBackup(UUID clusterId, boolean isUnauthenticated, int replic
 
     /** Backs up what this replica has stored, without a cluster: its last checkpoint and the log after it. */
     public BackupHeader copyStoredCheckpoint(Path file, BackupProgress progress) throws IOException {
+        if (OldDirectoryConverter.isNeeded(dataDirectory)) {
+            try (OldDirectoryConverter converter = new OldDirectoryConverter(
+                    dataDirectory, Objects.requireNonNull(file.toAbsolutePath().getParent()))) {
+                return converter.copyState(this, file, progress);
+            }
+        }
         try (PinnedCheckpoint pinned = new PinnedCheckpoint(dataDirectory);
                 BackupSource source = pinned.createSource()) {
             OpenedLog opened = pinned.openLog(dataDirectory);
             try (Log _ = opened.log()) {
-                source.replayLog(opened);
+                source.replayLog(opened, source.getPoint().logTime());
             }
             if (source.getPoint().index() == 0) {
                 throw new IOException(

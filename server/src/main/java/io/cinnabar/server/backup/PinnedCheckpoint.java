@@ -66,7 +66,7 @@ final class PinnedCheckpoint implements AutoCloseable {
                     throw new NoSuchFileException(
                             dataDirectory.toString(),
                             null,
-                            "the checkpoint is from release 0.1: back it up with that release, or start the cluster first");
+                            "the checkpoint is from release 0.1: use --stored, or start the cluster first");
                 }
                 return CheckpointStore.open(files, StoreSettings.DEFAULT, Runnable::run);
             }

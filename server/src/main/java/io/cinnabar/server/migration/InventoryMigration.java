@@ -50,6 +50,13 @@ public final class InventoryMigration implements Migration {
         return fileSystem.exists(OldManifest.NAME);
     }
 
+    /** Returns the files of the old checkpoint. */
+    public static List<String> listFileNames(FileSystem fileSystem) {
+        return fileSystem.listFiles().stream()
+                .filter(name -> name.equals(OldManifest.NAME) || name.matches(OldDataFiles.NAME_PATTERN))
+                .toList();
+    }
+
     @Override
     public LogPoint getPoint() {
         return point;

@@ -1,5 +1,7 @@
 package io.cinnabar.server.replica;
 
+import io.cinnabar.engine.CommandBatch;
+import io.cinnabar.engine.SweepEntry;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
@@ -41,6 +43,15 @@ public interface Migration extends AutoCloseable {
         @Override
         public void close() {}
     };
+
+    /** Returns the format version of an entry, or 0 for one that changes no state. */
+    static int findFormatVersion(LogEntry entry) {
+        return switch (entry.type()) {
+            case COMMANDS -> CommandBatch.getFormatVersion(entry.payload());
+            case SWEEP -> SweepEntry.getFormatVersion(entry.payload());
+            default -> 0;
+        };
+    }
 
     /** Returns the point of the old checkpoint, or {@link LogPoint#ORIGIN} if there is none that is usable. */
     LogPoint getPoint();

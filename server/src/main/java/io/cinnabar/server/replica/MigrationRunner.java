@@ -1,8 +1,6 @@
 package io.cinnabar.server.replica;
 
-import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.engine.FormatVersion;
-import io.cinnabar.engine.SweepEntry;
 import io.cinnabar.server.replica.Migration.Conversion;
 import io.cinnabar.server.replica.Migration.UncertainReplayException;
 import io.cinnabar.storage.LogEntry;
@@ -35,6 +33,7 @@ final class MigrationRunner implements AutoCloseable {
     private volatile @Nullable Conversion conversion;
     private volatile boolean isCancelled;
     private boolean isTaskRunning;
+    private boolean isWaitLogged;
 
     /** {@code feed} continues the old checkpoint, or has passed only entries that change no state. */
     MigrationRunner(
@@ -54,7 +53,7 @@ final class MigrationRunner implements AutoCloseable {
     }
 
     static boolean hasOldFormat(LogEntry entry) {
-        int version = findFormatVersion(entry);
+        int version = Migration.findFormatVersion(entry);
         return version >= FormatVersion.FIRST && FormatVersion.needsConversion(version);
     }
 
@@ -66,7 +65,9 @@ final class MigrationRunner implements AutoCloseable {
         List<LogEntry> entries = new ArrayList<>();
         LogEntry next = feed.peekEntry();
         for (int byteCount = 0;
-                next != null && FormatVersion.needsConversion(findFormatVersion(next)) && byteCount < MAX_BATCH_BYTES;
+                next != null
+                        && FormatVersion.needsConversion(Migration.findFormatVersion(next))
+                        && byteCount < MAX_BATCH_BYTES;
                 next = feed.peekEntry()) {
             entries.add(feed.pollEntry());
             byteCount += next.getEncodedLength();
@@ -75,8 +76,15 @@ final class MigrationRunner implements AutoCloseable {
             runTask(current -> entries.forEach(current::replayEntry), () -> {});
         } else if (next != null && feed.getLastPolledIndex() <= commitIndex) {
             // A checkpoint ahead of the log would reset the log at a restart.
-            int formatVersion = findFormatVersion(next);
+            int formatVersion = Migration.findFormatVersion(next);
             runTask(current -> storeCheckpoint(current, formatVersion), completionListener);
+        } else if (next == null && !isWaitLogged) {
+            isWaitLogged = true;
+            LOGGER.info(
+                    "the conversion has reached index={}, and waits for a majority to commit an entry of this release. A replica"
+                            + " that needs a state transfer cannot join before that: start the other replicas, or"
+                            + " restore the cluster from `cinnabar backup --stored`",
+                    feed.getLastPolledIndex());
         }
     }
 
@@ -94,15 +102,6 @@ final class MigrationRunner implements AutoCloseable {
         if (current != null) {
             current.close();
         }
-    }
-
-    /** Returns 0 for an entry that changes no state. */
-    private static int findFormatVersion(LogEntry entry) {
-        return switch (entry.type()) {
-            case COMMANDS -> CommandBatch.getFormatVersion(entry.payload());
-            case SWEEP -> SweepEntry.getFormatVersion(entry.payload());
-            default -> 0;
-        };
     }
 
     private void runTask(Consumer<Conversion> task, Runnable continuation) {
