@@ -81,6 +81,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: '{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory limit.'}
 
+      - alert: CinnabarMemoryInFreeBlocks
+        expr: max_over_time(cinnabar_memory_full_partitions[10m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: '{{ $labels.instance }} refuses sales on {{ $value }} partitions, as free blocks take its memory.'}
+
       - alert: CinnabarCertificateExpiring
         expr: cinnabar_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}

@@ -2,6 +2,7 @@ package io.cinnabar.engine;
 
 import io.cinnabar.engine.details.DetailsStore;
 import io.cinnabar.engine.partition.ChainLoader;
+import io.cinnabar.engine.partition.ImageSpace;
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.partition.PartitionInstaller;
@@ -169,6 +170,11 @@ public final class Engine implements AutoCloseable {
     public MemoryUsage getMemoryUsage() {
         DetailsStore store = details;
         return state.getUsage(store == null ? 0 : store.getLiveBytes());
+    }
+
+    /** Returns the space of each partition. Thread-safe. */
+    public List<ImageSpace> listImageSpace() {
+        return state.listImageSpace();
     }
 
     /** Returns the busiest segments, busiest first, from a sample of the recent requests. */

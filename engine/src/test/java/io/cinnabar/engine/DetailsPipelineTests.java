@@ -27,7 +27,17 @@ final class DetailsPipelineTests {
     private final List<BatchResults> delivered = new ArrayList<>();
     private final Engine engine = new Engine(
             ChaoticMachine::new,
-            EngineSettings.TINY.withWindow(4_000, 8_000, 256),
+            new EngineSettings(
+                    SchedulerKind.CHAIN,
+                    EngineSettings.TINY.workerCount(),
+                    /* quantum= */ 1,
+                    /* spinCount= */ 0,
+                    /* requestsPerWorker= */ 1,
+                    EngineSettings.TINY.steadyWorkerCount(),
+                    /* windowBytes= */ 2_000,
+                    /* loadingWindowBytes= */ 8_000,
+                    /* maxBatchCount= */ 256,
+                    /* maxReadResultBytes= */ 64),
             new EngineExecutors(
                     runner.getExecutors().core(), runner.getExecutors().workers(), backgroundTasks::add));
 
@@ -102,7 +112,7 @@ final class DetailsPipelineTests {
 
     @Test
     void readsThatWaitForAPeerAreBoundedAndHoldUpNoOtherRead() {
-        int waitingCount = 40;
+        int waitingCount = 12;
         dispatch(encodeCommand(1, 1));
         store.isReceiving = true;
         for (int number = 0; number < waitingCount; number++) {

@@ -38,8 +38,10 @@ final class BlockAllocator {
         int blockBytes = getBlockBytes(byteCount);
         int source = findFreeClass(image, byteCount);
         if (source == NO_CLASS) {
+            image.recordExtension(blockBytes);
             return image.extend(blockBytes);
         }
+        image.recordReuse(getClassBytes(source));
         int offset = image.getInt(getFreeListOffset(source));
         image.putInt(getFreeListOffset(source), image.getInt(offset));
         image.addInt(FREE_BYTES_OFFSET, -getClassBytes(source));

@@ -38,6 +38,10 @@ public final class Image {
 
     private final ImageMemory memory = new ImageMemory();
 
+    // For a page of records, and for a chunk of stored results: the blocks that make up most of an image.
+    private final FragmentEstimate recordFragments = new FragmentEstimate(512);
+    private final FragmentEstimate resultFragments = new FragmentEstimate(1024);
+
     // Copies of the fields of memory that every access needs.
     private long address;
     private long dirtyBitsAddress;
@@ -59,6 +63,16 @@ public final class Image {
     /** Returns the bytes that are not free. Thread-safe, and then possibly outdated. */
     public int getUsedBytes() {
         return usedBytes;
+    }
+
+    /** Returns an upper bound on the free bytes that can hold records. Not state. Thread-safe, as {@link #getUsedBytes}. */
+    public int getRecordRoomBytes() {
+        return Math.max(0, length - usedBytes - recordFragments.getFragmentBytes());
+    }
+
+    /** Is {@link #getRecordRoomBytes} for stored results, which need larger blocks. */
+    public int getResultRoomBytes() {
+        return Math.max(0, length - usedBytes - resultFragments.getFragmentBytes());
     }
 
     /** Returns whether a state machine must refuse commands that add to this image. */
@@ -260,6 +274,8 @@ public final class Image {
             throw new DamagedStateException("an image has the invalid length=%d".formatted(newLength));
         }
         memory.clear();
+        recordFragments.clear();
+        resultFragments.clear();
         length = 0;
         extend(newLength);
     }
@@ -317,6 +333,16 @@ public final class Image {
         address = memory.getAddress();
         dirtyBitsAddress = memory.getDirtyBitsAddress();
         return offset;
+    }
+
+    void recordExtension(int blockBytes) {
+        recordFragments.recordExtension(blockBytes, BlockAllocator.getFreeBytes(this));
+        resultFragments.recordExtension(blockBytes, BlockAllocator.getFreeBytes(this));
+    }
+
+    void recordReuse(int sourceBytes) {
+        recordFragments.recordReuse(sourceBytes);
+        resultFragments.recordReuse(sourceBytes);
     }
 
     private void updateUsedBytes() {

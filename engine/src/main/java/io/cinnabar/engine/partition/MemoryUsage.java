@@ -8,8 +8,15 @@ package io.cinnabar.engine.partition;
  * @param indexBytes the indexes that have been built
  * @param undoBytes the overwritten lines that snapshots retain
  * @param allocatedBytes the native memory of images, indexes and undo logs
+ * @param freeBytes the free blocks of the images, which take memory, disk space and time in a transfer as well
  */
-public record MemoryUsage(long mutableBytes, long detailsBytes, long indexBytes, long undoBytes, long allocatedBytes) {
+public record MemoryUsage(
+        long mutableBytes, long detailsBytes, long indexBytes, long undoBytes, long allocatedBytes, long freeBytes) {
+    /** Returns the sum of the images' lengths, which a checkpoint or a transfer copies. */
+    public long getImageBytes() {
+        return mutableBytes + freeBytes;
+    }
+
     public long getStateBytes() {
         return mutableBytes + detailsBytes;
     }

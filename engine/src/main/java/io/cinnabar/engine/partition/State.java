@@ -1,6 +1,7 @@
 package io.cinnabar.engine.partition;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The partitions of one engine, and the lifetime that makes closing safe while tasks still run. Thread-safe. */
@@ -39,16 +40,28 @@ public final class State implements AutoCloseable {
     /** Takes no lock, so the sums are approximate while requests run. */
     public MemoryUsage getUsage(long detailsBytes) {
         long usedBytes = 0;
+        long freeBytes = 0;
         long indexBytes = 0;
         long allocatedBytes = 0;
         long undoBytes = 0;
         for (Partition partition : partitions) {
-            usedBytes += partition.getImage().getUsedBytes();
+            int imageUsedBytes = partition.getImage().getUsedBytes();
+            usedBytes += imageUsedBytes;
+            freeBytes += Math.max(0, partition.getImage().getLength() - imageUsedBytes);
             indexBytes += partition.getIndexBytes();
             allocatedBytes += partition.getImage().getAllocatedBytes();
             undoBytes += partition.getImage().getUndoBytes();
         }
-        return new MemoryUsage(usedBytes, detailsBytes, indexBytes, undoBytes, allocatedBytes + indexBytes + undoBytes);
+        return new MemoryUsage(
+                usedBytes, detailsBytes, indexBytes, undoBytes, allocatedBytes + indexBytes + undoBytes, freeBytes);
+    }
+
+    /** Returns the space of each partition, as approximate as {@link #getUsage}. */
+    public List<ImageSpace> listImageSpace() {
+        return Arrays.stream(partitions)
+                .map(Partition::getImage)
+                .map(image -> new ImageSpace(image.getLength(), image.getRecordRoomBytes(), image.getResultRoomBytes()))
+                .toList();
     }
 
     /** Touches the memory that the images will grow into next. It may block for milliseconds. */

@@ -122,7 +122,7 @@ public final class FetchServer {
     /** Counting the changed lines takes milliseconds, so all lines stand in for them where that changes no choice. */
     private void measureMissingState(LogPoint base, long logBytes, LongConsumer responder) {
         long detailsBytes = context.host().getDetails().getLiveBytesAfter(base.position());
-        long maxBytes = context.host().getMemoryUsage().mutableBytes() + detailsBytes;
+        long maxBytes = context.host().getMemoryUsage().getImageBytes() + detailsBytes;
         if (logBytes <= context.settings().shortLogBytes() || logBytes > maxBytes / RoutePlanner.LOG_BYTE_COST) {
             responder.accept(maxBytes);
             return;

@@ -96,8 +96,8 @@ public final class MeteredRequestHandler implements RequestHandler {
     }
 
     @Override
-    public MemoryPressure getMemoryPressure() {
-        return delegate.getMemoryPressure();
+    public MemoryPressure getMemoryPressure(byte[] array, int offset) {
+        return delegate.getMemoryPressure(array, offset);
     }
 
     @Override

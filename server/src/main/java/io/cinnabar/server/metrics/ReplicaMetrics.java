@@ -164,6 +164,10 @@ public final class ReplicaMetrics {
                         "Native memory of the state.",
                         diagnostics.memory().allocatedBytes()),
                 createGauge(
+                        "state_free_block_bytes",
+                        "Memory of the state that only its own partition can reuse.",
+                        diagnostics.memory().freeBytes()),
+                createGauge(
                         "memory_limit_bytes",
                         "The limit of the memory for images, indexes and snapshots.",
                         diagnostics.memoryLimit().stateBytes()),
@@ -171,6 +175,10 @@ public final class ReplicaMetrics {
                         "memory_utilization_ratio",
                         "The used fraction of the memory limit.",
                         diagnostics.memoryLimit().computeUtilization(diagnostics.memory())),
+                createGauge(
+                        "memory_full_partitions",
+                        "Partitions that refuse to grow because free blocks of others take the memory.",
+                        diagnostics.fullPartitionCount()),
                 createFlag(
                         "is_memory_full",
                         "Whether commands that add to the state are refused.",

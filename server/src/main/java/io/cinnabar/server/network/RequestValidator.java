@@ -94,7 +94,7 @@ public final class RequestValidator {
                 return createForbidden(index, role, requiredRole);
             }
         }
-        return handler.getMemoryPressure().admitsCommand(stateMachine, envelopes, offset)
+        return handler.getMemoryPressure(envelopes, offset).admitsCommand(stateMachine, envelopes, offset)
                 ? null
                 : new InvalidRequest(
                         index,

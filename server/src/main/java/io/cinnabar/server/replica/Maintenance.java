@@ -72,6 +72,7 @@ final class Maintenance {
     void tick(long nowNanos, long logTime, StateApplier applier, Recovery recovery, Raft raft) {
         boolean isLeader = raft.getRole() == Role.LEADER;
         MemoryUsage usage = state.getEngine().getMemoryUsage();
+        memory.updatePartitions(memoryLimit, usage, state.getEngine()::listImageSpace, nowNanos);
         memory.update(memoryLimit.computeUtilization(usage), nowNanos);
         boolean isPurgeOverdue = purges.isOverdue(logTime);
         recovery.setLeaseLimits(new LeaseLimits(

@@ -1,99 +1,122 @@
 package io.cinnabar.server.replica;
 
+import io.cinnabar.engine.partition.ImageSpace;
+import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.protocol.ByteWriter;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Derives the {@link MemoryPressure} from the state's size. Every replica executes what any of them admits, so the
- * highest pressure among the reachable replicas applies to all. Confined to the core thread, except for {@link
- * #getPressure}.
+ * highest pressure among the reachable replicas applies to all. Confined to the core thread, except for the two
+ * {@code getPressure} methods.
  */
 final class MemoryMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(MemoryMonitor.class);
 
-    /** The fraction of the limit that must be freed before growth resumes, and that stored results may add to it. */
-    private static final double MARGIN = 1.0 / 32;
-
     private static final long BROADCAST_NANOS = 250_000_000;
     private static final long REPORT_LIFETIME_NANOS = 8 * BROADCAST_NANOS;
 
-    /** Commands that were admitted below the limit execute within this time, and are not charged to the margin. */
-    private static final long SETTLING_NANOS = 1_000_000_000;
-
-    private record Report(MemoryPressure pressure, long expiryNanos) {}
+    private record Report(MemoryPressure pressure, PartitionPressures partitions, long expiryNanos) {}
 
     private final int replicaId;
     private final PeerTransport transport;
     private final Report[] reportsByReplicaIndex;
-    private MemoryPressure localPressure = MemoryPressure.NONE;
-    private double fullUtilization;
+    private final PressureHysteresis usedPressure = new PressureHysteresis();
+    private final PressureHysteresis footprintPressure = new PressureHysteresis();
+    private PartitionPressures localPartitions = PartitionPressures.NONE;
+    private boolean isBroadcastDue;
     private long updateNanos;
-    private long fullNanos;
     private long broadcastNanos;
     private volatile MemoryPressure pressure = MemoryPressure.NONE;
+    private volatile PartitionPressures partitions = PartitionPressures.NONE;
 
     MemoryMonitor(int replicaId, int replicaCount, PeerTransport transport) {
         this.replicaId = replicaId;
         this.transport = transport;
         reportsByReplicaIndex = new Report[replicaCount];
-        Arrays.fill(reportsByReplicaIndex, new Report(MemoryPressure.NONE, 0));
+        Arrays.fill(reportsByReplicaIndex, new Report(MemoryPressure.NONE, PartitionPressures.NONE, 0));
     }
 
+    /** Returns the pressure on all partitions. */
     MemoryPressure getPressure() {
         return pressure;
     }
 
-    void recordPeerPressure(int peerId, MemoryPressure peerPressure) {
-        reportsByReplicaIndex[peerId - 1] = new Report(peerPressure, updateNanos + REPORT_LIFETIME_NANOS);
+    /** Returns the pressure on the valid command at {@code offset}. */
+    MemoryPressure getPressure(byte[] array, int offset) {
+        return pressure.max(partitions.getPressure(array, offset));
+    }
+
+    /** Returns whether this replica's own state is at its limit. */
+    boolean isLocallyFull() {
+        return usedPressure.getPressure() != MemoryPressure.NONE;
+    }
+
+    /** Returns the number of partitions that refuse to grow for lack of free blocks. */
+    int countFullPartitions() {
+        return partitions.countFullPartitions();
+    }
+
+    void recordPeerPressure(int peerId, MemoryPressure peerPressure, PartitionPressures peerPartitions) {
+        reportsByReplicaIndex[peerId - 1] =
+                new Report(peerPressure, peerPartitions, updateNanos + REPORT_LIFETIME_NANOS);
+    }
+
+    /** Finds the partitions that must not grow because free blocks take the memory. {@link #update} follows. */
+    void updatePartitions(MemoryLimit limit, MemoryUsage usage, Supplier<List<ImageSpace>> imageLister, long nowNanos) {
+        List<ImageSpace> images = limit.hasManyFreeBlocks(usage) ? imageLister.get() : List.of();
+        double footprint = images.isEmpty() ? 0 : limit.computeFootprint(usage, images);
+        if (footprintPressure.update(footprint, nowNanos)) {
+            LOGGER.warn(
+                    "memoryPressure={} on large partitions without free blocks, at footprint={}",
+                    footprintPressure.getPressure(),
+                    footprint);
+        }
+        PartitionPressures previous = localPartitions;
+        localPartitions =
+                PartitionPressures.compute(footprintPressure.getPressure(), images, limit.getGuaranteedImageBytes());
+        isBroadcastDue |= !localPartitions.equals(previous);
     }
 
     /** @param utilization see {@link MemoryLimit#computeUtilization} */
     void update(double utilization, long nowNanos) {
         updateNanos = nowNanos;
-        MemoryPressure previous = localPressure;
-        localPressure = computeLocalPressure(utilization, nowNanos);
-        if (localPressure != previous
-                || (localPressure != MemoryPressure.NONE && nowNanos - broadcastNanos >= BROADCAST_NANOS)) {
+        isBroadcastDue |= usedPressure.update(utilization, nowNanos);
+        MemoryPressure highest = usedPressure.getPressure();
+        PartitionPressures highestPartitions = localPartitions;
+        boolean hasPressure = highest != MemoryPressure.NONE || !localPartitions.equals(PartitionPressures.NONE);
+        if (isBroadcastDue || (hasPressure && nowNanos - broadcastNanos >= BROADCAST_NANOS)) {
             broadcastPressure(nowNanos);
         }
-        MemoryPressure highest = localPressure;
         int highestId = replicaId;
         for (int index = 0; index < reportsByReplicaIndex.length; index++) {
             Report report = reportsByReplicaIndex[index];
-            if (report.pressure().compareTo(highest) > 0 && nowNanos - report.expiryNanos() < 0) {
+            if (nowNanos - report.expiryNanos() >= 0) {
+                continue;
+            }
+            highestPartitions = highestPartitions.merge(report.partitions());
+            if (report.pressure().compareTo(highest) > 0) {
                 highest = report.pressure();
                 highestId = index + 1;
             }
         }
+        partitions = highestPartitions;
         if (highest != pressure) {
             pressure = highest;
             LOGGER.warn("memoryPressure={} as measured by replicaId={}", highest, highestId);
         }
     }
 
-    private MemoryPressure computeLocalPressure(double utilization, long nowNanos) {
-        boolean wasFull = localPressure != MemoryPressure.NONE;
-        if (utilization < (wasFull ? 1 - MARGIN : 1)) {
-            return MemoryPressure.NONE;
-        }
-        if (!wasFull) {
-            fullNanos = nowNanos;
-            fullUtilization = utilization;
-        } else if (nowNanos - fullNanos < SETTLING_NANOS) {
-            fullUtilization = Math.max(fullUtilization, utilization);
-        }
-        // The margin counts from there, so a replica that starts far above its limit still admits cancellations.
-        return utilization < fullUtilization + MARGIN ? MemoryPressure.FULL : MemoryPressure.EXHAUSTED;
-    }
-
     private void broadcastPressure(long nowNanos) {
         broadcastNanos = nowNanos;
-        byte[] message = new ByteWriter()
-                .writeEnum(PeerMessageType.MEMORY_PRESSURE)
-                .writeEnum(localPressure)
-                .finish();
-        transport.broadcastControl(replicaId, reportsByReplicaIndex.length, message);
+        isBroadcastDue = false;
+        ByteWriter message =
+                new ByteWriter().writeEnum(PeerMessageType.MEMORY_PRESSURE).writeEnum(usedPressure.getPressure());
+        localPartitions.write(message);
+        transport.broadcastControl(replicaId, reportsByReplicaIndex.length, message.finish());
     }
 }

@@ -10,6 +10,10 @@ public enum MemoryPressure {
     /** The stored results of the remaining commands have used up the margin, so they need the admin role. */
     EXHAUSTED;
 
+    MemoryPressure max(MemoryPressure other) {
+        return compareTo(other) >= 0 ? this : other;
+    }
+
     /** Returns whether the valid command at {@code offset} may enter the log. */
     public boolean admitsCommand(StateMachine stateMachine, byte[] array, int offset) {
         return this == NONE

@@ -76,7 +76,8 @@ record PeerMessageRouter(
                 }
                 case MEMORY_PRESSURE -> {
                     MemoryPressure pressure = reader.readEnum(MemoryPressure.values());
-                    core.execute(() -> memory.recordPeerPressure(peerId, pressure));
+                    PartitionPressures partitions = PartitionPressures.read(reader);
+                    core.execute(() -> memory.recordPeerPressure(peerId, pressure, partitions));
                 }
                 case MONITORING -> monitor.accept(peerId, reader);
                 case DIGESTS -> {

@@ -182,6 +182,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                     engine.getMemoryUsage(),
                     maintenance.getMemoryLimit(),
                     maintenance.getMemoryMonitor().getPressure(),
+                    maintenance.getMemoryMonitor().countFullPartitions(),
                     raftEffects.getSyncDurations(),
                     engine.getHotSegments(ReplicaDiagnostics.MAX_HOT_SEGMENT_COUNT),
                     ReplicaDiagnostics.mapPartitions(engine)));
@@ -199,6 +200,11 @@ public final class Replica implements RequestHandler, AutoCloseable {
     }
 
     @Override
+    public MemoryPressure getMemoryPressure(byte[] array, int offset) {
+        return maintenance.getMemoryMonitor().getPressure(array, offset);
+    }
+
+    /** Returns the pressure on all partitions. */
     public MemoryPressure getMemoryPressure() {
         return maintenance.getMemoryMonitor().getPressure();
     }

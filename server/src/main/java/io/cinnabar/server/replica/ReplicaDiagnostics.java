@@ -24,6 +24,7 @@ public record ReplicaDiagnostics(
         MemoryUsage memory,
         MemoryLimit memoryLimit,
         MemoryPressure memoryPressure,
+        int fullPartitionCount,
         LatencyHistogram logSyncDurations,
         List<HotSegment> hotSegments,
         byte[] segmentMap) {

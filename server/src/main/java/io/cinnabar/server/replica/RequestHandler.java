@@ -19,8 +19,8 @@ public interface RequestHandler {
         return isServing();
     }
 
-    /** Returns which commands a front end may submit. Batches are refused whole, so it must check each command. */
-    default MemoryPressure getMemoryPressure() {
+    /** Returns the pressure on the valid command at {@code offset}. Batches are refused whole, so a front end checks each. */
+    default MemoryPressure getMemoryPressure(byte[] array, int offset) {
         return MemoryPressure.NONE;
     }
 

@@ -12,6 +12,7 @@ import io.cinnabar.client.CinnabarException.Reason;
 import io.cinnabar.client.ClientSettings;
 import io.cinnabar.client.ResultCallback;
 import io.cinnabar.client.admin.ClusterAdministrator;
+import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
@@ -53,6 +54,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fills running replicas to each limit, and checks what is refused and what still works. */
 class CapacityLimitTests {
@@ -159,6 +161,63 @@ class CapacityLimitTests {
         waitForPressure(MemoryPressure.NONE);
         assertThat(client.submit(createPurchase(TRAIN, new byte[1])).join().isAccepted())
                 .isTrue();
+    }
+
+    @Test
+    void freeBlocksOfSomePartitionsCountTowardsTheMemoryLimit() throws Exception {
+        startCluster(3);
+        List<List<DepartureId>> groups = listDeparturesByPartition();
+        int freedCount = retireUntilRefused(groups);
+
+        assertThat(freedCount).isLessThan(groups.size());
+        await().atMost(TIMEOUT).until(() -> tryLoad(groups.getFirst().getFirst()));
+        assertThat(tryLoad(groups.getLast().getFirst())).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("images never shrink; see journal/bugs/engine-free-blocks-exceed-memory-limit.md")
+    void freeBlocksOfOnePartitionServeAnother() throws Exception {
+        startCluster(3);
+        List<List<DepartureId>> groups = listDeparturesByPartition();
+
+        assertThat(retireUntilRefused(groups)).isEqualTo(groups.size());
+    }
+
+    /** Returns 20 departures, or 640 KiB, for each of 12 partitions. */
+    private static List<List<DepartureId>> listDeparturesByPartition() {
+        return IntStream.range(0, Partition.COUNT)
+                .filter(number -> number != Partition.getNumber(TRAIN.getSegmentKey()))
+                .limit(12)
+                .mapToObj(number -> IntStream.iterate(0, index -> index + 1)
+                        .mapToObj(index -> createDepartureId("P" + index))
+                        .filter(id -> Partition.getNumber(id.getSegmentKey()) == number)
+                        .limit(20)
+                        .toList())
+                .toList();
+    }
+
+    /** Loads and retires one group after another under a limit of 4 MiB, and returns how many were loaded whole. */
+    private int retireUntilRefused(List<List<DepartureId>> groups) {
+        cluster.getServer(3).getReplica().setMemoryLimit(new MemoryLimit(4 << 20));
+        int groupCount = 0;
+        for (; groupCount < groups.size() && groups.get(groupCount).stream().allMatch(this::tryLoad); groupCount++) {
+            for (DepartureId id : groups.get(groupCount)) {
+                client.submit(new Command.SetSalesOpen(id, false)).join().getValue();
+                client.submit(new Command.RetireDeparture(id)).join().getValue();
+            }
+        }
+        return groupCount;
+    }
+
+    private boolean tryLoad(DepartureId id) {
+        Throwable refusal =
+                catchThrowable(() -> client.submitTo(1, new Command.LoadDeparture(createLargeDefinition(id)))
+                        .join()
+                        .getValue());
+        if (refusal != null) {
+            assertThat(refusal).cause().hasMessageStartingWith("MEMORY_FULL (not applied)");
+        }
+        return refusal == null;
     }
 
     @Test
