@@ -16,3 +16,5 @@
   part, `CapacityLimitTests.freeBlocksOfOnePartitionServeAnother` is expected to fail.
 - **Cost.** Hot trains get `MEMORY_FULL` where memory grew before, and `DISK_FULL` comes earlier by the size of the free blocks. The pressure message has 256 more
   bytes. Speed not measured.
+- **Changed test.** With the true size in the reserve, a downloading replica no longer ran into a full disk in `DiskScenarioTests`, which requires that to happen. Those
+  cases now also lose their remaining space during the second run.

@@ -136,8 +136,8 @@ final class Maintenance {
         budget = new DiskBudget(
                 freeBytes,
                 logBytes,
-                usage.mutableBytes(),
-                usage.getStateBytes(),
+                usage.getImageBytes(),
+                usage.getImageBytes() + usage.detailsBytes(),
                 minFreeBytes,
                 markers.getIntervalBytes());
         storage.log().setSizeLimit(budget.getLogLimitBytes());

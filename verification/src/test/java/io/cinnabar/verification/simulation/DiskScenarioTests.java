@@ -136,7 +136,13 @@ class DiskScenarioTests {
                 disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
                 for (int restartCount = 0; restartCount < 2; restartCount++) {
                     follower.start();
-                    scenario.runMillis(1500);
+                    for (int millis = 0; millis < 1500; millis += 50) {
+                        scenario.runMillis(50);
+                        if (isDownloading && restartCount == 1) {
+                            // The replica keeps within the space that it has measured, so another program takes that.
+                            disk.setCapacityBytes(disk.getUsedBytes());
+                        }
+                    }
                     follower.kill();
                 }
                 Command.Buy purchase = scenario.buySeat(scenario.getLeader(), 0);
