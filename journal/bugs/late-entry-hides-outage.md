@@ -9,9 +9,8 @@ others returned with its clock an hour behind. A hold was purchased 16 s after i
 replica read that entry from its socket after the outage. Entries that a replica pulls from a peer, or gets with a refused
 vote, are late in the same way.
 
-**Fix.** The replica keeps measuring from an earlier entry while the last one's log time has advanced by less than 98% of
-the time between their arrivals. A leader's clock runs at 99% or more, so it cannot cause that. The result is still the time
-of some entry plus time that has really passed, so it is never ahead. A log that is truncated below that entry starts anew.
+**Fix.** The replica adds how late the last entry was: the time between arrivals, less the advance of log time. The first
+version of this [trusted a fast clock for too long](fast-follower-steps-log-time.md). A truncated log starts anew.
 
 **Test.** `LogTimeTests.entryThatArrivesLateDoesNotHideALeaderlessInterval` fails without the fix.
 

@@ -21,8 +21,11 @@ final class RaftContext {
     private static final int MAX_DEFERRED_MESSAGES = 256;
     private static final long NANOS_PER_MILLI = 1_000_000;
 
-    /** Below the slowest rate at which a leader advances log time. */
-    private static final double MIN_LOG_TIME_RATE = 0.98;
+    /** A fifth of an interval: twice the most by which Linux slews the monotonic clock. */
+    private static final int CLOCK_ERROR_DIVISOR = 5;
+
+    /** Limits that allowance, so that it hides little of an outage. */
+    private static final long MAX_CLOCK_ERROR_MILLIS = 200;
 
     private record DeferredMessage(int to, RaftMessage message) {}
 
@@ -55,10 +58,13 @@ final class RaftContext {
     private boolean isCatchingUp;
     private boolean hasKnownLeader;
 
-    /** The log time of the last entry that was not late, and the first tick at which the log ended with that time. */
+    /** The log time of the last entry, and the first tick at which the log ended with that time. */
     private long lastEntryLogTime;
 
     private long lastEntryNanos;
+
+    /** How far log time had passed the last entry's at that tick, as after a pause or during a catch-up. */
+    private long lastEntryDelayMillis;
 
     RaftContext(
             RaftSettings settings,
@@ -104,7 +110,8 @@ final class RaftContext {
             long maxStepNanos = settings.electionTimeoutMillis() * NANOS_PER_MILLI / 5;
             timerNanos += Math.clamp(nowNanos - monotonicNanos, 0, maxStepNanos);
         }
-        if (!hasTicked || !isLastEntryLate(nowNanos)) {
+        if (!hasTicked || lastEntryLogTime != log.getLastLogTime()) {
+            lastEntryDelayMillis = hasTicked ? computeEntryDelayMillis(nowNanos) : 0;
             lastEntryLogTime = log.getLastLogTime();
             lastEntryNanos = nowNanos;
         }
@@ -117,10 +124,12 @@ final class RaftContext {
         wallMillis = newWallMillis;
     }
 
-    /** Returns whether an earlier entry shows that log time has passed the last one's, as after a pause or a catch-up. */
-    private boolean isLastEntryLate(long nowNanos) {
+    /** Each interval between arrivals counts short, so the error of a fast clock does not add up over many entries. */
+    private long computeEntryDelayMillis(long nowNanos) {
         long advanceMillis = log.getLastLogTime() - lastEntryLogTime;
-        return advanceMillis >= 0 && advanceMillis < MIN_LOG_TIME_RATE * (nowNanos - lastEntryNanos) / NANOS_PER_MILLI;
+        long intervalMillis = (nowNanos - lastEntryNanos) / NANOS_PER_MILLI;
+        long errorMillis = Math.min(Math.ceilDiv(intervalMillis, CLOCK_ERROR_DIVISOR), MAX_CLOCK_ERROR_MILLIS);
+        return advanceMillis < 0 ? 0 : Math.max(0, lastEntryDelayMillis + intervalMillis - errorMillis - advanceMillis);
     }
 
     /** Returns the clock of all timeouts, which starts at 0. */
@@ -138,7 +147,9 @@ final class RaftContext {
 
     /** Returns a log time that has certainly been reached, without any wall clock. */
     long getExtrapolatedLogTime() {
-        return Math.max(log.getLastLogTime(), lastEntryLogTime + (monotonicNanos - lastEntryNanos) / NANOS_PER_MILLI);
+        return Math.max(
+                log.getLastLogTime(),
+                lastEntryLogTime + lastEntryDelayMillis + (monotonicNanos - lastEntryNanos) / NANOS_PER_MILLI);
     }
 
     /** Returns whether this process has led or followed a leader. */

@@ -186,6 +186,27 @@ class LogTimeTests {
         assertThat(getErrorMillis(cluster)).isBetween(-500L, 0L);
     }
 
+    /** A time daemon slews the monotonic clock together with the wall clock, here by 10%. */
+    @ParameterizedTest
+    @CsvSource({"0", "-6000"})
+    void newLeaderWhoseClocksRanFastContinuesTheLogTime(long startOffsetMillis) {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica leader = cluster.waitUntilStable();
+        TestReplica successor = cluster.getOthers(List.of(leader)).getFirst();
+        successor.wallOffsetMillis = startOffsetMillis;
+        for (int step = 0; step < 6_000; step++) {
+            cluster.run(10);
+            successor.wallOffsetMillis++;
+            successor.monotonicOffsetMillis++;
+        }
+
+        cluster.kill(leader);
+        cluster.runUntil(() -> cluster.getLeader() == successor);
+        cluster.commit(successor);
+
+        assertThat(getErrorMillis(cluster)).isBetween(-400L, 0L);
+    }
+
     /** Two clocks that are 40 s ahead, after an outage of 10 s, would give the leader the same readings and log. */
     @Test
     @ExpectedToFail("a slow clock that is not behind the log cannot be told from fast clocks of the other voters")

@@ -208,7 +208,9 @@ final class TestCluster {
                 continue;
             }
             if (replica.isRunning()) {
-                replica.raft.tick(nowMillis * 1_000_000, START_WALL_MILLIS + nowMillis + replica.wallOffsetMillis);
+                replica.raft.tick(
+                        (nowMillis + replica.monotonicOffsetMillis) * 1_000_000,
+                        START_WALL_MILLIS + nowMillis + replica.wallOffsetMillis);
                 replica.completeWrites();
             }
             while (!inbox.isEmpty() && inbox.element().dueMillis() <= nowMillis) {

@@ -24,6 +24,7 @@ final class TestReplica implements RaftOutput {
     long appliedIndex;
 
     long wallOffsetMillis;
+    long monotonicOffsetMillis;
     int syncMillis = 1;
 
     /** Added to every sync. A metadata write takes two. */
