@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -71,21 +72,12 @@ final class IdempotencyKeys {
         UUID requestId = computeRequestId(scope, canonicalKey);
         Supplier<CompletableFuture<Response>> call = () -> command.apply(requestId);
         if (!scope.isEmpty() && CredentialIssuer.followsPlainCluster(token)) {
-            // Keys had no scope before TLS. Another request under that id may be another application's.
-            Supplier<CompletableFuture<Response>> scopedCall = call;
-            call = () -> runIfUsed(
-                    computeRequestId("", canonicalKey),
-                    saleDepartures,
-                    formerId -> runIfUsed(
-                            requestId,
-                            saleDepartures,
-                            command,
-                            () -> command.apply(formerId)
-                                    .exceptionallyCompose(failure ->
-                                            ProblemException.hasType(failure, ProblemType.IDEMPOTENCY_KEY_REUSED)
-                                                    ? scopedCall.get()
-                                                    : CompletableFuture.failedFuture(failure))),
-                    scopedCall);
+            // Keys had no scope before TLS, and may then have been hashed in either case.
+            for (String formerKey : new LinkedHashSet<>(List.of(canonicalKey, key))) {
+                Supplier<CompletableFuture<Response>> laterCall = call;
+                UUID formerId = computeRequestId("", formerKey);
+                call = () -> runWithUnscopedId(formerId, requestId, saleDepartures, command, laterCall);
+            }
         }
         if (!canonicalKey.equals(key)) {
             // Commit 8a3e90a and earlier releases hashed a UUID in the case in which it was sent.
@@ -99,6 +91,21 @@ final class IdempotencyKeys {
     CompletableFuture<?> bindItems(@Nullable UUID requestId, List<? extends Command<?>> commands) {
         UUID listId = deriveItemId(requestId, -1);
         return listId == null ? CompletableFuture.completedFuture(true) : storedKeys.reserveId(listId, commands);
+    }
+
+    /** Another request under {@code formerId} may be another application's, so it is no reuse of this one's key. */
+    private CompletableFuture<Response> runWithUnscopedId(
+            UUID formerId,
+            UUID requestId,
+            Supplier<List<DepartureId>> saleDepartures,
+            Function<? super UUID, CompletableFuture<Response>> command,
+            Supplier<CompletableFuture<Response>> otherwise) {
+        Supplier<CompletableFuture<Response>> formerCall = () -> command.apply(formerId)
+                .exceptionallyCompose(failure -> ProblemException.hasType(failure, ProblemType.IDEMPOTENCY_KEY_REUSED)
+                        ? otherwise.get()
+                        : CompletableFuture.failedFuture(failure));
+        return runIfUsed(
+                formerId, saleDepartures, _ -> runIfUsed(requestId, saleDepartures, command, formerCall), otherwise);
     }
 
     private CompletableFuture<Response> runIfUsed(

@@ -33,6 +33,8 @@ import tools.jackson.databind.JsonNode;
 class IdempotencyKeyTests {
     private static final String SALE = "{'lines': [%s]}".formatted(formatLine("IC1", ""));
     private static final String UPPER_CASE_KEY = "3F2504E0-4F89-41D3-9A0C-0305E82C3301";
+    private static final List<NamedLineRequest> LINES =
+            List.of(new NamedLineRequest("IC1", LocalDate.parse(ApiClient.DATE), null, null, null, null, null));
 
     @TempDir
     Path directory;
@@ -67,11 +69,9 @@ class IdempotencyKeyTests {
         try (CinnabarClient binary = cluster.connectBinary("client.properties")) {
             NamedInventory inventory =
                     new NamedInventory(OperationSubmitter.forClient(binary, Duration.ofMinutes(10)), 1 << 20);
-            List<NamedLineRequest> lines =
-                    List.of(new NamedLineRequest("IC1", LocalDate.parse(ApiClient.DATE), null, null, null, null, null));
-            inventory.buy(lines, new byte[0], hashAsSent(UPPER_CASE_KEY)).join().requireValue();
+            inventory.buy(LINES, new byte[0], hashAsSent(UPPER_CASE_KEY)).join().requireValue();
             inventory
-                    .buy(BookingId.from(hashAsSent(expiredKey)), lines, new byte[0], null)
+                    .buy(BookingId.from(hashAsSent(expiredKey)), LINES, new byte[0], null)
                     .join()
                     .requireValue();
         }
@@ -94,6 +94,20 @@ class IdempotencyKeyTests {
         assertThat(admin.send("POST", "/v1/holds", SALE, "order-1").expectStatus(201))
                 .isEqualTo(hold);
         assertThat(sell(seller, "order-2")).isNotEqualTo(sell(admin, "order-2"));
+    }
+
+    @Test
+    void anUpperCaseUuidOfAnEarlierReleaseFindsItsResultAfterEnablingTls() throws Exception {
+        String timeBasedKey = UPPER_CASE_KEY.replace("-41D3-", "-11D3-");
+        try (CinnabarClient binary = cluster.connectBinary("client.properties")) {
+            new NamedInventory(OperationSubmitter.forClient(binary, Duration.ofMinutes(10)), 1 << 20)
+                    .buy(LINES, new byte[0], hashAsSent(timeBasedKey))
+                    .join()
+                    .requireValue();
+        }
+        cluster.enableTls();
+        assertThat(sell(connectSeller(), timeBasedKey).get("id").asString())
+                .isEqualTo(hashAsSent(timeBasedKey).toString());
     }
 
     @Test
