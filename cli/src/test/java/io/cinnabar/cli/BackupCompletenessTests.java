@@ -16,6 +16,7 @@ import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.checkpoint.StoreSettings;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.log.Log;
 import io.cinnabar.storage.log.LogSettings;
@@ -82,6 +83,26 @@ class BackupCompletenessTests {
         BackupHeader header = BackupReader.verify(file, NO_PROGRESS);
         assertThat(header.point().logTime()).isEqualTo(lateTime);
         assertThat(header.completeLogTime()).isEqualTo(opened.committedLogTime());
+    }
+
+    @Test
+    void storedBackupRefusesADivergedCheckpoint() throws IOException, InterruptedException {
+        try (EmbeddedCluster cluster = startReplica();
+                CinnabarClient client = cluster.connect()) {
+            SoldSeats.sell(client, 0, 4);
+            assertThat(new ClusterAdministrator(client, Duration.ofMinutes(1)).storeCheckpoint())
+                    .isEmpty();
+        }
+        try (CheckpointStore store =
+                CheckpointStore.open(new DiskFileSystem(getDataDirectory()), StoreSettings.DEFAULT, Runnable::run)) {
+            store.markDiverged();
+        }
+        Path file = root.resolve("backup");
+
+        assertThatThrownBy(() -> new OnlineBackup(CLUSTER_ID, true, 1, getDataDirectory())
+                        .copyStoredCheckpoint(file, NO_PROGRESS))
+                .hasMessageContaining("differed from the majority's");
+        assertThat(file).doesNotExist();
     }
 
     private EmbeddedCluster startReplica() throws IOException {

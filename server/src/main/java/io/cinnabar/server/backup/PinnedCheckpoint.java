@@ -26,6 +26,11 @@ final class PinnedCheckpoint implements AutoCloseable {
     private final Checkpoint checkpoint;
 
     PinnedCheckpoint(Path dataDirectory) throws IOException {
+        if (CheckpointStore.isDiverged(new DiskFileSystem(dataDirectory))) {
+            throw new IOException(
+                    "the state in dataDirectory=%s differed from the majority's, so its backup could sell a seat twice: back up another replica"
+                            .formatted(dataDirectory));
+        }
         files = new PinnedFileSystem(dataDirectory);
         try {
             store = openStore(dataDirectory);
