@@ -83,6 +83,21 @@ class CredentialCommandTests {
     }
 
     @Test
+    void replaceIgnoresTheOrderOfAClientFile() throws IOException {
+        ReplicaAddress address =
+                CredentialIssuer.open(directory).getConfiguration().getAddress(3);
+        Path settingsFile = directory.resolve("replica-1/cinnabar.properties");
+        String settings = Files.readString(settingsFile);
+        Files.delete(directory.resolve("cluster.properties"));
+        Path clientFile = directory.resolve("client.properties");
+        Files.writeString(clientFile, Files.readString(clientFile).replaceFirst("=([^,]+),([^,]+),", "=$2,$1,"));
+
+        ReplicaReplacer.replace(directory, 3, address, root.resolve("successor"));
+
+        assertThat(settingsFile).hasContent(settings);
+    }
+
+    @Test
     void revokeFailsIfNoFileListsEveryReplica() throws IOException {
         try (EmbeddedCluster cluster = new EmbeddedCluster(directory, InventoryStateMachine::create)) {
             cluster.start(1, directory.resolve("replica-1"));

@@ -56,8 +56,10 @@ public final class ClusterFile {
                     .map(String::strip)
                     .filter(address -> !address.isEmpty())
                     .toList();
-            if (clusterId.isEmpty()
-                    || (clusterId.equalsIgnoreCase(fileClusterId) && fileAddresses.size() > addresses.size())) {
+            // A client may list the addresses in any order, but a replica's order is that of the ids.
+            boolean isPreferred = fileAddresses.size() > addresses.size()
+                    || (properties.containsKey(REPLICAS_KEY) && fileAddresses.containsAll(addresses));
+            if (clusterId.isEmpty() || (clusterId.equalsIgnoreCase(fileClusterId) && isPreferred)) {
                 clusterId = fileClusterId;
                 addresses = fileAddresses;
                 source = file;
