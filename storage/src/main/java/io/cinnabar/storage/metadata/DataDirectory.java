@@ -21,7 +21,7 @@ public final class DataDirectory implements AutoCloseable {
         INTACT,
         /** The files were copied or restored, so they may be out of date. */
         COPY,
-        /** The identity or metadata file is damaged or missing, or the members file is damaged. */
+        /** The identity, metadata or members file is damaged or missing. */
         DAMAGED,
         /** The directory held no data. The replica must recover from its peers. */
         EMPTY
@@ -38,6 +38,9 @@ public final class DataDirectory implements AutoCloseable {
 
     private static final int FIRST_IMAGE_VERSION = 3;
 
+    /** Metadata of an earlier version has a members file beside it only if a machine was replaced. */
+    private static final int FIRST_METADATA_VERSION_WITH_MEMBERS = 2;
+
     private static final int IDENTITY_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
 
     private final FileSystem fileSystem;
@@ -48,8 +51,9 @@ public final class DataDirectory implements AutoCloseable {
     private final long commitIndex;
     private final Condition condition;
     private final @Nullable String damage;
-    private final byte[] members;
+    private byte[] members;
     private boolean hasIdentityFile;
+    private boolean hasMembersFile;
     private boolean isMembersFileDamaged;
 
     private DataDirectory(FileSystem fileSystem, DirectoryIdentity identity, DirectoryLock lock) {
@@ -61,10 +65,9 @@ public final class DataDirectory implements AutoCloseable {
         StoredMetadata stored = metadataFile.read();
         metadata = stored.content();
         commitIndex = stored.commitIndex();
-        ByteReader membersReader = fileSystem.exists(MEMBERS_NAME)
-                ? MEMBERS_FORMAT.read(fileSystem, MEMBERS_NAME)
-                : new ByteReader(new byte[0]);
-        isMembersFileDamaged = membersReader == null;
+        hasMembersFile = fileSystem.exists(MEMBERS_NAME);
+        ByteReader membersReader = hasMembersFile ? MEMBERS_FORMAT.read(fileSystem, MEMBERS_NAME) : null;
+        isMembersFileDamaged = hasMembersFile ? membersReader == null : requiresMembersFile(stored.condition());
         members = membersReader == null ? new byte[0] : membersReader.readBytes(membersReader.getRemaining());
         if (!hasIdentityFile && listDataFiles(fileSystem).isEmpty()) {
             condition = Condition.EMPTY;
@@ -85,6 +88,17 @@ public final class DataDirectory implements AutoCloseable {
         fileSystem.syncDirectory();
     }
 
+    /** Without the file, a replica would complete quorums with a process that it had fenced. */
+    private boolean requiresMembersFile(StoredMetadata.Condition metadataCondition) {
+        return switch (metadataCondition) {
+            case INTACT, COPY ->
+                identity.replicaCount() > 1
+                        && ChecksummedContent.readVersion(fileSystem, MetadataFile.NAME)
+                                >= FIRST_METADATA_VERSION_WITH_MEMBERS;
+            case DAMAGED, ABSENT -> false;
+        };
+    }
+
     /**
      * Creates the directory of a replica of a new cluster: intact, with an empty log and empty metadata.
      *
@@ -96,6 +110,7 @@ public final class DataDirectory implements AutoCloseable {
             requireEmpty(fileSystem);
             writeIdentity(fileSystem, identity);
             Log.format(fileSystem);
+            writeMembersFile(fileSystem, new byte[0]);
             new MetadataFile(fileSystem).write(new byte[0]);
         }
     }
@@ -173,26 +188,41 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Durably replaces the metadata. Other damaged files are repaired only afterwards, as they are the evidence. */
     public synchronized void writeMetadata(byte[] content, long storedCommitIndex) {
+        if (!hasMembersFile && !isMembersFileDamaged) {
+            writeMembers(members);
+        }
         metadataFile.write(content, storedCommitIndex);
         if (!hasIdentityFile) {
             writeIdentity(fileSystem, identity);
             hasIdentityFile = true;
         }
         if (isMembersFileDamaged) {
-            writeMembers(members);
+            writeMembersFile(fileSystem, members);
+            hasMembersFile = true;
+            isMembersFileDamaged = false;
         }
     }
 
-    /** Returns what {@link #writeMembers} had stored at the time of {@link #open}: empty if nothing, or if it is lost. */
-    public byte[] getMembers() {
+    /** Returns the last content of {@link #writeMembers}: empty if there is none, or if it is lost. */
+    public synchronized byte[] getMembers() {
         return members;
     }
 
-    /** Durably replaces the opaque record of replaced machines. May overlap with {@link #writeMetadata}. */
+    /**
+     * Durably replaces the opaque record of replaced machines. May overlap with {@link #writeMetadata}. A damaged file
+     * is replaced only after the next metadata, so that a start before then is stale too.
+     */
     public synchronized void writeMembers(byte[] content) {
+        members = content;
+        if (!isMembersFileDamaged) {
+            writeMembersFile(fileSystem, content);
+            hasMembersFile = true;
+        }
+    }
+
+    private static void writeMembersFile(FileSystem fileSystem, byte[] content) {
         fileSystem.replaceFile(
                 MEMBERS_NAME, MEMBERS_FORMAT.finish(MEMBERS_FORMAT.begin().writeBytes(content)));
-        isMembersFileDamaged = false;
     }
 
     /** Releases the lock. */

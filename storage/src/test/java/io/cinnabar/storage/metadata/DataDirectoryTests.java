@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.file.DiskFileSystem;
+import io.cinnabar.storage.file.FileHandle;
+import io.cinnabar.storage.file.FileIdentity;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.storage.file.MemoryFileSystem.Image;
@@ -20,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,12 +67,69 @@ class DataDirectoryTests {
     }
 
     @Test
+    void missingMembersFileIsDamageUntilTheNextMetadataIsDurable() {
+        DataDirectory.format(fileSystem, IDENTITY);
+        fileSystem.delete("members");
+
+        try (DataDirectory directory = DataDirectory.open(fileSystem, IDENTITY)) {
+            assertThat(directory.getDamage()).contains("/data/members");
+            directory.writeMembers(new byte[] {7});
+        }
+        try (DataDirectory directory = DataDirectory.open(fileSystem, IDENTITY)) {
+            assertThat(directory.getCondition()).isEqualTo(Condition.DAMAGED);
+            directory.writeMembers(new byte[] {8});
+            directory.writeMetadata(new byte[] {1});
+        }
+        try (DataDirectory directory = DataDirectory.open(fileSystem, IDENTITY)) {
+            assertThat(directory.getCondition()).isEqualTo(Condition.INTACT);
+            assertThat(directory.getMembers()).containsExactly(8);
+        }
+    }
+
+    @Test
+    void singleReplicaNeedsNoMembersFile() {
+        DirectoryIdentity identity = new DirectoryIdentity(new UUID(1, 2), 1, 1);
+        DataDirectory.format(fileSystem, identity);
+        fileSystem.delete("members");
+
+        try (DataDirectory directory = DataDirectory.open(fileSystem, identity)) {
+            assertThat(directory.getCondition()).isEqualTo(Condition.INTACT);
+        }
+    }
+
+    @Test
+    void earlierDirectoryWithoutMembersFileStaysIntactThroughItsFirstWrite() {
+        ChecksummedContent oldFormat = new ChecksummedContent(0x4154_454d, 1);
+        for (int seed = 0; seed < 100; seed++) {
+            MemoryFileSystem disk = new MemoryFileSystem(seed);
+            DataDirectory.format(disk, IDENTITY);
+            disk.delete("members");
+            try (FileHandle file = disk.create("metadata.old")) {
+                FileIdentity identity = disk.getIdentity("metadata.old");
+                byte[] content = oldFormat.finish(
+                        oldFormat.begin().writeLong(identity.inode()).writeLong(identity.birthTimeNanos()));
+                file.write(0, content, 0, content.length);
+                file.sync();
+            }
+            disk.rename("metadata.old", "metadata");
+            DataDirectory directory = DataDirectory.open(disk, IDENTITY);
+            disk.crashAfter(seed % 20);
+
+            assertThatThrownBy(() -> IntStream.range(0, 20).forEach(_ -> directory.writeMetadata(new byte[] {1})))
+                    .isInstanceOf(SimulatedCrashException.class);
+            disk.losePower();
+
+            assertThat(readCondition(disk)).isEqualTo(Condition.INTACT);
+        }
+    }
+
+    @Test
     void emptyDirectoryIsNeverIntactBeforeItsFirstMetadataIsDurable() {
         for (int seed = 0; seed < 200; seed++) {
             MemoryFileSystem emptyFileSystem = new MemoryFileSystem(seed);
             DataDirectory directory = DataDirectory.open(emptyFileSystem, IDENTITY);
             assertThat(directory.getCondition()).isEqualTo(Condition.EMPTY);
-            emptyFileSystem.crashAfter(seed % 10);
+            emptyFileSystem.crashAfter(seed % 15);
             assertThatThrownBy(() -> directory.writeMetadata(new byte[] {1}))
                     .isInstanceOf(SimulatedCrashException.class);
             emptyFileSystem.losePower();
