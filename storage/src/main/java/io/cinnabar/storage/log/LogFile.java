@@ -122,6 +122,11 @@ final class LogFile implements AutoCloseable {
         return isClosed;
     }
 
+    /** Withdraws {@link #reportDamage}, after the reported sectors were read again and are intact. */
+    void clearDamage() {
+        isDamaged = false;
+    }
+
     /** Marks this file as damaged and returns the exception to throw. */
     DamagedFileException reportDamage(int sector, String reason) {
         isDamaged = true;

@@ -26,6 +26,24 @@ record TailScan(
         if (start == null) {
             start = new BatchLocation(LogFile.FIRST_DATA_SECTOR, file.getFirstIndex());
         }
+        // A process that is appending to the file makes the end of one read look damaged in the next. Real damage
+        // stays.
+        TailScan scan = scanFrom(file, start, syncedEndSector, file.getHeader().commitIndex());
+        while (scan.damage != null) {
+            TailScan rescan = scanFrom(
+                    file, new BatchLocation(scan.endSector, scan.lastIndex + 1), syncedEndSector, scan.commitIndex);
+            if (rescan.endSector == scan.endSector) {
+                break;
+            }
+            scan = rescan;
+            if (scan.damage == null) {
+                file.clearDamage();
+            }
+        }
+        return scan;
+    }
+
+    private static TailScan scanFrom(LogFile file, BatchLocation start, int syncedEndSector, long minCommitIndex) {
         BatchReader reader =
                 new BatchReader(file, start, syncedEndSector + 2 * LogFile.SEARCH_STRIDE, file.getSectorCount());
         int tornEndSector = 0;
@@ -41,7 +59,7 @@ record TailScan(
         } catch (DamagedFileException e) {
             damage = e;
         }
-        long commitIndex = Math.max(reader.getCommitIndex(), file.getHeader().commitIndex());
+        long commitIndex = Math.max(reader.getCommitIndex(), minCommitIndex);
         return new TailScan(reader.getNextSector(), reader.getNextIndex() - 1, commitIndex, tornEndSector, damage);
     }
 
