@@ -80,7 +80,7 @@ the interleaving.
 | A collision of 24-bit piece hashes could give a malformed head. | The head's hash is compared before it is parsed, and the segment is then requested whole. |
 | `MEMORY_FULL` from one replica while another attempt is in flight could be reported as "not applied". | The batch counts its unresolved attempts, and its remainder inherits the count. |
 | Netty logs a task's exception and continues, which would leave the core running. | `FailStopExecutor` catches it first and discards all later tasks. |
-| The Java heap's prefaulter writes to live memory. | The addition of 0 is atomic. It relies on `MaxHeapFreeRatio=100`: a heap that shrank in that first second would crash the process. |
+| The Java heap's prefaulter writes to live memory. | The addition of 0 was atomic, but a heap that shrank would have crashed the process. [The kernel now faults the pages in](bugs/prefaulter-released-heap.md). |
 | A paused fill of a spare file could block the log. | Every path that finds no spare removes the pacing. |
 
 While a peer recovers, up to 64 deleted files keep their blocks, about 4 GiB. The manual's disk size had no term for

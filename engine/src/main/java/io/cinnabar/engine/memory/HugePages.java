@@ -16,6 +16,8 @@ public final class HugePages {
 
     private static final int MADV_HUGEPAGE = 14;
 
+    private static final int MADV_POPULATE_WRITE = 23;
+
     @SuppressWarnings("restricted")
     private static final MethodHandle MADVISE = Linker.nativeLinker()
             .downcallHandle(
@@ -26,8 +28,20 @@ public final class HugePages {
 
     /** {@code address} starts a page. Returns false if the system has no transparent huge pages. */
     public static boolean tryEnable(long address, long byteCount) {
+        return tryAdvise(address, byteCount, MADV_HUGEPAGE);
+    }
+
+    /**
+     * Faults in the pages from {@code address}, which starts one, and changes no byte. Returns false if any of them is
+     * not writable, or before Linux 5.14.
+     */
+    public static boolean tryPopulate(long address, long byteCount) {
+        return tryAdvise(address, byteCount, MADV_POPULATE_WRITE);
+    }
+
+    private static boolean tryAdvise(long address, long byteCount, int advice) {
         try {
-            return (int) MADVISE.invokeExact(address, byteCount, MADV_HUGEPAGE) == 0;
+            return (int) MADVISE.invokeExact(address, byteCount, advice) == 0;
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call function=madvise", e);
         }

@@ -8,20 +8,18 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.agrona.UnsafeApi;
 import org.slf4j.LoggerFactory;
 
 /**
  * Touches the Java heap's pages on several threads while the replica starts. Otherwise a transfer spends its first
  * second in page faults, and a collection that copies into new pages pauses for 100 ms instead of 5.
- * {@code -XX:+AlwaysPreTouch} does the same before the start instead of beside it. This needs Linux, and a heap that
- * does not shrink meanwhile, which {@code bin/replica.options} ensures. It first enables huge pages for the heap and the
+ * {@code -XX:+AlwaysPreTouch} does the same before the start instead of beside it. This needs Linux 5.14.
+ * It first enables huge pages for the heap and the
  * compiled code, which {@code -XX:+UseTransparentHugePages} would make the main thread fault on.
  */
 public final class JavaHeapPrefaulter {
     private static final int THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 8);
 
-    private static final int PAGE_BYTES = 4096;
     private static final long HUGE_PAGE_BYTES = HugePages.PAGE_BYTES;
 
     /** Compressed references put the heap below 4 GiB, where the JVM maps nothing else of this size. */
@@ -74,13 +72,12 @@ public final class JavaHeapPrefaulter {
                 .toList();
     }
 
-    /** Descends, as G1's young regions do. An atomic addition of 0 changes no byte, whatever other threads write. */
-    private static void touchPages(long start, AtomicLong untouchedEnd) {
+    /** Descends, as G1's young regions do. The kernel refuses pages that the heap has released, where a write would crash. */
+    static void touchPages(long start, AtomicLong untouchedEnd) {
         long end;
         while ((end = untouchedEnd.getAndAdd(-HUGE_PAGE_BYTES)) > start) {
-            for (long address = Math.max(start, end - HUGE_PAGE_BYTES); address < end; address += PAGE_BYTES) {
-                UnsafeApi.getAndAddInt(null, address, 0);
-            }
+            long address = Math.max(start, end - HUGE_PAGE_BYTES);
+            HugePages.tryPopulate(address, end - address);
         }
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.server.runtime.JavaHeapPrefaulter.AddressRange;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class JavaHeapPrefaulterTests {
@@ -17,6 +18,16 @@ class JavaHeapPrefaulterTests {
 
         assertThat(JavaHeapPrefaulter.findHeapRanges(mappings))
                 .containsExactly(new AddressRange(0x80000000L, 0xb0000000L));
+    }
+
+    /** Nothing is mapped at the lowest addresses. A write there crashes the JVM, or throws an {@link InternalError}. */
+    @Test
+    void skipsPagesThatAreNoLongerMapped() {
+        AtomicLong untouchedEnd = new AtomicLong(0x3000);
+
+        JavaHeapPrefaulter.touchPages(0x1000, untouchedEnd);
+
+        assertThat(untouchedEnd).hasValueLessThanOrEqualTo(0x1000);
     }
 
     @Test
