@@ -27,12 +27,18 @@ public final class RejoinReport {
 
     /** Keeps the time of the event's first occurrence. */
     public void recordEvent(String name) {
+        if (!hasEvent(name)) {
+            timeline.add(new Event(name, (context.getNanos() - context.processStartNanos()) / 1_000_000));
+        }
+    }
+
+    private boolean hasEvent(String name) {
         for (Event event : timeline) {
             if (event.name().equals(name)) {
-                return;
+                return true;
             }
         }
-        timeline.add(new Event(name, (context.getNanos() - context.processStartNanos()) / 1_000_000));
+        return false;
     }
 
     public void recordResponse(int peerId, int byteCount) {
@@ -45,8 +51,8 @@ public final class RejoinReport {
     }
 
     void recordRoute(Route newRoute) {
-        // A replay that follows a transfer only finishes it.
-        route = route == Route.TRANSFER ? route : newRoute;
+        // A replay that follows a stored transfer only finishes it. One that follows a failed transfer replaces it.
+        route = hasEvent("checkpoint_committed") ? Route.TRANSFER : newRoute;
         recordEvent("plan");
     }
 

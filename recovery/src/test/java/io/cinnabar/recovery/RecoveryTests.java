@@ -363,6 +363,7 @@ class RecoveryTests {
         subject.start();
         cluster.verifyConvergence();
         assertThat(subject.installCount).isZero();
+        assertThat(subject.recovery.getStatus().route()).isEqualTo("replay");
 
         cluster.peersWithoutLeases.clear();
         subject.isPaused = true;

@@ -2,6 +2,7 @@ package io.cinnabar.benchmark.load;
 
 import io.cinnabar.benchmark.metrics.EpochClock;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 
@@ -80,6 +81,9 @@ final class LoadThread implements AutoCloseable {
         isClosed = true;
         try {
             termination.join();
+        } catch (CompletionException e) {
+            // The caller may be throwing this very instance, which try-with-resources cannot add to itself.
+            throw new CompletionException(e.getCause());
         } finally {
             source.closeSession();
         }

@@ -17,6 +17,7 @@ import io.cinnabar.benchmark.workload.Workload;
 import io.cinnabar.benchmark.workload.WorkloadSettings;
 import io.cinnabar.protocol.inventory.Command;
 import java.time.Duration;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,25 @@ class LoadGeneratorTests {
 
         await().untilAsserted(
                         () -> assertThatThrownBy(generator::requireNoFailure).hasCause(failure));
+    }
+
+    @Test
+    void failedPreloadKeepsItsCauseWhenTheGeneratorCloses() {
+        IllegalStateException failure = new IllegalStateException("the disk is full");
+        Workload singleThreaded = new Workload(GeneratedTimetable.generate("T", 100, SETTINGS), SETTINGS, 1);
+
+        assertThatThrownBy(() -> {
+                    try (LoadGenerator generator = new LoadGenerator(
+                            singleThreaded,
+                            timeline,
+                            _ -> inventory.openSession(() -> {
+                                throw failure;
+                            }))) {
+                        generator.preload(10);
+                    }
+                })
+                .isInstanceOf(CompletionException.class)
+                .hasCause(failure);
     }
 
     private Interval summarize() {
