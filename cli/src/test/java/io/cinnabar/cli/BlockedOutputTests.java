@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Processes whose standard output and standard error are one pipe, which is full from their start. */
 @Timeout(120)
@@ -97,6 +98,26 @@ class BlockedOutputTests {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "the JVM writes its log synchronously while it initializes",
+            withExceptions = AssertionError.class)
+    void warningOfTheJvmDoesNotBlockTheStart() throws Exception {
+        startJava(List.of("-XX:NewSize=64m", "-XX:MaxNewSize=32m", SilentExit.class.getName()));
+
+        assertThat(process.waitFor(5, TimeUnit.SECONDS)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the JVM prints to descriptor 1 before it is redirected",
+            withExceptions = AssertionError.class)
+    void heapThatIsExhaustedBeforeAnyOutputEndsTheProcess() throws Exception {
+        startJava(List.of(SilentHeapExhaustion.class.getName()));
+
+        assertThat(process.waitFor(5, TimeUnit.SECONDS)).isTrue();
+    }
+
+    @Test
     void outputResumesWhenThePipeIsRead() throws Exception {
         startJava(List.of(
                 HeapExhaustion.class.getName(), directory.resolve("marker").toString()));
@@ -120,6 +141,23 @@ class BlockedOutputTests {
                 Thread.sleep(10);
             }
             System.err.println(new long[1 << 28].length);
+        }
+    }
+
+    static final class SilentHeapExhaustion {
+        private SilentHeapExhaustion() {}
+
+        public static void main(String[] arguments) {
+            ProcessOutput.install();
+            System.err.println(new long[1 << 28].length);
+        }
+    }
+
+    static final class SilentExit {
+        private SilentExit() {}
+
+        public static void main(String[] arguments) {
+            Runtime.getRuntime().halt(0);
         }
     }
 

@@ -33,11 +33,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Connections and limits, with raw sockets and stub routes. */
 class HttpServerTests {
@@ -107,6 +109,19 @@ class HttpServerTests {
         delayedResponse.complete(createText("done"));
         assertThat(readResponse(waitingClient)).endsWith("done");
         assertThat(handledCount).hasValue(ReadThreads.MAX_STARTED_COUNT + 1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "reads start in order of arrival, whatever they cost",
+            withExceptions = ConditionTimeoutException.class)
+    void startsASmallReadDuringABurstOfLargeOnes() throws IOException {
+        startServer(1000, LONG_TIMEOUT);
+        startPendingReads();
+
+        send("GET /small HTTP/1.1\r\n\r\n");
+
+        await().atMost(Duration.ofSeconds(2)).until(() -> handledCount.get() > ReadThreads.MAX_STARTED_COUNT);
     }
 
     @Test
@@ -398,6 +413,10 @@ class HttpServerTests {
                         Route.createRead("GET", "/pending", Role.READ, request -> {
                             handledCount.incrementAndGet();
                             return delayedResponse.thenApplyAsync(response -> response, request.eventLoop());
+                        }),
+                        Route.createRead("GET", "/small", Role.READ, request -> {
+                            handledCount.incrementAndGet();
+                            return completedFuture(createText("small"));
                         }),
                         createRoute("GET", "/large", large),
                         createRoute("DELETE", "/large", large),

@@ -6,6 +6,7 @@ import io.cinnabar.protocol.Refusal;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdmissionLimitTests {
     private static final int BATCH_COST = 1000;
@@ -16,9 +17,12 @@ class AdmissionLimitTests {
     private final class Client implements RequestBatch.Callback {
         long outstandingBytes;
 
+        RequestBatch createBatch() {
+            return new RequestBatch(true, new byte[BATCH_COST - RequestBatch.OVERHEAD_BYTES], 10, this);
+        }
+
         boolean trySubmit() {
-            byte[] envelopes = new byte[BATCH_COST - RequestBatch.OVERHEAD_BYTES];
-            boolean isAdmitted = limit.tryAdmit(new RequestBatch(true, envelopes, 10, this));
+            boolean isAdmitted = limit.tryAdmit(createBatch());
             outstandingBytes += isAdmitted ? BATCH_COST : 0;
             return isAdmitted;
         }
@@ -53,6 +57,27 @@ class AdmissionLimitTests {
 
         assertThat(Stream.generate(() -> batch).limit(200).filter(limit::tryAdmit))
                 .hasSize(MAX_BYTES / BATCH_COST);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a refused client has no priority at its next attempt",
+            withExceptions = AssertionError.class)
+    void refusedClientIsAdmittedWhileOthersAreAnswered() {
+        List<Client> admittedClients = Stream.generate(Client::new)
+                .limit(200)
+                .filter(Client::trySubmit)
+                .toList();
+        Client refusedClient = new Client();
+
+        for (Client client : admittedClients) {
+            limit.complete(client.createBatch(), _ -> {});
+            client.outstandingBytes = 0;
+            client.trySubmit();
+            refusedClient.trySubmit();
+        }
+
+        assertThat(refusedClient.outstandingBytes).isPositive();
     }
 
     @Test

@@ -5,19 +5,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.storage.file.MemoryFileSystem.Image;
 import io.cinnabar.storage.file.MemoryFileSystem.RestoreMode;
 import io.cinnabar.verification.simulation.check.Counter;
+import io.cinnabar.verification.simulation.client.Attempt;
 import io.cinnabar.verification.simulation.client.Workload;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks that fail, fill up, lose their data or belong to another replica. */
 class DiskScenarioTests {
@@ -114,6 +118,30 @@ class DiskScenarioTests {
 
             scenario.checkPurchased(purchase);
             assertThat(follower.getStatus().repairCount()).isPositive();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "any damage to the state makes a replica stale", withExceptions = AssertionError.class)
+    void replicaWithDamagedDetailsVotesDuringItsRepair() {
+        try (Scenario scenario = new Scenario(3, new TestProfile().setCheckpointMillis(60_000))) {
+            SimulatedMachine follower = scenario.listFollowers().getFirst();
+            Command.Buy purchase = scenario.buySeat(scenario.getLeader(), 0);
+            scenario.storeCheckpoint();
+            follower.kill();
+            Corruption.flipBitIn(follower, "checkpoint", purchase.details());
+            follower.start();
+            scenario.network.setBulkBlocked(true);
+            scenario.runMillis(3000);
+            Attempt.sendReads(
+                    scenario.context, follower, List.of(new Query.GetBooking(purchase.id(), Scenario.DEPARTURE)));
+            scenario.waitUntil(() -> follower.getStatus().repairCount() > 0);
+            scenario.runMillis(3000);
+            boolean isVoting = follower.getStatus().isVoting();
+            scenario.network.setBulkBlocked(false);
+            scenario.checkPurchased(purchase);
+
+            assertThat(isVoting).as("the follower votes with its intact log").isTrue();
         }
     }
 
