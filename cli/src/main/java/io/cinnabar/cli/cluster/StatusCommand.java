@@ -5,6 +5,7 @@ import io.cinnabar.cli.support.Table;
 import io.cinnabar.client.admin.ClusterAdministrator;
 import io.cinnabar.client.admin.MemberStatus;
 import io.cinnabar.protocol.admin.ClusterHealth;
+import io.cinnabar.protocol.admin.ComparableDigests;
 import io.cinnabar.protocol.admin.RecoveryStatus;
 import io.cinnabar.protocol.admin.ReplicaHealth;
 import io.cinnabar.protocol.admin.ReplicaStatus;
@@ -18,7 +19,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -86,8 +86,7 @@ public final class StatusCommand extends AdminCommand {
                 .toList();
         long maxPosition =
                 answers.stream().mapToLong(ReplicaStatus::position).max().orElse(0);
-        ComparableDigests digests = ComparableDigests.select(answers.stream()
-                .collect(Collectors.toMap(ReplicaStatus::replicaId, ReplicaStatus::digests, (first, _) -> first)));
+        ComparableDigests digests = ComparableDigests.selectFromStatuses(answers);
         ClusterView cluster = new ClusterView(
                 ClusterAdministrator.findLeader(members)
                         .map(ReplicaStatus::replicaId)
@@ -182,9 +181,6 @@ public final class StatusCommand extends AdminCommand {
             if (replica.error() != null) {
                 out.printf("replica %d: %s%n", replica.replicaId(), Table.removeControlCharacters(replica.error()));
             }
-        }
-        if (cluster.differingDigestIndex() != null) {
-            out.printf("warning: the digests differ at log entry %d%n", cluster.differingDigestIndex());
         }
         ClusterHealth health = cluster.health();
         health.warnings().forEach(warning -> out.println("warning: " + warning));

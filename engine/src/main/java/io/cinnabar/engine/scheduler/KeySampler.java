@@ -9,7 +9,10 @@ import java.util.Comparator;
 import java.util.List;
 import org.agrona.collections.LongArrayList;
 
-/** Keeps the keys of a random sample of the recent requests. Confined to core. */
+/**
+ * Keeps the keys of a random sample of the recent requests. A key that declares only a header or a stored result is
+ * omitted, because the application's data in that segment is not accessed. Confined to core.
+ */
 final class KeySampler {
     private static final int MAX_SAMPLE_COUNT = 4096;
 
@@ -30,7 +33,9 @@ final class KeySampler {
             int offset = batch.getEnvelopeOffset(operation);
             if (offset != Batch.NO_ENVELOPE) {
                 for (int keyIndex = 0; keyIndex < Envelope.getKeyCount(batch.array, offset); keyIndex++) {
-                    addKey(Envelope.getSegmentKey(batch.array, offset, keyIndex));
+                    if (Envelope.getPartMask(batch.array, offset, keyIndex) >>> Envelope.FIRST_APPLICATION_PART != 0) {
+                        addKey(Envelope.getSegmentKey(batch.array, offset, keyIndex));
+                    }
                 }
             }
             nextIndex += sampleCount < MAX_SAMPLE_COUNT ? 1 : 1 + (int) (Hashes.mixBits(sampleCount) & (MAX_GAP - 1));

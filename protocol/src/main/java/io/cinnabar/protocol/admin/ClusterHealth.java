@@ -37,9 +37,24 @@ public record ClusterHealth(
         if (statuses.size() < replicaCount && sales != SalesState.UNREACHABLE) {
             warnings.add("Only %d of %d replicas answer.".formatted(statuses.size(), replicaCount));
         }
+        List<Integer> staleIds = statuses.stream()
+                .filter(status -> status.health().isStale())
+                .map(ReplicaStatus::replicaId)
+                .sorted()
+                .toList();
+        if (replicaCount - staleIds.size() < majorityCount && !sales.isOperational()) {
+            warnings.add(
+                    ("Replicas %s have lost data, and the others are no majority. If this persists, an operator must"
+                                    + " act: see \"After losing a majority of the disks\" in docs/operations.md.")
+                            .formatted(staleIds));
+        }
+        ComparableDigests digests = ComparableDigests.selectFromStatuses(statuses);
+        if (digests.hasDifference()) {
+            warnings.add("The digests differ at log entry %d.".formatted(digests.getIndex()));
+        }
         statuses.stream()
                 .sorted(Comparator.comparingInt(ReplicaStatus::replicaId))
-                .forEach(status -> warnings.addAll(listWarnings(status, now)));
+                .forEach(status -> warnings.addAll(listWarnings(status, sales, now)));
         return new ClusterHealth(
                 sales,
                 formatSummary(sales, statuses.size(), replicaCount),
@@ -62,11 +77,17 @@ public record ClusterHealth(
         };
     }
 
-    private static List<String> listWarnings(ReplicaStatus status, Instant now) {
+    private static List<String> listWarnings(ReplicaStatus status, SalesState clusterSales, Instant now) {
         ReplicaHealth health = status.health();
         List<String> warnings = new ArrayList<>();
         if (health.isDiskStalled()) {
             warnings.add("A sync hangs on replica %d, so it does not vote.".formatted(status.replicaId()));
+        } else if (!status.isVoting() && clusterSales.isOperational()) {
+            warnings.add("Replica %d does not vote.".formatted(status.replicaId()));
+        }
+        if (health.isAtMemoryLimit()) {
+            warnings.add(
+                    "Replica %d is at its memory limit, so all replicas refuse to grow.".formatted(status.replicaId()));
         }
         if (health.sales() == SalesState.DISK_FULL) {
             warnings.add(

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param certificateExpiryMillis when its certificate or that of the authority expires, or {@link #NO_CERTIFICATE}
  * @param version its software version
  * @param residentBytes the resident set size of its process, or 0 if that is unknown
+ * @param isStale whether it may not vote because its disk was empty, damaged, copied or rolled back
+ * @param isAtMemoryLimit whether its own limit is reached. {@link SalesState#MEMORY_FULL} also follows from a peer's.
  */
 public record ReplicaHealth(
         SalesState sales,
@@ -21,7 +23,9 @@ public record ReplicaHealth(
         boolean isDiskStalled,
         long certificateExpiryMillis,
         String version,
-        long residentBytes) {
+        long residentBytes,
+        boolean isStale,
+        boolean isAtMemoryLimit) {
     public static final long NO_CERTIFICATE = Long.MAX_VALUE;
 
     private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
@@ -34,7 +38,14 @@ public record ReplicaHealth(
     /** Returns the health of a replica that reports only these two flags. */
     public static ReplicaHealth fromFlags(boolean isServing, boolean isVoting, String version) {
         return new ReplicaHealth(
-                isServing ? SalesState.RUNNING : SalesState.RECOVERING, isVoting, false, NO_CERTIFICATE, version, 0);
+                isServing ? SalesState.RUNNING : SalesState.RECOVERING,
+                isVoting,
+                false,
+                NO_CERTIFICATE,
+                version,
+                0,
+                false,
+                false);
     }
 
     /** Returns null without TLS. */
@@ -49,11 +60,15 @@ public record ReplicaHealth(
                 reader.readBoolean(),
                 reader.readLong(),
                 reader.readString(),
-                reader.readLong());
+                reader.readLong(),
+                // The status of a replica of an earlier build ends here.
+                reader.getRemaining() > 0 && reader.readBoolean(),
+                reader.getRemaining() > 0 && reader.readBoolean());
     }
 
     void encode(ByteWriter writer) {
         writer.writeEnum(sales).writeBoolean(isComplete).writeBoolean(isDiskStalled);
         writer.writeLong(certificateExpiryMillis).writeString(version).writeLong(residentBytes);
+        writer.writeBoolean(isStale).writeBoolean(isAtMemoryLimit);
     }
 }

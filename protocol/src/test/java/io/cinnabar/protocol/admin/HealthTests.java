@@ -89,6 +89,56 @@ class HealthTests {
         assertThat(listWarnings(Duration.ofDays(-1))).singleElement().asString().contains("expired at");
     }
 
+    @Test
+    void statusWithoutTheLatestFlagsIsDecoded() {
+        ReplicaStatus status = createStatus(SalesState.RUNNING, true, NOW);
+        ByteWriter writer = new ByteWriter();
+        status.encode(writer);
+
+        assertThat(ReplicaStatus.decode(new ByteReader(writer.getArray(), 0, writer.getLength() - 2)))
+                .isEqualTo(status);
+    }
+
+    @Test
+    void replicaThatAnswersButDoesNotVoteIsNamed() {
+        ReplicaStatus running = createStatus(1, createHealth(SalesState.RUNNING, false), List.of());
+        ReplicaStatus recovering = createStatus(2, createHealth(SalesState.RECOVERING, false), List.of());
+
+        assertThat(ClusterHealth.evaluate(List.of(running, recovering, running), 3, NOW)
+                        .warnings())
+                .containsExactly("Replica 2 does not vote.");
+    }
+
+    @Test
+    void onlyTheReplicaAtItsOwnMemoryLimitIsNamed() {
+        List<ReplicaStatus> statuses = Stream.of(1, 2, 3)
+                .map(replicaId ->
+                        createStatus(replicaId, createHealth(SalesState.MEMORY_FULL, replicaId == 3), List.of()))
+                .toList();
+
+        assertThat(ClusterHealth.evaluate(statuses, 3, NOW).warnings())
+                .singleElement()
+                .asString()
+                .startsWith("Replica 3 is at its memory limit");
+    }
+
+    @Test
+    void differingDigestsAreAWarning() {
+        List<ReplicaStatus> statuses = Stream.of(1, 2, 3)
+                .map(replicaId -> createStatus(
+                        replicaId,
+                        createHealth(SalesState.RUNNING, false),
+                        List.of(new StateDigest(20, 5, replicaId % 2))))
+                .toList();
+
+        assertThat(ClusterHealth.evaluate(statuses, 3, NOW).warnings())
+                .containsExactly("The digests differ at log entry 20.");
+    }
+
+    private static ReplicaHealth createHealth(SalesState sales, boolean isAtMemoryLimit) {
+        return new ReplicaHealth(sales, true, false, ReplicaHealth.NO_CERTIFICATE, "1.0.0", 0, false, isAtMemoryLimit);
+    }
+
     private static List<String> listWarnings(Duration validity) {
         return ClusterHealth.evaluate(List.of(createStatus(SalesState.RUNNING, true, NOW.plus(validity))), 1, NOW)
                 .warnings();
@@ -100,9 +150,16 @@ class HealthTests {
     }
 
     private static ReplicaStatus createStatus(SalesState sales, boolean isComplete, Instant expiryTime) {
-        boolean isServing = sales.isOperational();
-        return new ReplicaStatus(
+        return createStatus(
                 1,
+                new ReplicaHealth(sales, isComplete, false, expiryTime.toEpochMilli(), "1.0.0", 1L << 32, false, false),
+                List.of());
+    }
+
+    private static ReplicaStatus createStatus(int replicaId, ReplicaHealth health, List<StateDigest> digests) {
+        boolean isServing = health.sales().isOperational();
+        return new ReplicaStatus(
+                replicaId,
                 ReplicaStatus.Role.FOLLOWER,
                 2,
                 3,
@@ -119,8 +176,8 @@ class HealthTests {
                 11,
                 12,
                 13,
-                List.of(),
+                digests,
                 RecoveryStatus.NONE,
-                new ReplicaHealth(sales, isComplete, false, expiryTime.toEpochMilli(), "1.0.0", 1L << 32));
+                health);
     }
 }

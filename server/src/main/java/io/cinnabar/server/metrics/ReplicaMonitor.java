@@ -135,6 +135,7 @@ public final class ReplicaMonitor {
     private ReplicaReport createReport(ReplicaDiagnostics diagnostics) {
         return new ReplicaReport(
                 diagnostics.status(),
+                TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
                 listCounts(handler.getCommandMeters().durations()),
                 listCounts(handler.getReadMeters().durations()),
                 diagnostics.segmentMap());

@@ -2,6 +2,7 @@ package io.cinnabar.server.replica;
 
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.consensus.RaftSettings;
+import io.cinnabar.consensus.VotingState;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.SoftwareVersion;
@@ -95,7 +96,9 @@ final class HealthMonitor {
                 isDiskStalled,
                 certificateExpiryMillis.getAsLong(),
                 SoftwareVersion.CURRENT,
-                residentBytes.getAsLong());
+                residentBytes.getAsLong(),
+                raftEffects.getRaft().getVotingState() == VotingState.STALE,
+                memory.isLocallyFull());
     }
 
     private SalesState computeSalesState() {

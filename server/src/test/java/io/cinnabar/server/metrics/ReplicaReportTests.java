@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class ReplicaReportTests {
     @Test
     void mutatedReportIsDecodedOrRefused() {
-        ReplicaReport report = new ReplicaReport(Samples.STATUS, List.of(1L, 2L), List.of(3L), new byte[4]);
+        ReplicaReport report = new ReplicaReport(Samples.STATUS, 4, List.of(1L, 2L), List.of(3L), new byte[4]);
         fuzzParser(
                 encodeValue(report::encode),
                 bytes -> ReplicaReport.decode(new ByteReader(bytes)),

@@ -77,6 +77,29 @@ class HealthScenarioTests {
         }
     }
 
+    @Test
+    void lossOfAMajorityOfTheDisksAsksForAnOperator() {
+        try (Scenario scenario = new Scenario(5)) {
+            scenario.buySeat(scenario.getLeader(), 0);
+            scenario.getMachines().forEach(SimulatedMachine::kill);
+            scenario.getMachines()
+                    .subList(0, 3)
+                    .forEach(machine -> machine.getDisk().erase());
+            scenario.startAll();
+            scenario.runMillis(DETECTION_MILLIS);
+
+            assertThat(evaluateCluster(scenario).warnings())
+                    .singleElement()
+                    .asString()
+                    .contains("Replicas [1, 2, 3] have lost data", "an operator must act");
+
+            scenario.getMachines().getFirst().kill();
+            scenario.getMachines().getFirst().forceVoting();
+            scenario.startAll();
+            scenario.waitUntil(() -> evaluateCluster(scenario).warnings().isEmpty());
+        }
+    }
+
     private static ClusterHealth evaluateCluster(Scenario scenario) {
         List<SimulatedMachine> machines = scenario.getMachines();
         return ClusterHealth.evaluate(

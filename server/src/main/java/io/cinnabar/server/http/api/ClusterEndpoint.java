@@ -55,13 +55,14 @@ final class ClusterEndpoint {
             int replicaId,
             String address,
             @Nullable StatusBody status,
+            @Nullable Long countsMillis,
             @Nullable List<Long> commandCounts,
             @Nullable List<Long> readCounts,
             byte @Nullable [] segmentMap) {}
 
     record HotTrain(String train, LocalDate date, double share) {}
 
-    private record Report(Response response, Queue<Long> unnamedKeys) {}
+    private record Report(Response response, Queue<Long> unnamedKeys, long position) {}
 
     private final ClusterConfiguration cluster;
     private final int replicaId;
@@ -69,6 +70,9 @@ final class ClusterEndpoint {
     private final ReplicaMonitor monitor;
     private final OperationSubmitter submitter;
     private final Map<Long, DepartureId> departuresBySegmentKey = new ConcurrentHashMap<>();
+
+    /** A segment that had no departure is read again only after a command, so the page adds no reads to an idle cluster. */
+    private final Map<Long, Long> positionsByEmptySegmentKey = new ConcurrentHashMap<>();
 
     ClusterEndpoint(
             ClusterConfiguration cluster,
@@ -101,7 +105,12 @@ final class ClusterEndpoint {
                     diagnostics.isDone() ? diagnostics.join().hotSegments() : List.of();
             Queue<Long> unnamedKeys = new ConcurrentLinkedQueue<>();
             List<HotTrain> hotTrains = listHotTrains(hotSegments, unnamedKeys);
-            return new Report(Response.createJson(describeCluster(reports, hotTrains)), unnamedKeys);
+            long position = reports.values().stream()
+                    .mapToLong(report -> report.status().position())
+                    .max()
+                    .orElse(0);
+            unnamedKeys.removeIf(key -> positionsByEmptySegmentKey.getOrDefault(key, -1L) == position);
+            return new Report(Response.createJson(describeCluster(reports, hotTrains)), unnamedKeys, position);
         });
     }
 
@@ -114,7 +123,9 @@ final class ClusterEndpoint {
             }
             submitter
                     .submit(new DepartureLookup(key), null)
-                    .thenAccept(found -> found.ifPresent(id -> departuresBySegmentKey.put(key, id)));
+                    .thenAccept(found -> found.ifPresentOrElse(
+                            id -> departuresBySegmentKey.put(key, id),
+                            () -> positionsByEmptySegmentKey.put(key, report.position())));
         }
         return report.response();
     }
@@ -140,11 +151,12 @@ final class ClusterEndpoint {
     private Member describeMember(int memberId, @Nullable ReplicaReport report) {
         String address = addresses.get().get(memberId - 1).toString();
         return report == null
-                ? new Member(memberId, address, null, null, null, null)
+                ? new Member(memberId, address, null, null, null, null, null)
                 : new Member(
                         memberId,
                         address,
                         StatusBody.from(report.status()),
+                        report.countsMillis(),
                         report.commandCounts(),
                         report.readCounts(),
                         report.segmentMap());
@@ -152,7 +164,8 @@ final class ClusterEndpoint {
 
     /** A segment is omitted until its name has been read, so that the response never waits for a quorum. */
     private List<HotTrain> listHotTrains(List<HotSegment> hotSegments, Queue<Long> unnamedKeys) {
-        if (departuresBySegmentKey.size() > MAX_CACHED_NAME_COUNT) {
+        if (departuresBySegmentKey.size() + positionsByEmptySegmentKey.size() > MAX_CACHED_NAME_COUNT) {
+            positionsByEmptySegmentKey.clear();
             departuresBySegmentKey.clear();
         }
         List<HotTrain> hotTrains = new ArrayList<>();

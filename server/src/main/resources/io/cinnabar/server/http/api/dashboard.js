@@ -7,6 +7,9 @@ const RATE_WINDOW_MILLIS = 2000;
 const HISTORY_MILLIS = 60_000;
 const HTTP_PORT_OFFSET = 2;
 
+/** Any other token is unknown, and could fail every request before the replica answers 401. */
+const TOKEN_PATTERN = /^[!-~]{1,1024}$/;
+
 const integerFormat = new Intl.NumberFormat('en', { maximumFractionDigits: 0 });
 const decimalFormat = new Intl.NumberFormat('en', { maximumSignificantDigits: 3 });
 
@@ -37,6 +40,12 @@ function createElement(tag, className, ...children) {
 function subtractCounts(member, earlierMember, field) {
   const isSameProcess = member.status && member.status.start_time === earlierMember.status?.start_time;
   return isSameProcess ? member[field].map((count, index) => count - earlierMember[field][index]) : [];
+}
+
+/** Uses the replica's own times: a response may arrive long after its counts were read. */
+function computeRate(counts, member, earlierMember) {
+  const seconds = (member.counts_millis - earlierMember.counts_millis) / 1000;
+  return seconds > 0 ? sumValues(counts) / seconds : 0;
 }
 
 /** Returns the upper bound of the bucket that holds the 99th percentile of all replicas, or null without requests. */
@@ -185,14 +194,14 @@ function renderCluster(cluster) {
   samples = samples.filter((sample) => sample === previous || time - sample.time <= RATE_WINDOW_MILLIS);
   samples.push({ time, cluster });
   const [earlier] = samples;
-  const seconds = (time - earlier.time) / 1000;
   const requestRates = cluster.replicas.map(() => 0);
   for (const kind of ['command', 'read']) {
     const counts = cluster.replicas.map(
       (member, index) => subtractCounts(member, earlier.cluster.replicas[index], `${kind}_counts`));
-    const rates = counts.map((bucketCounts) => (seconds > 0 ? sumValues(bucketCounts) / seconds : 0));
+    const rates = cluster.replicas.map(
+      (member, index) => computeRate(counts[index], member, earlier.cluster.replicas[index]));
     rates.forEach((rate, index) => { requestRates[index] += rate; });
-    renderTile(`${kind}-rate`, time, seconds > 0 ? sumValues(rates) : null, formatRate);
+    renderTile(`${kind}-rate`, time, samples.length > 1 ? sumValues(rates) : null, formatRate);
     renderTile(`${kind}-p99`, time, computeP99(counts, cluster.latency_bounds_seconds), formatLatency);
   }
   getElement('identity').textContent = `Cluster ${cluster.cluster_id}, seen from replica ${cluster.replica_id}`;
@@ -220,6 +229,10 @@ function showSignIn(hadToken) {
 
 async function pollCluster() {
   const token = sessionStorage.getItem('token');
+  if (token !== null && !TOKEN_PATTERN.test(token)) {
+    showSignIn(true);
+    return;
+  }
   let intervalMillis = POLL_INTERVAL_MILLIS;
   try {
     const response = await fetch('v1/cluster', {

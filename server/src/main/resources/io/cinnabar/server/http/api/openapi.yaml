@@ -992,6 +992,7 @@ components:
         replica_id: {type: integer}
         address: {type: string}
         status: {$ref: '#/components/schemas/Status'}
+        counts_millis: {type: integer, description: 'When the counts were read, by a monotonic clock of that process.'}
         command_counts: {type: array, items: {$ref: '#/components/schemas/Count'}}
         read_counts: {type: array, items: {$ref: '#/components/schemas/Count'}}
         segment_map: {type: string, contentEncoding: base64, description: The percentage loaded of each partition.}

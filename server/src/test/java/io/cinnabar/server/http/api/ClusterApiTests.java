@@ -16,6 +16,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -163,6 +164,47 @@ class ClusterApiTests {
             cluster.getServer(1).getReplica().setCertificateExpiry(() -> System.currentTimeMillis() + 60_000);
             await().atMost(TIMEOUT)
                     .untilAsserted(() -> client.get("/readyz/sales").expectStatus(200));
+        }
+    }
+
+    @Test
+    void hotTrainsCountNeitherStoredResultsNorTheLookupsOfTheirNames() throws Exception {
+        try (ApiCluster cluster = new ApiCluster(directory, 1, false)) {
+            ApiClient client = cluster.connect(1, null);
+            client.loadDeparture("IC1");
+            client.send("POST", "/v1/holds", HOLD, "key").expectStatus(201);
+
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(
+                                    client.get("/v1/cluster").expectStatus(200).get("hot_trains"))
+                            .singleElement()
+                            .satisfies(train ->
+                                    assertThat(train.get("share").asDouble()).isOne()));
+        }
+    }
+
+    @Test
+    void pollingAddsNoReadsForATrainThatDoesNotExist() throws Exception {
+        try (ApiCluster cluster = new ApiCluster(directory, 1, false)) {
+            ApiClient client = cluster.connect(1, null);
+            client.get("/v1/departures/IC1/" + ApiClient.DATE + "/manifest").expectStatus(404);
+
+            await().atMost(TIMEOUT)
+                    .until(() -> Stream.generate(() -> client.get("/v1/cluster")
+                                            .expectStatus(200)
+                                            .at("/replicas/0/read_counts"))
+                                    .limit(20)
+                                    .distinct()
+                                    .count()
+                            == 1);
+
+            client.loadDeparture("IC1");
+            await().atMost(TIMEOUT)
+                    .until(() -> client.get("/v1/cluster")
+                                    .expectStatus(200)
+                                    .get("hot_trains")
+                                    .size()
+                            == 1);
         }
     }
 

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,7 @@ class DashboardTests {
     Path directory;
 
     private volatile List<ReplicaStatus> statuses = List.of();
+    private final AtomicLong responseCount = new AtomicLong();
 
     @Test
     void showsARealClusterAfterSignInAndFollowsItsFailures() throws Exception {
@@ -60,6 +62,10 @@ class DashboardTests {
             browser.openPage(client.getBaseUri().resolve("/"));
             browser.waitForText("#sign-in", "Token");
             browser.submitText("#token", "wrong");
+            browser.waitForText("#error", "unknown or revoked");
+            browser.evaluateScript("document.getElementById('token').value = 'x'.repeat(9000)");
+            browser.evaluateScript("document.getElementById('error').textContent = ''");
+            browser.submitText("#token", "");
             browser.waitForText("#error", "unknown or revoked");
             browser.submitText("#token", cluster.readToken("client-read.properties"));
 
@@ -109,6 +115,7 @@ class DashboardTests {
             browser.waitForText("#recoveries", "transfer, 1 of 4 partitions loaded");
             browser.waitForText("#tolerance-note", "3 of 3 replicas vote\\s+2 of 3 are complete copies");
             assertThat(browser.evaluateScript(readCells).asString()).isEqualTo("0%,0%,0%,100%");
+            browser.waitForText("#command-rate", "^3,000$");
             setFirstStatus(createRecovering("transfer", 1, 1000));
             browser.waitForText("#recoveries", "3 of 4");
             assertThat(browser.evaluateScript(readCells).asString()).isEqualTo("0%,100%,100%,100%");
@@ -151,15 +158,23 @@ class DashboardTests {
     /** The replicas after the last of {@link #statuses} are unreachable. */
     private Response describeCluster() {
         List<ReplicaStatus> answers = statuses;
+        // By its own clock, each replica answers 1,000 commands a second, whenever the responses arrive.
+        long countsMillis = 60_000 * responseCount.incrementAndGet();
         List<ClusterEndpoint.Member> members = new ArrayList<>();
         for (ReplicaStatus status : answers) {
             byte[] segmentMap = new byte[4];
             Arrays.fill(segmentMap, status.recovery().pendingSegmentCount(), segmentMap.length, (byte) 100);
             members.add(new ClusterEndpoint.Member(
-                    status.replicaId(), "a:1", StatusBody.from(status), List.of(), List.of(), segmentMap));
+                    status.replicaId(),
+                    "a:1",
+                    StatusBody.from(status),
+                    countsMillis,
+                    List.of(countsMillis),
+                    List.of(),
+                    segmentMap));
         }
         while (members.size() < 3) {
-            members.add(new ClusterEndpoint.Member(members.size() + 1, "a:1", null, null, null, null));
+            members.add(new ClusterEndpoint.Member(members.size() + 1, "a:1", null, null, null, null, null));
         }
         ClusterHealth health = ClusterHealth.evaluate(answers, 3, Instant.now());
         return Response.createJson(new ClusterEndpoint.ClusterBody(
@@ -173,6 +188,6 @@ class DashboardTests {
                 health.failureTolerance(),
                 members,
                 List.of(),
-                List.of()));
+                List.of(0.001)));
     }
 }

@@ -11,7 +11,8 @@ final class Statuses {
     private Statuses() {}
 
     static ReplicaHealth createHealth(SalesState sales, boolean isComplete, boolean isDiskStalled) {
-        return new ReplicaHealth(sales, isComplete, isDiskStalled, ReplicaHealth.NO_CERTIFICATE, "1.0.0", 0);
+        return new ReplicaHealth(
+                sales, isComplete, isDiskStalled, ReplicaHealth.NO_CERTIFICATE, "1.0.0", 0, false, false);
     }
 
     static ReplicaStatus createStatus(int replicaId, boolean isVoting, ReplicaHealth health) {

@@ -1,8 +1,7 @@
-package io.cinnabar.cli.cluster;
+package io.cinnabar.protocol.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cinnabar.protocol.admin.StateDigest;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
