@@ -27,6 +27,7 @@ The count for a national feed was not measured.
 
 Each of these inputs equals a legitimate one, byte for byte, so no importer can tell them apart. Asking about all of them
 would ask about ordinary timetables. `sellsOnceATrainThatIsListedUnderTwoNumbers` shows the first, as an expected failure.
+For the two exemptions this is a choice, and no proof: the importer could ask about every train that has arrived or precedes the feed.
 
 | Input | The legitimate input that it equals |
 |---|---|
@@ -34,5 +35,9 @@ would ask about ordinary timetables. `sellsOnceATrainThatIsListedUnderTwoNumbers
 | One train twice without a number, or with a line's, minutes apart or at other stations | Two trains of a suburban line, or of its two branches |
 | One train twice as 100, at 08:00 and at 12:00 | A shuttle that keeps its number for both runs |
 | Train 100 leaves, and another takes its number and about its times | Train 100, retimed |
+| Train 100 moves, and another takes its calls and times, and its number if it has one | An edition that renumbers its trips and adds a train |
+| Bravo leaves the feed or is renamed, and the train calls at another station named Bravo instead | Bravo, with a new id |
+| A train that has arrived by its timetable is listed again under another number | A later train |
+| A train of the date before the feed still recurs, and is also listed as another train | A new timetable period that adds a train. It is asked about only within three hours, if the other train does not recur. |
 | Station 2, Bravo, leaves the feed, and Airport takes the id 2 | Bravo, renamed to Airport |
 | An unbooked train stays on sale from another feed or date, and is listed again with another number and other times | Two trains of two operators, or of two timetable periods |

@@ -22,8 +22,11 @@ public final class StopMapping {
     private final Itinerary after;
     private final List<Integer> newIndexes;
 
-    /** {@code isNameInUse} accepts the names that still denote a station, which therefore was not renamed. */
-    public StopMapping(Itinerary before, Itinerary after, Predicate<String> isNameInUse) {
+    /**
+     * @param isNameInUse accepts the names that still denote a station, which therefore was not renamed
+     * @param feedStations the stations at which the new edition's trains call
+     */
+    public StopMapping(Itinerary before, Itinerary after, Predicate<String> isNameInUse, Set<Station> feedStations) {
         this.before = before;
         this.after = after;
         List<Station> oldStations = listStations(before);
@@ -33,6 +36,7 @@ public final class StopMapping {
         } else {
             newIndexes = new ArrayList<>(Collections.nCopies(oldStations.size(), REMOVED));
             mapCalls(listOldKeys(oldStations, newStations, isNameInUse), listKeys(newStations));
+            removeUncertainCalls(feedStations);
         }
     }
 
@@ -135,6 +139,38 @@ public final class StopMapping {
                 }
             }
         }
+    }
+
+    /** A call at another time may be at another station of its name, or be another call at its station. */
+    private void removeUncertainCalls(Set<Station> feedStations) {
+        List<Integer> oldIndexes = IntStream.range(0, newIndexes.size())
+                .filter(index -> newIndexes.get(index) != REMOVED)
+                .boxed()
+                .toList();
+        long commonShiftSeconds =
+                oldIndexes.stream().mapToLong(this::computeShift).min().orElse(0);
+        for (int oldIndex : oldIndexes) {
+            int newIndex = newIndexes.get(oldIndex);
+            long shiftSeconds = computeShift(oldIndex);
+            long ownShiftSeconds = shiftSeconds == Alignment.UNRELATED ? 0 : shiftSeconds - commonShiftSeconds;
+            Station station = before.calls().get(oldIndex).station();
+            if ((shiftSeconds > 0
+                            && feedStations.contains(station)
+                            && !station.equals(after.calls().get(newIndex).station()))
+                    || hasCloserCall(before, oldIndex, after, ownShiftSeconds)
+                    || hasCloserCall(after, newIndex, before, ownShiftSeconds)) {
+                newIndexes.set(oldIndex, REMOVED);
+            }
+        }
+    }
+
+    /** Returns whether {@code other} calls at the code or name of call {@code index}, less than {@code seconds} from it. */
+    private static boolean hasCloserCall(Itinerary itinerary, int index, Itinerary other, long seconds) {
+        Station station = itinerary.calls().get(index).station();
+        return IntStream.range(0, other.calls().size())
+                .anyMatch(otherIndex ->
+                        station.matches(other.calls().get(otherIndex).station())
+                                && Alignment.computeShift(itinerary, index, other, otherIndex) < seconds);
     }
 
     /** If the count of calls changes, only equal times identify one. */

@@ -48,6 +48,8 @@ final class ImportPlan {
     /** Questions about departures that only lose stops, which matters only if another train gains a section. */
     private final Map<LoadedDeparture, Ambiguity> shortenedDoubts = new LinkedHashMap<>();
 
+    private final List<Ambiguity> omittedMerges = new ArrayList<>();
+
     private final FeedScope scope;
     private final Confirmation confirmation;
     private final Timetable timetable;
@@ -132,6 +134,7 @@ final class ImportPlan {
         shortenedDoubts.keySet().removeIf(isNearGain.negate());
         loads.removeIf(load -> shortenedDoubts.containsKey(load.match().loaded()));
         return Stream.of(
+                        omittedMerges.stream(),
                         shortenedDoubts.values().stream(),
                         matching.matches().stream()
                                 .filter(match -> match.loaded() != null
@@ -179,6 +182,11 @@ final class ImportPlan {
         }
         if (loaded.isRetired()) {
             report(match.id(), Kind.KEPT, List.of("retired by an operator, so it is not loaded again"), 0);
+            return;
+        }
+        Ambiguity omittedMerge = confirmation.findOmittedMerge(match);
+        if (omittedMerge != null) {
+            omittedMerges.add(omittedMerge);
             return;
         }
         ImportRecord record = createRecord(match, createDefinition(match));

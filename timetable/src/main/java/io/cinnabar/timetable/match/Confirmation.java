@@ -11,7 +11,11 @@ import io.cinnabar.timetable.itinerary.Station;
 import io.cinnabar.timetable.itinerary.StopMapping;
 import io.cinnabar.timetable.match.Matching.Ambiguity;
 import io.cinnabar.timetable.match.Matching.Match;
+import java.time.Duration;
 import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -28,13 +32,14 @@ import org.jspecify.annotations.Nullable;
  * confirmed, any train that gains a section on its date or an adjacent one may be that departure's.
  */
 public final class Confirmation {
-    private static final long DAY_SECONDS = 24 * 3600;
+    private static final List<Integer> RECURRENCE_DAY_COUNTS = List.of(1, -1, 7, -7);
 
     /** {@code value} is a number's key, or the hash of a trip id. */
     private record Identifier(LocalDate date, Object value) {}
 
     private final FeedScope scope;
     private final Timetable timetable;
+    private final Set<Station> stations;
     private final Set<String> stationNames;
     private final boolean areCodesReused;
 
@@ -43,6 +48,7 @@ public final class Confirmation {
 
     private final TreeMap<Long, Train> changedTrainsByStart = new TreeMap<>();
     private final ItineraryIndex<Train> changedIndex;
+    private final ItineraryIndex<LoadedDeparture> unmatchedIndex;
 
     /** Built on first use, because most imports confirm every departure without it. */
     private @Nullable Map<Identifier, List<Train>> trainsByIdentifier;
@@ -50,7 +56,7 @@ public final class Confirmation {
     public Confirmation(FeedScope scope, Matching matching) {
         this.scope = scope;
         timetable = scope.timetable();
-        Set<Station> stations = timetable.trains().stream()
+        stations = timetable.trains().stream()
                 .flatMap(train -> train.getItinerary().calls().stream())
                 .map(Call::station)
                 .collect(Collectors.toSet());
@@ -66,6 +72,7 @@ public final class Confirmation {
                 .toList();
         trains.forEach(train -> changedTrainsByStart.put(train.getItinerary().getStartSeconds(), train));
         changedIndex = new ItineraryIndex<>(trains, Train::getItinerary);
+        unmatchedIndex = new ItineraryIndex<>(matching.unmatched(), LoadedDeparture::getItinerary);
     }
 
     /** A code identifies a renamed station only within one feed, and only if the edition keeps its codes. */
@@ -73,9 +80,8 @@ public final class Confirmation {
         return new StopMapping(
                 departure.getItinerary(),
                 itinerary,
-                name -> areCodesReused
-                        || departure.belongsToOtherFeed(scope.feedName())
-                        || stationNames.contains(name));
+                name -> areCodesReused || departure.belongsToOtherFeed(scope.feedName()) || stationNames.contains(name),
+                stations);
     }
 
     /** Returns whether the match's train is known without a decision, and keeps its first and last stop. */
@@ -110,20 +116,25 @@ public final class Confirmation {
         }
         // Feeds reuse trip ids, so the row of an earlier edition may now name another train.
         long shiftSeconds = Candidate.compare(train, departure).shiftSeconds();
-        return streamChangedTrains(departure, Matching.MAX_SHIFT_SECONDS)
+        Stream<Train> closerTrains = streamChangedTrains(departure, Matching.MAX_SHIFT_SECONDS)
                 .filter(rival -> 2 * rival.shiftSeconds() < shiftSeconds
                         && (rival.hasCompatibleNumber() || rival.isIdentical())
                         && (rival.train().getAssignedName() == null
                                 || (rival.isIdentical()
                                         && isEarlierAssignment(train, departure)
                                         && isEarlierAssignment(rival.train(), changedTrains.get(rival.train())))))
+                .map(Candidate::train);
+        Stream<Train> namesakes = isEarlierAssignment(train, departure) && !departure.hasIdentifierOf(train)
+                ? streamUndecidedNamesakes(departure)
+                : Stream.empty();
+        return Stream.concat(closerTrains, namesakes)
                 .findFirst()
                 .map(
                         rival -> new Ambiguity(
                                 departure,
-                                List.of(train, rival.train()),
+                                List.of(train, rival),
                                 null,
-                                "--train-names moves it to the more distant trip; remove the rows of earlier editions, or name both trips"))
+                                "--train-names moves it to the less likely trip; remove the rows of earlier editions, or name both trips"))
                 .orElse(null);
     }
 
@@ -132,10 +143,11 @@ public final class Confirmation {
         boolean hasRow = scope.isExcluded(unmatched) || scope.isSeparate(unmatched);
         if (hasRow || unmatched.isCancelled()) {
             // A stored cancellation says nothing about a new train, which may be the cancelled one again.
-            return streamChangedTrains(unmatched, Matching.MAX_SHIFT_SECONDS)
+            Stream<Train> nearbyTrains = streamChangedTrains(unmatched, Matching.MAX_SHIFT_SECONDS)
                     .map(Candidate::train)
                     .filter(train -> train.getAssignedName() == null
-                            && (resembles(train, unmatched) || (!hasRow && unmatched.isProtected() && isNew(train))))
+                            && (resembles(train, unmatched) || (!hasRow && unmatched.isProtected() && isNew(train))));
+            return Stream.concat(nearbyTrains, streamReturnedTrains(unmatched))
                     .findFirst()
                     .map(
                             train -> new Ambiguity(
@@ -145,9 +157,89 @@ public final class Confirmation {
                                     "it was declared cancelled or separate, but the feed may list it; remove that row, or name the trip"))
                     .orElse(null);
         }
-        return !unmatched.isProtected() || unmatched.hasArrived() || recursOnCoveredDate(unmatched)
+        return !unmatched.isProtected()
+                        || unmatched.hasArrived()
+                        || (recursOnCoveredDate(unmatched) && !hasExtraTrainNearby(unmatched))
                 ? null
                 : createAmbiguity(unmatched, null, "no train of the feed is confirmed as this departure");
+    }
+
+    /** Returns the question about a departure that a row once named, if a trip that rows merged into it may be new. */
+    public @Nullable Ambiguity findOmittedMerge(Match match) {
+        LoadedDeparture departure = requireNonNull(match.loaded());
+        if (!departure.getInputs().contains(ImportRecord.Input.ASSIGNED_NAME)) {
+            return null;
+        }
+        return streamChangedTrains(departure, Candidate.NEAR_SECONDS)
+                .filter(Candidate::isSimultaneous)
+                .map(Candidate::train)
+                .filter(train -> !train.equals(match.train()) && train.getAssignedName() == null && isNew(train))
+                .findFirst()
+                .map(
+                        train -> new Ambiguity(
+                                departure,
+                                List.of(match.train(), train),
+                                null,
+                                "a row named it in an earlier import, and may have merged both trips; pass those rows, or give the new trip its own name"))
+                .orElse(null);
+    }
+
+    /** A row that names a departure exempts it from the matching and the final check, but its train may have returned. */
+    private Stream<Train> streamReturnedTrains(LoadedDeparture departure) {
+        if (!scope.isExcluded(departure) || !departure.isProtected()) {
+            return Stream.empty();
+        }
+        return Stream.concat(
+                streamChangedTrains(departure, Matching.MAX_SHIFT_SECONDS)
+                        .filter(rival -> rival.isSimultaneous() || departure.hasIdentifierOf(rival.train()))
+                        .map(Candidate::train)
+                        .filter(this::isUndecided),
+                streamUndecidedNamesakes(departure));
+    }
+
+    /** Returns the undecided train that alone has the departure's identifier on its date, and one of its sections. */
+    private Stream<Train> streamUndecidedNamesakes(LoadedDeparture departure) {
+        List<Train> trains = streamIdentifiedTrains(departure, departure.getId().getServiceDate())
+                .filter(train -> departure.hasIdentifierOf(train)
+                        && Candidate.compare(train, departure).hasCommonSection())
+                .distinct()
+                .toList();
+        return trains.size() == 1 ? trains.stream().filter(this::isUndecided) : Stream.empty();
+    }
+
+    /** Returns whether {@code train} gains a section, has no row, and resembles no departure of its own. */
+    private boolean isUndecided(Train train) {
+        LoadedDeparture own = changedTrains.get(train);
+        return changedTrains.containsKey(train)
+                && train.getAssignedName() == null
+                && (own == null || !resembles(train, own));
+    }
+
+    /** Returns whether a train near the departure runs on no other date, and so may be the departure, moved once. */
+    private boolean hasExtraTrainNearby(LoadedDeparture departure) {
+        return streamChangedTrains(departure, Matching.MAX_SHIFT_SECONDS)
+                .filter(rival -> rival.shiftSeconds() <= Matching.MAX_SHIFT_SECONDS)
+                .map(Candidate::train)
+                .anyMatch(train -> isUndecided(train) && !isRecurring(train));
+    }
+
+    private boolean isRecurring(Train train) {
+        return RECURRENCE_DAY_COUNTS.stream().anyMatch(dayCount -> {
+            Itinerary itinerary = shiftDate(train, dayCount);
+            return Stream.concat(
+                            changedIndex.findAlong(itinerary, 0).stream().map(Train::getItinerary),
+                            unmatchedIndex.findAlong(itinerary, 0).stream().map(LoadedDeparture::getItinerary))
+                    .anyMatch(itinerary::hasCallsOf);
+        });
+    }
+
+    /** Keeps the feed's local times, also across a change of daylight saving time. */
+    private Itinerary shiftDate(Train train, int dayCount) {
+        ZonedDateTime noon = train.getDate()
+                .atTime(LocalTime.NOON)
+                .atZone(ZoneId.of(timetable.summary().timeZone()));
+        return train.getItinerary()
+                .shiftTimes(Duration.between(noon, noon.plusDays(dayCount)).toSeconds());
     }
 
     private boolean gainsSection(Match match) {
@@ -199,12 +291,10 @@ public final class Confirmation {
     private boolean recursOnCoveredDate(LoadedDeparture departure) {
         LocalDate date = departure.getId().getServiceDate();
         return !timetable.coveredDates().contains(date)
-                && Stream.of(1, -1, 7, -7)
+                && RECURRENCE_DAY_COUNTS.stream()
                         .anyMatch(dayCount -> streamIdentifiedTrains(departure, date.plusDays(dayCount))
                                 .anyMatch(train -> departure.hasIdentifierOf(train)
-                                        && mapStops(
-                                                        departure,
-                                                        train.getItinerary().shiftTimes(-dayCount * DAY_SECONDS))
+                                        && mapStops(departure, shiftDate(train, -dayCount))
                                                 .isIdentical()));
     }
 

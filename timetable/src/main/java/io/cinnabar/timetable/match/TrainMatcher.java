@@ -71,7 +71,26 @@ public final class TrainMatcher {
                         .comparedDates()
                         .contains(departure.getId().getServiceDate()))
                 .toList();
-        return new FinalStateCheck(scope, departures).enforceInvariant(new TrainMatcher(scope, compared).match());
+        Matching matching = new TrainMatcher(scope, compared).match();
+        return new FinalStateCheck(scope, departures)
+                .enforceInvariant(new Matching(
+                        matching.matches(),
+                        Stream.concat(matching.unmatched().stream(), streamLongerRuns(scope.timetable(), departures))
+                                .toList(),
+                        matching.ambiguities()));
+    }
+
+    /** Returns the departures that are still running, although they started before any trip of the feed could. */
+    private static Stream<LoadedDeparture> streamLongerRuns(Timetable timetable, List<LoadedDeparture> departures) {
+        long startSeconds = timetable.trains().stream()
+                .filter(train -> timetable.settings().dates().contains(train.getDate()))
+                .mapToLong(train -> train.getItinerary().getStartSeconds())
+                .min()
+                .orElseThrow();
+        return departures.stream()
+                .filter(departure ->
+                        !timetable.comparedDates().contains(departure.getId().getServiceDate())
+                                && departure.getItinerary().getEndSeconds() > startSeconds);
     }
 
     private Matching match() {

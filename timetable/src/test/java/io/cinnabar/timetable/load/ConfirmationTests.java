@@ -95,6 +95,59 @@ class ConfirmationTests extends ImportTestBase {
         assertSold("100", "A", "B");
     }
 
+    @ParameterizedTest
+    @CsvSource({"t 100 A=8:45 B=9:15 C=9:45", "t 100 A=8:00 B=8:30", "u 200 A=8:00 B=8:30", "u 100 A=18:00 B=18:30"})
+    void asksAboutACancelledTrainThatReturnsChangedWhileItsRowRemains(String trip) {
+        load(TRIP + " C=9:00");
+        sell("100", "A", "B");
+        harness.setDecisions(",100,,cancelled,");
+        load(CLOSE_WITHDRAWN, OTHER_TRIP);
+        assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trip, OTHER_TRIP))
+                .contains("remove that row");
+        harness.setDecisions(",100,,cancelled,", trip.charAt(0) + ",other,,,");
+        assertThat(load(CLOSE_WITHDRAWN, trip, OTHER_TRIP).createdCount()).isOne();
+    }
+
+    @Test
+    void asksAboutAnEarlierRowIfAnotherTrainHasTheNumber() {
+        load(TRIP);
+        sell("100", "A", "B");
+        harness.setDecisions("u,100,,,");
+        load("u 100 A=8:45 B=9:15");
+        assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "u 300 A=18:00 B=18:30", "v 100 A=13:00 B=13:30"))
+                .contains("remove the rows of earlier editions");
+    }
+
+    @Test
+    void asksAboutARecurringTrainOnlyIfAnExtraOneRunsNearIt() {
+        String[] trips = {"t - A=23:50 B=24:20", "r - A=1:30 B=2:00"};
+        load(trips);
+        sell("t", "A", "B");
+        selectEdition(1);
+        assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips[0], trips[1], "u - A=0:30 B=1:00");
+        assertThat(load(trips).createdCount()).isEqualTo(2);
+    }
+
+    @Test
+    void asksAboutALongTrainThatStartedBeforeTheComparedDates() {
+        harness.serviceDates = harness.dates;
+        load("t 412 A=8:00 B=30:00 C=56:00 D=58:00");
+        sell("412", "C", "D");
+        selectEdition(2);
+        assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "u 9 C=8:40 D=10:40");
+    }
+
+    @Test
+    void asksAboutATripWhoseMergingRowIsOmitted() {
+        String[] trips = {TRIP, "u 200 A=8:00 B=8:30", "v 300 A=8:00 B=8:30"};
+        harness.setDecisions("t,100,,,", "u,100,,,", "v,100,,,");
+        load(trips);
+        harness.setDecisions("t,100,,,", "u,100,,,");
+        assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips)).contains("`v,100,2030-03-04,,`");
+        harness.setDecisions("t,100,,,", "u,100,,,", "v,300,,,");
+        assertThat(load(trips).createdCount()).isOne();
+    }
+
     @Test
     void asksAboutAWithdrawnDepartureOnceATrainIsAdded() {
         load(TRIP, OTHER_TRIP);
@@ -119,6 +172,17 @@ class ConfirmationTests extends ImportTestBase {
         sell("u", "C", "D");
         selectEdition(1);
         assertThat(load(TRIP, "u - C=8:00 D=9:00").createdCount()).isEqualTo(2);
+    }
+
+    @Test
+    void asksNothingAboutAnUnchangedTrainWhenDaylightSavingTimeStarts() {
+        harness.timeZone = "America/Toronto";
+        selectEdition(5);
+        load(TRIP);
+        assertThat(harness.buy(harness.listDepartures().getFirst().id(), 0, 1, 0))
+                .isTrue();
+        selectEdition(6);
+        assertThat(load(TRIP).createdCount()).isOne();
     }
 
     @Test

@@ -60,6 +60,7 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
     String trainColumn;
     String secondRouteTripId = "";
     String stopIdPrefix = "";
+    String timeZone = "UTC";
     String stopNamePrefix = "Station";
 
     /** The rows of {@code stops.txt} as {@code ID,NAME}; null for the stops A to H. */
@@ -173,7 +174,7 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
         "ABCDEFGH"
                 .chars()
                 .forEach(code -> stops.append("%s%c,%s %c\n".formatted(stopIdPrefix, code, stopNamePrefix, code)));
-        writeFile("agency.txt", "agency_timezone\nUTC");
+        writeFile("agency.txt", "agency_timezone\n" + timeZone);
         writeFile("routes.txt", "route_id,route_type,route_short_name\nr,2,R1\nq,2,R2");
         writeFile("stops.txt", stopRows == null ? stops : "stop_id,stop_name\n" + stopRows);
         writeFile("frequencies.txt", "trip_id,start_time,end_time,headway_secs,exact_times\n" + frequencyRows);

@@ -68,6 +68,35 @@ class StopMappingTests extends ImportTestBase {
         assertRefused(DEFAULTS, Kind.CONFLICT, "t 100 A=8:05 F=8:35 B=9:05 C=10:05");
     }
 
+    @Test
+    void refusesANewStationWithTheNameOfABookedOne() {
+        sellFromBravoToCharlie();
+        harness.stopRows = STOPS.replace("Bravo", "Old Bravo") + "\n5,Bravo";
+        assertRefused(DEFAULTS, Kind.CONFLICT, "t 100 1=8:01 2=8:31 5=8:45 3=9:01 4=9:31");
+    }
+
+    @Test
+    void refusesAnotherStationOfTheSameName() {
+        sellFromBravoToCharlie();
+        harness.stopRows = STOPS + "\n5,Bravo";
+        assertRefused(DEFAULTS, Kind.CONFLICT, "t 100 1=8:00 5=8:50 3=9:00 4=9:30", "u 200 2=12:00 4=13:00");
+    }
+
+    @Test
+    void followsNamesWhenStopIdsAreReusedAndTheTrainMoves() {
+        sellFromBravoToCharlie();
+        harness.stopRows = "2,Alpha\n3,Bravo\n4,Charlie\n5,Delta";
+        load("t 100 2=8:25 3=8:55 4=9:25 5=9:55");
+        assertThat(describeBooking()).isEqualTo("Bravo 08:55 to Charlie 09:25");
+    }
+
+    @Test
+    void refusesToMoveABookingToTheTimeOfAnotherCallAtItsStation() {
+        load("t 100 A=7:00 F=8:00 B=8:30 F=9:00 D=11:00");
+        sell("100", "A", "F");
+        assertRefused(DEFAULTS, Kind.CONFLICT, "t 100 A=7:00 F=9:00 C=9:30 F=10:00 D=11:00");
+    }
+
     private void sellFromBravoToCharlie() {
         harness.stopRows = STOPS;
         load(TRIP);
