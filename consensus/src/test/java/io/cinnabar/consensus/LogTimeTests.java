@@ -186,7 +186,6 @@ class LogTimeTests {
         assertThat(getErrorMillis(cluster)).isBetween(-500L, 0L);
     }
 
-    /** A time daemon slews the monotonic clock together with the wall clock, here by 10%. */
     @ParameterizedTest
     @CsvSource({"0", "-6000"})
     void newLeaderWhoseClocksRanFastContinuesTheLogTime(long startOffsetMillis) {
@@ -194,17 +193,21 @@ class LogTimeTests {
         TestReplica leader = cluster.waitUntilStable();
         TestReplica successor = cluster.getOthers(List.of(leader)).getFirst();
         successor.wallOffsetMillis = startOffsetMillis;
-        for (int step = 0; step < 6_000; step++) {
-            cluster.run(10);
-            successor.wallOffsetMillis++;
-            successor.monotonicOffsetMillis++;
-        }
+        runWithSlewedClocks(cluster, successor);
 
         cluster.kill(leader);
         cluster.runUntil(() -> cluster.getLeader() == successor);
         cluster.commit(successor);
 
         assertThat(getErrorMillis(cluster)).isBetween(-400L, 0L);
+    }
+
+    @Test
+    @ExpectedToFail("log time advances with the leader's monotonic clock, and is corrected by at most 1%")
+    void leaderWhoseClocksRunFastChangesTheRateByAtMostOnePercent() {
+        TestCluster cluster = new TestCluster(3);
+        runWithSlewedClocks(cluster, cluster.waitUntilStable());
+        assertThat(getErrorMillis(cluster)).isBetween(-700L, 700L);
     }
 
     /** Two clocks that are 40 s ahead, after an outage of 10 s, would give the leader the same readings and log. */
@@ -224,6 +227,15 @@ class LogTimeTests {
         cluster.replicas.subList(0, replicaCount / 2 + 1).forEach(cluster::restart);
         cluster.commit(cluster.waitUntilStable());
         return cluster;
+    }
+
+    /** Runs for a minute. A time daemon slews the monotonic clock together with the wall clock, here by 10%. */
+    private static void runWithSlewedClocks(TestCluster cluster, TestReplica replica) {
+        for (int step = 0; step < 6_000; step++) {
+            cluster.run(10);
+            replica.wallOffsetMillis++;
+            replica.monotonicOffsetMillis++;
+        }
     }
 
     private static long getLogTime(TestCluster cluster) {
