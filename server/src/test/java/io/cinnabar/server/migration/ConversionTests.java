@@ -380,31 +380,32 @@ class ConversionTests {
 
     private static void listDetailsIds(
             SynchronousEngine engine, LogPoint point, Map<List<Object>, List<Long>> idsByBooking) {
-        StoredDeparture departure = new StoredDeparture();
-        BookingDraft booking = new BookingDraft();
-        for (int number = 0; number < Partition.COUNT; number++) {
-            engine.getState().getPartition(number).forEachSegment(segment -> {
-                departure.bind(segment, point.logTime(), FormatVersion.CURRENT);
-                departure.getBookings().forEachShare(share -> {
-                    departure.getBookings().read(share, booking);
-                    if (booking.getDetailsLength() > 0) {
-                        List<Long> keys = booking.listReferenceKeys().stream()
-                                .map(BookingReference.Key::segmentKey)
-                                .sorted()
-                                .toList();
-                        List<Object> identity = List.of(booking.getId(), keys);
-                        idsByBooking
-                                .computeIfAbsent(identity, _ -> new ArrayList<>())
-                                .add(booking.getDetailsId());
-                    }
-                });
-            });
-        }
+        forEachShare(engine, point, (_, booking) -> {
+            if (booking.getDetailsLength() > 0) {
+                List<Long> keys = booking.listReferenceKeys().stream()
+                        .map(BookingReference.Key::segmentKey)
+                        .sorted()
+                        .toList();
+                List<Object> identity = List.of(booking.getId(), keys);
+                idsByBooking.computeIfAbsent(identity, _ -> new ArrayList<>()).add(booking.getDetailsId());
+            }
+        });
     }
 
     /** Returns a command with the id of each stored hold. */
     private static List<Command.Hold> listHolds(SynchronousEngine engine, LogPoint point) {
         List<Command.Hold> holds = new ArrayList<>();
+        forEachShare(engine, point, (departure, booking) -> {
+            if (booking.isHeld()) {
+                DepartureId id = departure.getHeader().decodeDefinition().id();
+                holds.add(new Command.Hold(booking.getId(), List.of(new LineRequest.BestAvailable(id, 0, 1, 0, 1))));
+            }
+        });
+        return holds;
+    }
+
+    private static void forEachShare(
+            SynchronousEngine engine, LogPoint point, BiConsumer<StoredDeparture, BookingDraft> consumer) {
         StoredDeparture departure = new StoredDeparture();
         BookingDraft booking = new BookingDraft();
         for (int number = 0; number < Partition.COUNT; number++) {
@@ -412,16 +413,10 @@ class ConversionTests {
                 departure.bind(segment, point.logTime(), FormatVersion.CURRENT);
                 departure.getBookings().forEachShare(share -> {
                     departure.getBookings().read(share, booking);
-                    if (booking.isHeld()) {
-                        DepartureId id =
-                                departure.getHeader().decodeDefinition().id();
-                        holds.add(new Command.Hold(
-                                booking.getId(), List.of(new LineRequest.BestAvailable(id, 0, 1, 0, 1))));
-                    }
+                    consumer.accept(departure, booking);
                 });
             });
         }
-        return holds;
     }
 
     private static long readDigest(MemoryFileSystem files) {
