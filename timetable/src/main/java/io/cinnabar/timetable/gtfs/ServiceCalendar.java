@@ -39,7 +39,7 @@ final class ServiceCalendar {
     /**
      * Returns, by service id, the indexes in {@code dates} on which the service runs.
      *
-     * @param addedServices gets the first row of each service that has no weekly dates, but is added to {@code dates}
+     * @param addedServices gets the first row that gives a service one of {@code dates}, except additions to a weekly service
      */
     static Map<String, BitSet> readServices(
             Feed feed, DateRange dates, Warnings warnings, Map<String, CsvRow> addedServices) {
@@ -57,11 +57,13 @@ final class ServiceCalendar {
             }
             Set<DayOfWeek> weekdays = EnumSet.allOf(DayOfWeek.class);
             weekdays.removeIf(day -> row.requireInteger(CALENDAR_COLUMNS.get(day.ordinal()), 0, 1) == 0);
-            BitSet days = services.computeIfAbsent(row.requireText("service_id"), _ -> new BitSet());
+            String serviceId = row.requireText("service_id");
+            BitSet days = services.computeIfAbsent(serviceId, _ -> new BitSet());
             int lastIndex = Math.min(dates.indexOf(end), allDates.size() - 1);
             for (int index = Math.max(dates.indexOf(start), 0); index <= lastIndex; index++) {
                 if (weekdays.contains(allDates.get(index).getDayOfWeek())) {
                     days.set(index);
+                    addedServices.putIfAbsent(serviceId, row);
                 }
             }
         });

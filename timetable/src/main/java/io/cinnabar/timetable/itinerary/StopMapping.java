@@ -155,13 +155,22 @@ public final class StopMapping {
             long ownShiftSeconds = shiftSeconds == Alignment.UNRELATED ? 0 : shiftSeconds - commonShiftSeconds;
             Station station = before.calls().get(oldIndex).station();
             if ((shiftSeconds > 0
-                            && feedStations.contains(station)
+                            && (feedStations.contains(station) || mayBeRenamed(station))
                             && !station.equals(after.calls().get(newIndex).station()))
                     || hasCloserCall(before, oldIndex, after, ownShiftSeconds)
                     || hasCloserCall(after, newIndex, before, ownShiftSeconds)) {
                 newIndexes.set(oldIndex, REMOVED);
             }
         }
+    }
+
+    /** Returns whether the train calls at the code of {@code station} under a new name, and at its name elsewhere. */
+    private boolean mayBeRenamed(Station station) {
+        List<Station> newStations = listStations(after);
+        List<String> oldKeys = listKeys(listStations(before));
+        return listKeys(newStations).contains(toKey(station))
+                && newStations.stream()
+                        .anyMatch(other -> other.code().equals(station.code()) && !oldKeys.contains(toKey(other)));
     }
 
     /** Returns whether {@code other} calls at the code or name of call {@code index}, less than {@code seconds} from it. */

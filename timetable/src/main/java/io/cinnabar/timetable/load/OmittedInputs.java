@@ -2,6 +2,8 @@ package io.cinnabar.timetable.load;
 
 import io.cinnabar.timetable.gtfs.Timetable;
 import io.cinnabar.timetable.gtfs.Train;
+import io.cinnabar.timetable.itinerary.Alignment;
+import io.cinnabar.timetable.itinerary.ItineraryIndex;
 import io.cinnabar.timetable.match.ImportRecord;
 import io.cinnabar.timetable.match.ImportRecord.Input;
 import io.cinnabar.timetable.match.LoadedDeparture;
@@ -49,7 +51,31 @@ final class OmittedInputs {
                     .filter(input -> input != Input.ASSIGNED_NAME && !(input == Input.TRAIN_NAMES && isStillMerged))
                     .forEach(inputs::add);
         }
+        if (importedDepartures.isEmpty() && hasPartialMerge(timetable, ownDepartures)) {
+            inputs.add(Input.TRAIN_NAMES);
+        }
         inputs.removeAll(ImportRecord.listInputs(timetable.settings()));
         return inputs;
+    }
+
+    /** Returns whether a trip with neither a row nor a departure runs together with a train that rows had merged. */
+    private static boolean hasPartialMerge(Timetable timetable, List<LoadedDeparture> departures) {
+        Map<String, Boolean> isMergedByName = departures.stream()
+                .collect(Collectors.toMap(
+                        departure -> departure.getId().getTrain(),
+                        departure -> departure.getInputs().contains(Input.TRAIN_NAMES),
+                        Boolean::logicalOr));
+        ItineraryIndex<Train> mergedIndex = new ItineraryIndex<>(
+                timetable.trains().stream()
+                        .filter(train -> isMergedByName.getOrDefault(train.getName(), false))
+                        .toList(),
+                Train::getItinerary);
+        return timetable.trains().stream()
+                .filter(train -> timetable.settings().dates().contains(train.getDate())
+                        && train.getAssignedName() == null
+                        && !isMergedByName.containsKey(train.getName()))
+                .map(Train::getItinerary)
+                .anyMatch(itinerary -> mergedIndex.findAlong(itinerary, Matching.MAX_SHIFT_SECONDS).stream()
+                        .anyMatch(merged -> new Alignment(itinerary, merged.getItinerary()).isSimultaneous()));
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.cinnabar.timetable.gtfs.Timetable;
 import io.cinnabar.timetable.gtfs.Train;
+import io.cinnabar.timetable.itinerary.Alignment;
 import io.cinnabar.timetable.itinerary.Call;
 import io.cinnabar.timetable.itinerary.Itinerary;
 import io.cinnabar.timetable.itinerary.ItineraryIndex;
@@ -170,9 +171,9 @@ public final class Confirmation {
         if (!departure.getInputs().contains(ImportRecord.Input.ASSIGNED_NAME)) {
             return null;
         }
-        return streamChangedTrains(departure, Candidate.NEAR_SECONDS)
-                .filter(Candidate::isSimultaneous)
-                .map(Candidate::train)
+        return Stream.of(departure.getItinerary(), match.train().getItinerary())
+                .flatMap(itinerary -> changedIndex.findAlong(itinerary, Candidate.NEAR_SECONDS).stream()
+                        .filter(train -> new Alignment(train.getItinerary(), itinerary).isSimultaneous()))
                 .filter(train -> !train.equals(match.train()) && train.getAssignedName() == null && isNew(train))
                 .findFirst()
                 .map(
@@ -191,7 +192,10 @@ public final class Confirmation {
         }
         return Stream.concat(
                 streamChangedTrains(departure, Matching.MAX_SHIFT_SECONDS)
-                        .filter(rival -> rival.isSimultaneous() || departure.hasIdentifierOf(rival.train()))
+                        .filter(rival -> rival.isSimultaneous()
+                                || departure.hasIdentifierOf(rival.train())
+                                || departure.mayHaveNumberOf(rival.train())
+                                || (rival.hasSameTripId() && rival.shiftSeconds() <= Candidate.NEAR_SECONDS))
                         .map(Candidate::train)
                         .filter(this::isUndecided),
                 streamUndecidedNamesakes(departure));

@@ -222,6 +222,17 @@ class GtfsImportTests {
     }
 
     @Test
+    void refusesACalendarRowWithARespelledServiceId() {
+        assertError(
+                new FeedBuilder()
+                        .put(
+                                "calendar.txt",
+                                FeedBuilder.CALENDAR_HEADER
+                                        + "daily,1,0,0,0,0,0,0,20260101,20261231\nDaily,1,1,1,1,1,1,1,20260101,20261231"),
+                "calendar.txt line 3: service_id='Daily' is not in trips.txt, which spells");
+    }
+
+    @Test
     void errorsNameFileLineAndValue() {
         assertError(new FeedBuilder().putStopTimes("t1,8h,8h,a,1"), "stop_times.txt line 2: arrival_time='8h'");
         assertError(new FeedBuilder().putStopTimes("", "t1,,,zz,1"), "stop_times.txt line 3: stop_id='zz'");

@@ -96,7 +96,14 @@ class ConfirmationTests extends ImportTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"t 100 A=8:45 B=9:15 C=9:45", "t 100 A=8:00 B=8:30", "u 200 A=8:00 B=8:30", "u 100 A=18:00 B=18:30"})
+    @CsvSource({
+        "t 100 A=8:45 B=9:15 C=9:45",
+        "t 100 A=8:00 B=8:30",
+        "u 200 A=8:00 B=8:30",
+        "u 100 A=18:00 B=18:30",
+        "u IC100 A=8:05 B=8:35",
+        "t 102 A=8:05 B=8:35"
+    })
     void asksAboutACancelledTrainThatReturnsChangedWhileItsRowRemains(String trip) {
         load(TRIP + " C=9:00");
         sell("100", "A", "B");
@@ -146,6 +153,19 @@ class ConfirmationTests extends ImportTestBase {
         assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips)).contains("`v,100,2030-03-04,,`");
         harness.setDecisions("t,100,,,", "u,100,,,", "v,300,,,");
         assertThat(load(trips).createdCount()).isOne();
+    }
+
+    @Test
+    void asksAboutARetimedTripWhoseMergingRowIsOmitted() {
+        harness.setDecisions("t,100,,,", "u,100,,,", "v,100,,,");
+        load(TRIP, "u 200 A=8:00 B=8:30", "v 300 A=8:00 B=8:30");
+        sell("100", "A", "B");
+        String[] trips = {"t 100 A=8:05 B=8:35", "u 200 A=8:05 B=8:35", "v 300 A=8:05 B=8:35"};
+        harness.setDecisions("t,100,,,", "u,100,,,");
+        assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips)).contains("`v,100,2030-03-04,,`");
+        harness.setDecisions("t,100,,,", "u,100,,,", "v,100,,,");
+        load(trips);
+        assertOnSale("100 AB 08:05");
     }
 
     @Test

@@ -87,6 +87,23 @@ class LoadOrderTests extends ImportTestBase {
     }
 
     @Test
+    @ExpectedToFail("A suspended departure equals a withdrawn one, which is not reopened beside an ambiguous departure")
+    void reopensASuspendedDepartureIfTheRepeatedImportSkipsAConflict() {
+        load("t - A=8:00 B=9:00", "x - E=8:00 F=9:00");
+        String[] trips = {"u - A=8:05 B=9:05", "y - E=8:05 F=9:05"};
+        AtomicInteger remainingCount = new AtomicInteger(1);
+        harness.beforeImportCommand = () -> {
+            if (remainingCount.getAndDecrement() == 0) {
+                throw new CancellationException();
+            }
+        };
+        assertThatThrownBy(() -> load(trips)).isInstanceOf(CancellationException.class);
+        sell("x", "E", "F");
+        harness.importTrips(SKIP_CONFLICTS, trips);
+        assertOnSale("t AB 08:00", "x EF 08:00");
+    }
+
+    @Test
     void reopensNoTrainBesideASkippedConflict() {
         load(SPLIT_TRIPS);
         load(CLOSE_WITHDRAWN, THROUGH_TRIP);

@@ -38,6 +38,19 @@ class OmittedInputTests extends ImportTestBase {
         assertThat(listOmittedInputs(LISTINGS)).isEmpty();
     }
 
+    @Test
+    void findsOneOmittedMergingRowOnANewDate() {
+        String[] trips = {"t 100 A=8:00 B=9:00", "u 200 A=8:00 B=9:00", "v 300 A=8:00 B=9:00", "w 400 A=8:00 B=9:00"};
+        harness.setDecisions("t,100,,,", "u,100,,,", "v,100,,,");
+        load(trips);
+        selectEdition(1);
+        assertThat(listOmittedInputs(trips)).isEmpty();
+        harness.setDecisions("t,100,,,", "u,100,,,");
+        assertThat(listOmittedInputs(trips)).containsExactly("TRAIN_NAMES");
+        harness.setDecisions("t,100,,,", "u,100,,,", "v,300,,,");
+        assertThat(listOmittedInputs(trips)).isEmpty();
+    }
+
     private List<String> listOmittedInputs(String... trips) {
         return harness.compare(DEFAULTS, trips).findOmittedInputs().stream()
                 .map(Enum::name)

@@ -113,4 +113,13 @@ class StopMappingTests extends ImportTestBase {
     private static String describeStop(Stop stop) {
         return stop.name() + " " + stop.departureTime().toString().substring(11, 16);
     }
+
+    @Test
+    void reportsAConflictIfARetimedCallsCodeAndNameGoToTwoCalls() {
+        harness.stopRows = "A,First\nB,Airport\nD,Last";
+        load("t 100 A=8:00 B=8:30 D=10:00");
+        sell("100", "B", "D");
+        harness.stopRows = "A,First\nB,Old Airport\nC,Airport\nD,Last";
+        assertRefused(ImportHarness.CLOSE_WITHDRAWN, Kind.CONFLICT, "t 100 A=7:40 B=8:10 C=8:35 D=9:40");
+    }
 }
