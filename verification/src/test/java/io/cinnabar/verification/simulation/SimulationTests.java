@@ -11,6 +11,7 @@ import java.util.StringJoiner;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTests {
     @Test
@@ -42,6 +43,12 @@ class SimulationTests {
                     .filteredOn(outcome -> outcome.violation() != null)
                     .isEmpty();
         }
+    }
+
+    @Test
+    @ExpectedToFail("see journal/bugs/simulator-slow-majority-answers-nothing.md")
+    void slowMajorityBesideAHungDiskAnswersRequests() {
+        assertThat(Simulation.runSeed(52_002_801).violation()).isNull();
     }
 
     @Test
