@@ -24,6 +24,12 @@ public final class CinnabarClient implements AutoCloseable {
     public static final Duration MAX_RETENTION =
             Duration.ofMillis(ResultCode.MAX_DEADLINE_MILLIS).minusMinutes(1);
 
+    /**
+     * Bounds the deadline of every call with a caller's id. It cannot be a setting: a result must outlive the deadline of a
+     * repeat from any client, whatever its retention and request timeout.
+     */
+    private static final long MAX_REPEAT_DEADLINE_MILLIS = Duration.ofMinutes(1).toMillis();
+
     private final ClientDriver driver;
     private final RequestQueue queue;
     private final Duration requestTimeout;
@@ -77,15 +83,17 @@ public final class CinnabarClient implements AutoCloseable {
     /**
      * Executes a command under the caller's id. For {@code retention} after this call, making the same call, from any
      * client, returns the first result or fails. Later it may execute again. The command must be equal, so a repeat of a
-     * sale needs the same booking id. It takes effect within the request timeout or {@code retention}, whichever is
-     * shorter, or never.
+     * sale needs the same booking id; its retention may differ. It takes effect within the request timeout,
+     * {@code retention} or one minute, whichever is shortest, or never.
      */
     public <R> CompletableFuture<R> submit(Operation<R> operation, UUID requestId, Duration retention) {
         ClientSettings.requireInRange("retentionMillis", retention.toMillis(), MAX_RETENTION.toMillis());
         FutureCallback<R> future = new FutureCallback<>();
-        // A repeat starts within the retention, and can execute for as long again.
-        long relativeDeadline =
-                Deadlines.pack(Math.min(requestTimeout.toMillis(), retention.toMillis()), 2 * retention.toMillis());
+        long retentionMillis = retention.toMillis();
+        // A repeat starts within the retention. The deadline of one from commit 8a3e90a is its whole retention.
+        long relativeDeadline = Deadlines.pack(
+                Math.min(Math.min(requestTimeout.toMillis(), retentionMillis), MAX_REPEAT_DEADLINE_MILLIS),
+                retentionMillis + Math.max(retentionMillis, MAX_REPEAT_DEADLINE_MILLIS));
         queue.add(operation, requestId, relativeDeadline, Batch.ANY_REPLICA, future);
         return future;
     }

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The real client against real listeners whose handlers are fakes. */
 @Timeout(60)
@@ -107,7 +106,6 @@ final class ClientOverTcpTests {
     }
 
     @Test
-    @ExpectedToFail("a repeat cannot know for how long the first call had its result kept")
     void repeatWithALongerRetentionCannotExecuteAfterTheFirstResultHasExpired() throws IOException {
         Queue<Long> fields = new ConcurrentLinkedQueue<>();
         handlers.forEach(handler -> handler.behavior = batch -> {
@@ -117,10 +115,17 @@ final class ClientOverTcpTests {
         CinnabarClient client = cluster.connect(cluster.loadClientSettings());
         UUID requestId = UUID.randomUUID();
         client.submit(Echo.createCommand(1), requestId, Duration.ofSeconds(2)).join();
+        long retentionEnd = Deadlines.getRetentionEnd(fields.element());
         client.submit(Echo.createCommand(1), requestId).join();
+        cluster.connect(cluster.loadClientSettings().requestTimeout(CinnabarClient.MAX_RETENTION))
+                .submit(Echo.createCommand(1), requestId, CinnabarClient.MAX_RETENTION)
+                .join();
 
-        long retentionEnd = Deadlines.getRetentionEnd(fields.remove());
-        assertThat(fields).allMatch(field -> Deadlines.getDeadline(field) <= retentionEnd);
+        // The handlers' log time is constant, so a repeat at the end of the retention has a deadline 2 s later than
+        // these.
+        assertThat(fields)
+                .hasSizeGreaterThanOrEqualTo(3)
+                .allMatch(field -> Deadlines.getDeadline(field) + 2000 <= retentionEnd);
     }
 
     @Test

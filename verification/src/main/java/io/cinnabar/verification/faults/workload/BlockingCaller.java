@@ -1,5 +1,8 @@
 package io.cinnabar.verification.faults.workload;
 
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Command;
@@ -19,6 +22,25 @@ final class BlockingCaller {
     /** The most {@code STALE_REFERENCE} steps to follow; far more than a booking of the workload needs. */
     private static final int MAX_STEP_COUNT = 8;
 
+    /** Has its result kept for one request timeout after its deadline, where the client would ask for over a minute. */
+    private record ShortLivedCommand<T>(Operation<T> command) implements Operation<T> {
+        @Override
+        public boolean isCommand() {
+            return true;
+        }
+
+        @Override
+        public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
+            long field = Deadlines.pack(Deadlines.getDeadline(deadline), Session.REQUEST_TIMEOUT.toMillis());
+            command.encode(writer, requestIdHigh, requestIdLow, field);
+        }
+
+        @Override
+        public T decodeResult(ByteReader reader) {
+            return command.decodeResult(reader);
+        }
+    }
+
     private final Session session;
     private final SplittableRandom random;
 
@@ -36,8 +58,9 @@ final class BlockingCaller {
     /** Returns a call whose result is kept for less than two request timeouts, and which can be made again. */
     <T> Supplier<T> createShortLivedCall(Operation<T> command) {
         UUID requestId = createRequestId();
+        Operation<T> shortLived = new ShortLivedCommand<>(command);
         return () -> waitForResult(
-                command, () -> session.client.submit(command, requestId, Session.REQUEST_TIMEOUT.dividedBy(2)));
+                command, () -> session.client.submit(shortLived, requestId, Session.REQUEST_TIMEOUT.dividedBy(2)));
     }
 
     /** Reads from a random replica. */
