@@ -7,11 +7,13 @@ import org.slf4j.LoggerFactory;
 /**
  * The leader's log time. It advances with the monotonic clock and is corrected toward the time that a majority of wall
  * clocks has reached: by at most 1% of the elapsed time, or by a forward step, as after an outage of the whole cluster.
- * A minority of wrong clocks can therefore neither expire holds early nor stop their expiry.
+ * It also follows a majority's {@link ClockDrift drift} from the monotonic clock. A minority of wrong clocks can therefore
+ * neither expire holds early nor stop their expiry.
  */
 final class LogClock {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogClock.class);
     private static final double MAX_SLEW_RATE = 0.01;
+    private static final double MAX_DRIFT_RATE = 0.25;
     private static final long STEP_THRESHOLD_MILLIS = 1_000;
 
     /** A wall clock that is this far behind the last entry is wrong, not merely imprecise. */
@@ -29,6 +31,8 @@ final class LogClock {
     /** The first round that started after all clocks in {@link #isAhead} had been seen ahead. */
     private long confirmationRound;
 
+    private final ClockDrift drift;
+    private double pendingDriftMillis;
     private double timeMillis;
     private long lastNanos;
 
@@ -37,6 +41,7 @@ final class LogClock {
         wallReadings = new long[context.replicaCount];
         readingRounds = new long[context.replicaCount];
         isAhead = new boolean[context.replicaCount];
+        drift = new ClockDrift(context);
     }
 
     /** @param round 0 for a reading from the election */
@@ -44,6 +49,9 @@ final class LogClock {
         if (round >= readingRounds[replicaId - 1]) {
             wallReadings[replicaId - 1] = wallMillis;
             readingRounds[replicaId - 1] = round;
+        }
+        if (replicaId != context.replicaId) {
+            drift.observeWallClock(replicaId, wallMillis, round);
         }
     }
 
@@ -86,13 +94,18 @@ final class LogClock {
     void tick(long nextRound) {
         double elapsedMillis = Math.max(0, context.getMonotonicNanos() - lastNanos) / 1e6;
         lastNanos = context.getMonotonicNanos();
-        timeMillis += elapsedMillis;
+        pendingDriftMillis += (double) drift.collectDriftMillis(nextRound);
+        double maxDriftMillis = MAX_DRIFT_RATE * elapsedMillis;
+        double driftMillis = Math.clamp(pendingDriftMillis, -maxDriftMillis, maxDriftMillis);
+        pendingDriftMillis -= driftMillis;
+        timeMillis += elapsedMillis + driftMillis;
         observeWallClock(context.replicaId, context.getWallMillis(), Long.MAX_VALUE);
         long stepMillis = findConfirmedWallMillis(nextRound) - getLogTime();
         // A single replica has no second clock to tell a jump from a correction.
         if (stepMillis > STEP_THRESHOLD_MILLIS && context.replicaCount > 1) {
             LOGGER.warn("a majority of wall clocks is ahead, so log time advances by stepMillis={}", stepMillis);
             timeMillis += (double) stepMillis;
+            pendingDriftMillis = 0;
         } else {
             double errorMillis = context.getQuorumValue(wallReadings.clone()) - timeMillis;
             double maxSlewMillis = MAX_SLEW_RATE * elapsedMillis;

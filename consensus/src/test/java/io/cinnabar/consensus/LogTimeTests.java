@@ -193,7 +193,7 @@ class LogTimeTests {
         TestReplica leader = cluster.waitUntilStable();
         TestReplica successor = cluster.getOthers(List.of(leader)).getFirst();
         successor.wallOffsetMillis = startOffsetMillis;
-        runWithSlewedClocks(cluster, successor);
+        runWithSlewedClocks(cluster, List.of(successor), 1, 60_000);
 
         cluster.kill(leader);
         cluster.runUntil(() -> cluster.getLeader() == successor);
@@ -202,12 +202,50 @@ class LogTimeTests {
         assertThat(getErrorMillis(cluster)).isBetween(-400L, 0L);
     }
 
-    @Test
-    @ExpectedToFail("log time advances with the leader's monotonic clock, and is corrected by at most 1%")
-    void leaderWhoseClocksRunFastChangesTheRateByAtMostOnePercent() {
-        TestCluster cluster = new TestCluster(3);
-        runWithSlewedClocks(cluster, cluster.waitUntilStable());
+    @ParameterizedTest
+    @CsvSource({"3, 1, 0", "3, -1, 0", "5, 1, 0", "5, 1, 100", "5, -1, 100"})
+    void slewedLeaderChangesTheRateByAtMostOnePercent(int replicaCount, int direction, int jitterMillis) {
+        TestCluster cluster = new TestCluster(replicaCount);
+        TestReplica leader = cluster.waitUntilStable();
+        cluster.jitterMillis = jitterMillis;
+        for (int interval = 0; interval < 60; interval++) {
+            runWithSlewedClocks(cluster, List.of(leader), direction, 1_000);
+            assertThat(getErrorMillis(cluster)).isBetween(-700L, 700L);
+        }
+        assertThat(cluster.getLeader()).isSameAs(leader);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1", "3, -1", "5, 1", "5, -1"})
+    void slewedFollowersOfABareMajorityChangeTheRateByAtMostOnePercent(int replicaCount, int direction) {
+        TestCluster cluster = new TestCluster(replicaCount);
+        List<TestReplica> followers = cluster.getOthers(List.of(cluster.waitUntilStable()));
+        followers.subList(0, replicaCount / 2).forEach(cluster::kill);
+        runWithSlewedClocks(cluster, followers.subList(replicaCount / 2, replicaCount - 1), direction, 60_000);
         assertThat(getErrorMillis(cluster)).isBetween(-700L, 700L);
+    }
+
+    @Test
+    @ExpectedToFail("a slewed leader of a bare majority cannot be told from followers that are slewed the other way")
+    void slewedLeaderOfABareMajorityChangesTheRateByAtMostOnePercent() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica leader = cluster.waitUntilStable();
+        cluster.kill(cluster.getOthers(List.of(leader)).getFirst());
+        runWithSlewedClocks(cluster, List.of(leader), 1, 60_000);
+        assertThat(getErrorMillis(cluster)).isBetween(-700L, 700L);
+    }
+
+    @Test
+    void growingNetworkDelayIsNoDrift() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica leader = cluster.waitUntilStable();
+        for (int jitterMillis = 0; jitterMillis < 300; jitterMillis += 10) {
+            cluster.jitterMillis = jitterMillis;
+            cluster.run(100);
+        }
+        long proposalMillis = TestCluster.START_WALL_MILLIS + cluster.nowMillis;
+        long index = cluster.commit(leader);
+        assertThat(cluster.history.getEntry(index).logTime() - proposalMillis).isBetween(-60L, 0L);
     }
 
     /** Two clocks that are 40 s ahead, after an outage of 10 s, would give the leader the same readings and log. */
@@ -229,12 +267,15 @@ class LogTimeTests {
         return cluster;
     }
 
-    /** Runs for a minute. A time daemon slews the monotonic clock together with the wall clock, here by 10%. */
-    private static void runWithSlewedClocks(TestCluster cluster, TestReplica replica) {
-        for (int step = 0; step < 6_000; step++) {
+    /** A time daemon slews the monotonic clock together with the wall clock, here by 10%. */
+    private static void runWithSlewedClocks(
+            TestCluster cluster, List<TestReplica> replicas, int direction, int durationMillis) {
+        for (int step = 0; step < durationMillis / 10; step++) {
             cluster.run(10);
-            replica.wallOffsetMillis++;
-            replica.monotonicOffsetMillis++;
+            for (TestReplica replica : replicas) {
+                replica.wallOffsetMillis += direction;
+                replica.monotonicOffsetMillis += direction;
+            }
         }
     }
 
