@@ -9,11 +9,13 @@ import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.inventory.state.BookingHistory;
 import io.cinnabar.inventory.state.StoredDeparture;
+import io.cinnabar.inventory.state.StoredImportFence;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +82,11 @@ public final class InventoryStateMachine implements StateMachine {
     public void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
         workspace.begin(array, offset, true, context);
         workspace.departures.advanceTime();
-        execute(result);
+        ImportFence expectedFence = workspace.request.expectedFence;
+        Cause cause = expectedFence == null
+                ? executeOperation(result)
+                : executeFenced(expectedFence, context.getSegment(Request.FENCE_KEY_INDEX), result);
+        writeRejectionIfAny(cause, result);
     }
 
     @Override
@@ -112,13 +118,15 @@ public final class InventoryStateMachine implements StateMachine {
     @Override
     public void executeRead(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
         workspace.begin(array, offset, false, context);
-        execute(result);
+        writeRejectionIfAny(executeOperation(result), result);
     }
 
     @Override
     public void sweep(ExecutionContext context) {
-        workspace.departures.bind(context, 1);
-        workspace.departures.get(0).sweep(context);
+        if (context.getSegment(0).getKey() != ImportFence.SEGMENT_KEY) {
+            workspace.departures.bind(context, 1);
+            workspace.departures.get(0).sweep(context);
+        }
     }
 
     @Override
@@ -131,12 +139,31 @@ public final class InventoryStateMachine implements StateMachine {
         listedDeparture.bind(segment, 0, FormatVersion.CURRENT).getBookings().listDetails(consumer);
     }
 
+    /** Returns the opcode of the wrapped command if the command is fenced. */
     private static Opcode readCommandOpcode(byte[] array, int offset) {
-        return Opcode.read(new ByteReader(array, Envelope.getCommandBodyOffset(array, offset), 1));
+        int bodyOffset = Envelope.getCommandBodyOffset(array, offset);
+        Opcode opcode = Opcode.read(new ByteReader(array, bodyOffset, 1));
+        return opcode == Opcode.FENCED_IMPORT
+                ? Opcode.read(new ByteReader(array, bodyOffset + Request.FENCE_PREFIX_BYTES, 1))
+                : opcode;
     }
 
-    private void execute(ByteWriter result) {
-        Cause cause = switch (workspace.request.opcode) {
+    private @Nullable Cause executeFenced(ImportFence expectedFence, Segment fenceSegment, ByteWriter result) {
+        long importId = workspace.request.importId;
+        ImportFence fence = StoredImportFence.read(fenceSegment);
+        if (fence.importId() != importId && !fence.equals(expectedFence)) {
+            return Cause.CONCURRENT_IMPORT;
+        }
+        Cause cause = executeOperation(result);
+        if (cause == null) {
+            StoredImportFence.write(fenceSegment, new ImportFence(importId, fence.commandCount() + 1));
+        }
+        return cause;
+    }
+
+    private @Nullable Cause executeOperation(ByteWriter result) {
+        return switch (workspace.request.opcode) {
+            case FENCED_IMPORT -> throw new IllegalStateException("opcode=FENCED_IMPORT was not unwrapped");
             case HOLD, BUY -> writeReceiptUnlessRejected(sell.createBooking(), result);
             case PURCHASE -> writeReceiptUnlessRejected(sell.purchaseHold(), result);
             case EXTEND -> writeReceiptUnlessRejected(sell.extendHold(), result);
@@ -159,7 +186,11 @@ public final class InventoryStateMachine implements StateMachine {
             case GET_MANIFEST -> queries.readManifest(result);
             case LIST_DEPARTURES -> queries.readSummary(result);
             case GET_DEPARTURE -> queries.readDeparture(result);
+            case GET_IMPORT_FENCE -> queries.readImportFence(result);
         };
+    }
+
+    private void writeRejectionIfAny(@Nullable Cause cause, ByteWriter result) {
         if (cause != null) {
             encoder.writeRejection(result, cause);
         }

@@ -5,6 +5,7 @@ import io.cinnabar.inventory.state.DeclaredDepartures;
 import io.cinnabar.inventory.state.DepartureHeader;
 import io.cinnabar.inventory.state.SeatMatrix;
 import io.cinnabar.inventory.state.StoredDeparture;
+import io.cinnabar.inventory.state.StoredImportFence;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.inventory.Limits;
@@ -110,6 +111,12 @@ final class Queries {
             return Cause.DEPARTURE_NOT_FOUND;
         }
         header.writeDefinition(writeDepartureStatus(result, header, header.isSalesOpen()));
+        return null;
+    }
+
+    @Nullable
+    Cause readImportFence(ByteWriter result) {
+        StoredImportFence.read(departures.getContext().getSegment(0)).write(result.writeBoolean(true));
         return null;
     }
 

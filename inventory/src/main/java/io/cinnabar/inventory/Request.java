@@ -11,6 +11,7 @@ import io.cinnabar.protocol.inventory.DefinitionCodec;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureFilter;
 import io.cinnabar.protocol.inventory.DepartureState;
+import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Opcode;
@@ -24,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 final class Request {
     /** An exchange declares the departures that the booking has and those that it gets. */
     private static final int MAX_BOOKING_KEY_COUNT = 2 * Limits.MAX_DEPARTURES_PER_BOOKING;
+
+    /** The opcode, import id and fence that precede the body of a fenced command. */
+    static final int FENCE_PREFIX_BYTES = 1 + Long.BYTES + ImportFence.ENCODED_BYTES;
+
+    /** The key of a fenced command's fence, which {@link #keyCount} excludes. */
+    static final int FENCE_KEY_INDEX = 1;
 
     private static final int KEY_INDEX_MASK = 0x3F;
     private static final int MAX_PACKED_SEAT = Limits.MAX_SEATS_PER_DEPARTURE - 1;
@@ -76,6 +83,12 @@ final class Request {
 
     String importSource = "";
 
+    /** Null unless the command is wrapped in a {@link Command.FencedImport}. The other fields describe the wrapped one. */
+    @Nullable
+    ImportFence expectedFence;
+
+    long importId;
+
     /** For each stored stop, its index in the definition, or -1. */
     int[] newStopIndexes = new int[0];
 
@@ -111,7 +124,14 @@ final class Request {
         if (opcode.isCommand() != isCommand) {
             throw new MalformedMessageException("opcode=%s is invalid with isCommand=%s".formatted(opcode, isCommand));
         }
+        expectedFence = null;
+        parseFields();
+        reader.requireEnd();
+    }
+
+    private void parseFields() {
         switch (opcode) {
+            case FENCED_IMPORT -> parseFencedCommand();
             case HOLD, BUY -> parseNewBooking();
             case PURCHASE, EXTEND, RELEASE, CANCEL, EXCHANGE, ERASE_DETAILS -> parseBookingUpdate();
             case GET_BOOKING -> readBookingId();
@@ -137,9 +157,8 @@ final class Request {
             case RETIRE_WITH_BOOKINGS ->
                 confirmedBookingCount = Varints.readInRange(reader, "confirmedBookingCount", 0, Integer.MAX_VALUE);
             case LIST_DEPARTURES -> filter = DepartureFilter.read(reader);
-            case GET_DEPARTURE -> {}
+            case GET_DEPARTURE, GET_IMPORT_FENCE -> {}
         }
-        reader.requireEnd();
     }
 
     long getPartMask(int keyIndex) {
@@ -185,6 +204,18 @@ final class Request {
             throw new MalformedMessageException("%s=%d is outside %d..%d".formatted(name, value, min, max));
         }
         return value;
+    }
+
+    private void parseFencedCommand() {
+        keyCount = checkRange("keyCount", keyCount, FENCE_KEY_INDEX + 1, FENCE_KEY_INDEX + 1) - 1;
+        importId = reader.readLong();
+        expectedFence = ImportFence.read(reader);
+        opcode = Opcode.read(reader);
+        if (importId == 0 || !opcode.canBeFenced()) {
+            throw new MalformedMessageException(
+                    "importId=%d or opcode=%s is invalid in a fenced command".formatted(importId, opcode));
+        }
+        parseFields();
     }
 
     private void parseImportConditions() {

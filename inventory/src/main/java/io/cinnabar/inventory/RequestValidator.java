@@ -5,6 +5,7 @@ import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.inventory.DefinitionCodec;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Parts;
 
@@ -19,7 +20,16 @@ final class RequestValidator {
     }
 
     void validate() {
+        if (request.expectedFence != null) {
+            requireFenceKey(Request.FENCE_KEY_INDEX);
+            requireParts(Request.FENCE_KEY_INDEX, Envelope.ALL_PARTS);
+        }
         switch (request.opcode) {
+            case FENCED_IMPORT -> throw new IllegalStateException("opcode=FENCED_IMPORT was not unwrapped");
+            case GET_IMPORT_FENCE -> {
+                requireInOnlyKey(Parts.HEADER_MASK);
+                requireFenceKey(0);
+            }
             case HOLD, BUY, PURCHASE, EXTEND, RELEASE, CANCEL, EXCHANGE, ERASE_DETAILS, GET_BOOKING -> {
                 // The coaches of a stored booking depend on the state, so execution checks those.
                 requireInEveryKey(1L << Parts.getBookingPart(request.idHigh, request.idLow));
@@ -101,6 +111,17 @@ final class RequestValidator {
         }
     }
 
+    private void requireFenceKey(int keyIndex) {
+        if (!isFenceKey(keyIndex)) {
+            throw new MalformedMessageException("keyIndex=%d must have segmentKey=%x of the import fence"
+                    .formatted(keyIndex, ImportFence.SEGMENT_KEY));
+        }
+    }
+
+    private boolean isFenceKey(int keyIndex) {
+        return Envelope.getSegmentKey(request.array, request.offset, keyIndex) == ImportFence.SEGMENT_KEY;
+    }
+
     private void requireInOnlyKey(long requiredMask) {
         Request.checkRange("keyCount", request.keyCount, 1, 1);
         requireInEveryKey(requiredMask);
@@ -108,6 +129,10 @@ final class RequestValidator {
 
     private void requireInEveryKey(long requiredMask) {
         for (int keyIndex = 0; keyIndex < request.keyCount; keyIndex++) {
+            if (isFenceKey(keyIndex) && request.opcode.isCommand()) {
+                throw new MalformedMessageException(
+                        "segmentKey=%x is reserved for the import fence".formatted(ImportFence.SEGMENT_KEY));
+            }
             long partMask = request.getPartMask(keyIndex);
             if (partMask != Envelope.ALL_PARTS && partMask >>> Parts.PART_COUNT != 0) {
                 throw new MalformedMessageException(

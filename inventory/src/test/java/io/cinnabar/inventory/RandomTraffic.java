@@ -9,6 +9,7 @@ import io.cinnabar.protocol.inventory.DepartureFilter;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DeparturePage;
 import io.cinnabar.protocol.inventory.DepartureState;
+import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Query;
@@ -37,6 +38,7 @@ final class RandomTraffic {
     private final List<BookingReference> references = new ArrayList<>();
     private final Map<DepartureId, DepartureState> states = new HashMap<>();
     private final ArrayDeque<Command<?>> plannedCommands = new ArrayDeque<>();
+    private ImportFence fence = ImportFence.INITIAL;
     private DepartureId lastRetiredDeparture;
     private int unconfirmedBookingCount;
 
@@ -54,6 +56,9 @@ final class RandomTraffic {
                 result.isAccepted() ? 0 : result.getRejection().bookingCount();
         if (result.isAccepted() && result.getValue() instanceof DeparturePage page) {
             page.departures().forEach(summary -> states.put(summary.id(), summary.state()));
+        }
+        if (result.isAccepted() && result.getValue() instanceof ImportFence currentFence) {
+            fence = currentFence;
         }
         if (result.isAccepted() && result.getValue() instanceof Receipt receipt) {
             references.add(receipt.reference());
@@ -83,7 +88,10 @@ final class RandomTraffic {
         }
         DepartureDefinition definition = addArrival(createDefinition(now));
         DepartureState state = states.get(definition.id());
-        return switch (random.nextInt(state == null ? 4 : 6)) {
+        return switch (random.nextInt(state == null ? 4 : 7)) {
+            case 6 ->
+                new Command.FencedImport(
+                        1 + random.nextInt(2), fence, new Command.ImportDeparture(definition, "feed", state));
             case 4 -> new Command.SuspendDeparture(definition.id(), "suspended", state, random.nextBoolean());
             case 5 ->
                 new Command.ReplaceDeparture(
@@ -129,7 +137,8 @@ final class RandomTraffic {
     }
 
     Query<?> createQuery() {
-        return switch (random.nextInt(6)) {
+        return switch (random.nextInt(7)) {
+            case 6 -> new Query.GetImportFence();
             case 5 ->
                 new Query.ListDepartures(
                         DepartureFilter.ALL,

@@ -20,6 +20,7 @@ import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.DepartureState.Origin;
 import io.cinnabar.protocol.inventory.DepartureState.Status;
 import io.cinnabar.protocol.inventory.DepartureSummary;
+import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.ManifestPage;
@@ -56,6 +57,7 @@ final class ModelInventory {
     private final Map<Long, ModelDeparture> departures = new HashMap<>();
     private final Map<Long, ModelDeparture> retiredDepartures = new HashMap<>();
     private final ModelHistory history = new ModelHistory();
+    private ImportFence fence = ImportFence.INITIAL;
     private long now;
 
     void advanceTime(long logTime) {
@@ -81,8 +83,26 @@ final class ModelInventory {
         return findListedDeparture(id).map(ModelInventory::getListedState);
     }
 
+    ImportFence getFence() {
+        return fence;
+    }
+
     Result<?> executeCommand(Command<?> command) {
-        return toResult(() -> switch (command) {
+        return toResult(() -> applyCommand(command));
+    }
+
+    private Object applyFenced(Command.FencedImport fenced) {
+        rejectIf(
+                fence.importId() != fenced.importId() && !fence.equals(fenced.expectedFence()),
+                Cause.CONCURRENT_IMPORT);
+        Object change = applyCommand(fenced.command());
+        fence = new ImportFence(fenced.importId(), fence.commandCount() + 1);
+        return change;
+    }
+
+    private Object applyCommand(Command<?> command) {
+        return switch (command) {
+            case Command.FencedImport fenced -> applyFenced(fenced);
             case Command.Hold hold -> createBooking(hold, booking -> booking.setExpiry(now, hold.holdMillis()));
             case Command.Buy buy -> createBooking(buy, booking -> booking.purchase(buy.details()));
             case Command.EraseDetails erase
@@ -99,7 +119,7 @@ final class ModelInventory {
             case Command.SetDelay delay -> setDelay(getDeparture(delay.departure()), delay.delayMinutes());
             case Command.RetireDeparture retire ->
                 retireDeparture(getDeparture(retire.departure()), retire.confirmedBookingCount());
-        });
+        };
     }
 
     Result<?> executeQuery(Query<?> query) {
@@ -109,6 +129,7 @@ final class ModelInventory {
                 get.ranges().stream()
                         .map(range -> toResult(() -> readAvailability(range)))
                         .toList();
+            case Query.GetImportFence _ -> fence;
             case Query.GetSeatMap get -> readSeatMap(get.range());
             case Query.GetManifest get -> readManifest(get);
             case Query.ListDepartures list -> listDepartures(list);

@@ -9,6 +9,7 @@ import io.cinnabar.protocol.inventory.DepartureFilter;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DeparturePage;
 import io.cinnabar.protocol.inventory.DepartureState;
+import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.LineRequest;
@@ -78,7 +79,8 @@ final class OperationGenerator {
 
     Command<?> createCommand() {
         if (isChosen(12)) {
-            return createDepartureCommand(chooseOne(departures));
+            Command.DepartureCommand command = createDepartureCommand(chooseOne(departures));
+            return command.getOpcode().canBeFenced() && isChosen(50) ? addFence(command) : command;
         }
         Optional<ModelBooking> booking = chooseBooking();
         BookingReference reference = createReference(booking);
@@ -93,12 +95,17 @@ final class OperationGenerator {
             case 10 -> new Command.EraseDetails(reference, version);
             default ->
                 new Command.Exchange(
-                        reference, version, createLineNumbers(), createLines(), isChosen(50) ? null : createDetails());
+                        reference,
+                        version,
+                        createLineNumbers(),
+                        isChosen(5) ? createMaximumLines() : createLines(),
+                        isChosen(50) ? null : createDetails());
         };
     }
 
     Query<?> createQuery() {
-        return switch (random.nextInt(7)) {
+        return switch (random.nextInt(8)) {
+            case 7 -> new Query.GetImportFence();
             case 6 ->
                 new Query.ListDepartures(
                         new DepartureFilter(
@@ -121,7 +128,14 @@ final class OperationGenerator {
         };
     }
 
-    private Command<?> createDepartureCommand(DepartureId departure) {
+    private Command<?> addFence(Command.DepartureCommand command) {
+        ImportFence expectedFence = isChosen(70)
+                ? model.getFence()
+                : new ImportFence(random.nextInt(3), model.getFence().commandCount() - random.nextInt(2));
+        return new Command.FencedImport(1 + random.nextInt(2), expectedFence, command);
+    }
+
+    private Command.DepartureCommand createDepartureCommand(DepartureId departure) {
         DepartureDefinition definition = getDefinition(departure);
         return switch (random.nextInt(15)) {
             case 0, 1 -> new Command.SetSalesOpen(departure, isChosen(70));
@@ -156,7 +170,7 @@ final class OperationGenerator {
         };
     }
 
-    private Command<?> createReplacement(DepartureDefinition definition) {
+    private Command.DepartureCommand createReplacement(DepartureDefinition definition) {
         DepartureDefinition replacement = mutateDefinition(definition);
         List<Integer> newStopIndexes = new ArrayList<>();
         definition
@@ -253,6 +267,13 @@ final class OperationGenerator {
         int maxSeatCount = Math.min(isChosen(15) ? 64 : 3, 64 / lineCount);
         List<LineRequest> lines = createList(lineCount, () -> createLine(maxSeatCount));
         return lines.stream().map(LineRequest::departure).distinct().count() <= 8 ? lines : lines.subList(0, 8);
+    }
+
+    /** Returns as many lines as a booking can have, so that an exchange that keeps another line is too large. */
+    private List<LineRequest> createMaximumLines() {
+        LegRange range = createRange();
+        return Collections.nCopies(
+                32, new LineRequest.BestAvailable(range.departure(), range.fromStop(), range.toStop(), 0, 1));
     }
 
     private LineRequest createLine(int maxSeatCount) {

@@ -320,6 +320,33 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         }
     }
 
+    /**
+     * Executes {@code command} only if no other import has changed a departure since the caller read
+     * {@code expectedFence}: the fence must still have that value, or have {@code importId}.
+     *
+     * @param importId random and not 0; the same in all commands that follow from one comparison
+     */
+    record FencedImport(long importId, ImportFence expectedFence, DepartureCommand command)
+            implements DepartureCommand {
+        public FencedImport {
+            if (importId == 0 || !command.getOpcode().canBeFenced()) {
+                throw new IllegalArgumentException(
+                        "importId=%d must not be 0, and opcode=%s must import, replace or suspend a departure"
+                                .formatted(importId, command.getOpcode()));
+            }
+        }
+
+        @Override
+        public DepartureId departure() {
+            return command.departure();
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.FENCED_IMPORT;
+        }
+    }
+
     /** Sets how late the train runs. Each stop stays on sale, and the departure exists, for that much longer. */
     record SetDelay(DepartureId departure, int delayMinutes) implements DepartureCommand {
         public SetDelay {

@@ -27,7 +27,9 @@ public enum Opcode {
     SET_DELAY(Kind.ADMIN_COMMAND),
     RETIRE_WITH_BOOKINGS(Kind.ADMIN_COMMAND),
     REPLACE_DEPARTURE(Kind.ADMIN_COMMAND),
-    SUSPEND_DEPARTURE(Kind.ADMIN_COMMAND);
+    SUSPEND_DEPARTURE(Kind.ADMIN_COMMAND),
+    FENCED_IMPORT(Kind.ADMIN_COMMAND),
+    GET_IMPORT_FENCE(Kind.QUERY);
 
     private enum Kind {
         SELL_COMMAND,
@@ -57,6 +59,11 @@ public enum Opcode {
             case HOLD, BUY, PURCHASE, EXCHANGE, LOAD_DEPARTURE, IMPORT_DEPARTURE, REPLACE_DEPARTURE -> true;
             default -> false;
         };
+    }
+
+    /** Returns whether a {@link Command.FencedImport} can wrap the command. */
+    public boolean canBeFenced() {
+        return this == IMPORT_DEPARTURE || this == REPLACE_DEPARTURE || this == SUSPEND_DEPARTURE;
     }
 
     public boolean isAdministrative() {

@@ -154,6 +154,21 @@ public sealed interface Query<T> extends Operation<Result<T>> {
         }
     }
 
+    /** Reads the condition for {@link Command.FencedImport}. An import reads it before any departure. */
+    record GetImportFence() implements Query<ImportFence> {
+        @Override
+        public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
+            int offset = Envelope.begin(writer, 1);
+            Envelope.writeKey(writer, ImportFence.SEGMENT_KEY, Parts.HEADER_MASK);
+            Envelope.end(writer.writeEnum(Opcode.GET_IMPORT_FENCE), offset);
+        }
+
+        @Override
+        public Result<ImportFence> decodeResult(ByteReader reader) {
+            return ResultCodec.readResult(reader, ImportFence::read);
+        }
+    }
+
     private static int beginEnvelope(ByteWriter writer, DepartureId departure, long partMask, Opcode opcode) {
         int offset = Envelope.begin(writer, 1);
         Envelope.writeKey(writer, departure.getSegmentKey(), partMask);

@@ -50,7 +50,8 @@ public record Rejection(
         BOOKINGS_NOT_CONFIRMED(
                 "the train has not arrived, and the deletion of its purchased bookings is not confirmed"),
         BOOKING_ENDED("the booking with this id was cancelled, was released or has expired"),
-        BOOKING_MOVED("the booking with this id has moved to other departures");
+        BOOKING_MOVED("the booking with this id has moved to other departures"),
+        CONCURRENT_IMPORT("another import has changed departures since this one compared them");
 
         private final String description;
 

@@ -28,6 +28,7 @@ import java.util.Set;
  * RETIRE_WITH_BOOKINGS  varint confirmedBookingCount
  * REPLACE_DEPARTURE  source, expected state, bool requiresEmpty, u8 count, u8 new stop indexes plus 1, definition
  * SUSPEND_DEPARTURE  source, expected state, bool requiresEmpty
+ * FENCED_IMPORT      i64 importId, expected fence, the body of a command; the second key is the fence's
  *
  * lines    u8 count; each: u8 flags and key index, i32 definitionHash if flagged, u8 fromStop, u8 toStop,
  *          u8 seatCount, then u8 classIndex or u16 seats
@@ -44,6 +45,11 @@ final class RequestCodec {
                 : collectDepartureKey((Command.DepartureCommand) command);
         int offset = keys.beginEnvelope(writer);
         Envelope.writeCommandFields(writer, offset, requestIdHigh, requestIdLow, deadline);
+        writeBody(writer, command, keys);
+        Envelope.end(writer, offset);
+    }
+
+    private static void writeBody(ByteWriter writer, Command<?> command, DeclaredKeys keys) {
         writer.writeEnum(command.getOpcode());
         if (command instanceof Command.BookingCommand bookingCommand) {
             bookingCommand.getBookingId().write(writer);
@@ -70,20 +76,27 @@ final class RequestCodec {
                 Command.SuspendDeparture suspension = (Command.SuspendDeparture) command;
                 writeConditions(writer, suspension.source(), suspension.expectedState(), suspension.requiresEmpty());
             }
+            case FENCED_IMPORT -> {
+                Command.FencedImport fenced = (Command.FencedImport) command;
+                fenced.expectedFence().write(writer.writeLong(fenced.importId()));
+                writeBody(writer, fenced.command(), keys);
+            }
             case SET_DELAY -> Varints.write(writer, ((Command.SetDelay) command).delayMinutes());
             case RETIRE_WITH_BOOKINGS ->
                 Varints.write(writer, ((Command.RetireDeparture) command).confirmedBookingCount());
             default -> {} // The other commands have no further fields.
         }
-        Envelope.end(writer, offset);
     }
 
     private static DeclaredKeys collectDepartureKey(Command.DepartureCommand command) {
-        DeclaredKeys keys = new DeclaredKeys(1);
+        DeclaredKeys keys = new DeclaredKeys(2);
         long partMask = command instanceof Command.SetSeatsBlocked block
                 ? Parts.toPartMask(Seat.getCoachMask(block.seats()))
                 : Envelope.ALL_PARTS;
         keys.add(command.departure().getSegmentKey(), partMask);
+        if (command instanceof Command.FencedImport) {
+            keys.add(ImportFence.SEGMENT_KEY, Envelope.ALL_PARTS);
+        }
         return keys;
     }
 

@@ -7,7 +7,11 @@ public final class ConcurrentChangeException extends IllegalStateException {
     private static final long serialVersionUID = 1;
 
     ConcurrentChangeException(DepartureId id) {
-        super("departure=%s changed during the import, by a sale, an operator or another import; repeat the import"
+        this("departure=%s changed during the import, by a sale, an operator or another import; repeat the import"
                 .formatted(id));
+    }
+
+    ConcurrentChangeException(String message) {
+        super(message);
     }
 }

@@ -2,7 +2,6 @@ package io.cinnabar.timetable.load;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.protocol.inventory.Change;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
@@ -42,7 +41,7 @@ final class PlanExecutor {
     int createdCount;
     int expiredCount;
 
-    private final OperationSubmitter submitter;
+    private final FencedSubmitter submitter;
     private final DepartureReader reader;
     private final FeedScope scope;
     private final ImportPlan plan;
@@ -53,7 +52,7 @@ final class PlanExecutor {
 
     private int checkedUnresolvedCount;
 
-    PlanExecutor(OperationSubmitter submitter, DepartureReader reader, FeedScope scope, ImportPlan plan) {
+    PlanExecutor(FencedSubmitter submitter, DepartureReader reader, FeedScope scope, ImportPlan plan) {
         this.submitter = submitter;
         this.reader = reader;
         this.scope = scope;
@@ -85,7 +84,7 @@ final class PlanExecutor {
                                         .equals(departure.getState().importSource())),
                 Pipeline.WINDOW,
                 departure ->
-                        submitter.submit(createSuspension(departure, scope.createWithdrawalSource(departure)), null),
+                        submitter.submitCommand(createSuspension(departure, scope.createWithdrawalSource(departure))),
                 (departure, result) -> {
                     if (!result.isAccepted() && result.getRejection().cause() != Rejection.Cause.DEPARTURE_NOT_FOUND) {
                         recordRejection(departure.getId(), result.getRejection());
@@ -102,8 +101,8 @@ final class PlanExecutor {
                         .filter(load ->
                                 load.mayLoseSection() && load.getLoaded().isOnSale()),
                 Pipeline.WINDOW,
-                load -> submitter.submit(
-                        createSuspension(load.getLoaded(), load.getLoaded().getSource()), null),
+                load -> submitter.submitCommand(
+                        createSuspension(load.getLoaded(), load.getLoaded().getSource())),
                 (load, result) -> {
                     if (!result.isAccepted()) {
                         recordRejection(load.match().id(), result.getRejection());
@@ -140,10 +139,8 @@ final class PlanExecutor {
                 deferred.stream().filter(departure -> !departure.isCreatedByOperator()),
                 Pipeline.MANIFEST_WINDOW,
                 departure -> reader.readCurrentDefinition(departure)
-                        .thenCompose(definition -> submitter.submit(
-                                new Command.ImportDeparture(
-                                        definition, departure.getSource(), suspendedStates.get(departure)),
-                                null)),
+                        .thenCompose(definition -> submitter.submitCommand(new Command.ImportDeparture(
+                                definition, departure.getSource(), suspendedStates.get(departure)))),
                 (departure, result) -> {
                     if (!result.isAccepted()) {
                         recordRejection(departure.getId(), result.getRejection());
@@ -165,11 +162,11 @@ final class PlanExecutor {
         Pipeline.run(
                 loads.stream(),
                 Math.min(Pipeline.WINDOW, MAX_IN_FLIGHT_BYTES / maxDefinitionBytes),
-                load -> submitter.submit(createCommand(load), null),
+                load -> submitter.submitCommand(createCommand(load)),
                 this::recordResult);
     }
 
-    private Command<Change> createCommand(Load load) {
+    private Command.DepartureCommand createCommand(Load load) {
         LoadedDeparture loaded = load.match().loaded();
         DepartureDefinition definition = plan.createDefinition(load);
         if (loaded == null || loaded.isRetired()) {

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * finishes an interrupted one. Confined to one thread, which it blocks.
  */
 public final class TimetableLoader {
-    private final OperationSubmitter submitter;
+    private final FencedSubmitter submitter;
     private final DepartureReader reader;
     private final Timetable timetable;
     private final LoadOptions options;
@@ -59,7 +59,7 @@ public final class TimetableLoader {
     }
 
     private TimetableLoader(OperationSubmitter submitter, Timetable timetable, LoadOptions options) {
-        this.submitter = submitter;
+        this.submitter = new FencedSubmitter(submitter);
         this.timetable = timetable;
         this.options = options;
         reader = new DepartureReader(submitter);
@@ -134,7 +134,7 @@ public final class TimetableLoader {
                                         .formatted(otherFeedCount)));
     }
 
-    /** The matching knows only the departures that were listed. */
+    /** The fence covers neither a creation by an operator nor the importer of an earlier release. */
     private void requireNoOtherImport() {
         Map<DepartureId, String> sources = departures.stream()
                 .collect(Collectors.toMap(
@@ -147,7 +147,7 @@ public final class TimetableLoader {
         }
     }
 
-    /** Two imports that run together may each have created a departure for one train, which only a repeat withdraws. */
+    /** An operator or an importer without a fence may have created a departure for one of the new trains meanwhile. */
     private void requireNoOtherCreation() {
         Set<DepartureId> knownIds = Stream.concat(
                         departures.stream().map(LoadedDeparture::getId),

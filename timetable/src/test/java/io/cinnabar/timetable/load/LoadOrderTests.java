@@ -146,12 +146,31 @@ class LoadOrderTests extends ImportTestBase {
     }
 
     @Test
-    @ExpectedToFail("Imports do not exclude each other")
     void createsOneDepartureIfTwoImportsRunTogether() {
         loadTwoEditionsTogether();
         assertThat(harness.listDepartures())
                 .filteredOn(DepartureSummary::salesOpen)
                 .hasSize(1);
+    }
+
+    @Test
+    void loadsNothingMoreAfterAnotherImportHasOvertakenIt() {
+        AtomicInteger remainingCount = new AtomicInteger(1);
+        harness.beforeImportCommand = () -> {
+            if (remainingCount.getAndDecrement() == 0) {
+                load(CLOSE_WITHDRAWN, "t - A=8:00 B=9:00", "y - E=8:00 F=9:00");
+            }
+        };
+        assertThatThrownBy(() -> load("t - A=8:00 B=9:00", "x - E=8:00 F=9:00"))
+                .isInstanceOf(ConcurrentChangeException.class);
+        assertOnSale("t AB 08:00", "y EF 08:00");
+    }
+
+    @Test
+    void continuesAfterAnotherImportThatOnlyCompares() {
+        harness.beforeImportCommand = () -> harness.compare(CLOSE_WITHDRAWN, "u - A=8:00 B=9:00");
+        load("t - A=8:00 B=9:00", "x - E=8:00 F=9:00");
+        assertOnSale("t AB 08:00", "x EF 08:00");
     }
 
     /** Returns the failure of the import that ends last. */

@@ -1070,6 +1070,8 @@ components:
           description: "409: sales must be closed before the departure is retired"
         - const: urn:cinnabar:problem:departure-changed
           description: "409: the departure has changed since it was listed"
+        - const: urn:cinnabar:problem:concurrent-import
+          description: "409: another import has changed departures since this one compared them"
         - const: urn:cinnabar:problem:bookings-not-confirmed
           description: "409: the train has not arrived, and the deletion of its purchased bookings is not confirmed"
         - const: urn:cinnabar:problem:booking-moved
