@@ -1,11 +1,11 @@
-# A slow majority beside a hung disk answered no probe for 60 s (open)
+# Sweeps piled up behind a backlog, and delayed commands for another minute
 
-- **Found by** the simulator: seed 52002801, the only failure among 25,000 at commit 7605447. It was not shown on real processes. Before the check of persistent
-  faults existed, the seeds 41,000,001 to 41,100,000 had all passed, at commit 3843bff.
-- **Symptom.** Seven replicas, one with a hung disk and the others slow. The leader stayed and commands kept committing, but the progress check did not get the results
-  of both a command and a read within 60 s. No safety check failed.
-- **Cause.** Not established. The followers were 1.8 s of log time behind the leader. A read waits for a commit that is at most 250 ms old, and fails after 4.5 s,
-  so reads may never fit if a commit takes about two seconds.
-- **Fix.** None was tried yet.
-- **Test.** `SimulationTests.slowMajorityBesideAHungDiskAnswersRequests` is expected to fail. Any change to the simulator's draws can make this seed pass without a fix,
-  so it needs a directed scenario first.
+- **Found by** the simulator: seed 52002801, the only failure among 25,000 at commit 7605447. It was not shown on real processes, whose window is 8 MiB.
+- **Symptom.** Seven replicas, a round trip of 0.93 s and a window of 587 bytes, so the log carried about six entries a second. After the backlog of a stopped load
+  had committed, every new command still timed out for 60 s. No safety check failed.
+- **Cause.** The leader proposes sweeps by the clock, and so does each follower that has seen none for two seconds. Each joined the leader's queue. During the 110 s in
+  which the backlog drained, they formed a second backlog behind it, and each new command waited behind that. The first guess, that reads never fit their timeout,
+  was wrong: a trace of the refusals showed that the check never got as far as a read. The hung disk played no part.
+- **Fix.** The leader's queue holds at most one sweep. It drops a follower's further ones, and defers its own, so that it omits no partition.
+- **Tests.** `SlowLinkScenarioTests.noBacklogOfSweepsFollowsABacklogOfCommands` builds the backlog directly, and fails without the fix. The seed stays in `SimulationTests`.
+- **Cost.** While the log is full, a sweep commits only once for each passage through the queue, so expired data is freed later. Not measured.

@@ -24,6 +24,7 @@ final class Maintenance {
     private final ReplicaStorage storage;
     private final StateHolder state;
     private final Consumer<String> damageListener;
+    private final ProposalRouter proposals;
     private final MarkerScheduler markers;
     private final DiskMonitor disk;
     private final PurgeScheduler purges;
@@ -49,6 +50,7 @@ final class Maintenance {
         background = environment.executors().background();
         this.storage = storage;
         this.state = state;
+        this.proposals = proposals;
         this.damageListener = damageListener;
         markers = new MarkerScheduler(settings.maintenance(), settings.log().retentionBytes(), proposals::propose);
         disk = new DiskMonitor(
@@ -94,7 +96,7 @@ final class Maintenance {
         if (applier.isCurrent()) {
             purges.tick(logTime, state.getEngine());
             if (isLeader) {
-                markers.proposeDueMarkers(recovery.isPeerRecovering() && !isDiskShort());
+                markers.proposeDueMarkers(recovery.isPeerRecovering() && !isDiskShort(), proposals.hasQueuedSweep());
             } else if (recovery.isPeerRecovering() && isDiskShort()) {
                 markers.proposeCheckpointIfDue(false);
             }

@@ -81,14 +81,15 @@ final class MarkerScheduler {
      * Proposes the markers that are due. Called on the leader only.
      *
      * @param isPeerRecovering defers a checkpoint until the limit of time or of log retention requires it
+     * @param hasQueuedSweep defers the next sweep, whose partition would be omitted if the leader dropped it
      */
-    void proposeDueMarkers(boolean isPeerRecovering) {
+    void proposeDueMarkers(boolean isPeerRecovering, boolean hasQueuedSweep) {
         proposeCheckpointIfDue(isPeerRecovering);
         if (!isPeerRecovering && logTime - digestTime >= DIGEST_INTERVAL_MILLIS) {
             digestTime = logTime;
             proposer.accept(EntryType.DIGEST, NO_PAYLOAD);
         }
-        if (logTime - sweepTime >= getSweepIntervalMillis()) {
+        if (!hasQueuedSweep && logTime - sweepTime >= getSweepIntervalMillis()) {
             sweepTime = logTime;
             nextPartition = (nextPartition + 1) % Partition.COUNT;
             proposer.accept(EntryType.SWEEP, SweepEntry.encode(nextPartition));

@@ -51,6 +51,7 @@ final class ProposalRouter {
     private final Map<Long, DuplicateFilter> filtersByIncarnation = new HashMap<>();
     private final Set<PayloadId> queuedPayloadIds = new HashSet<>();
     private long queuedBytes;
+    private boolean hasQueuedSweep;
     private long term;
 
     ProposalRouter(
@@ -122,6 +123,11 @@ final class ProposalRouter {
         return () -> payloads.getDistributor().recordReport(peerId, report);
     }
 
+    /** Returns whether a sweep waits for room in this leader's log, so that another would be dropped. */
+    boolean hasQueuedSweep() {
+        return hasQueuedSweep;
+    }
+
     /** Appends what Raft has room for. */
     void flush(long nowNanos) {
         resetOnNewTerm();
@@ -142,6 +148,7 @@ final class ProposalRouter {
             if (next.originId() != replicaId) {
                 raft.expediteCommit(next.originId(), index);
             }
+            hasQueuedSweep &= next.type() != EntryType.SWEEP;
             if (next.type() == EntryType.COMMANDS) {
                 queuedPayloadIds.remove(new PayloadId(next.payload()));
                 int length = next.payload().length;
@@ -174,6 +181,13 @@ final class ProposalRouter {
                 .tryAccept(proposal.number())) {
             return;
         }
+        if (proposal.type() == EntryType.SWEEP) {
+            // Sweeps are proposed by the clock, so they would pile up behind a backlog and prolong it.
+            if (hasQueuedSweep) {
+                return;
+            }
+            hasQueuedSweep = true;
+        }
         if (proposal.type() != EntryType.COMMANDS || queuedPayloadIds.add(new PayloadId(proposal.payload()))) {
             queue.add(proposal);
             queuedBytes += LogEntry.HEADER_BYTES + proposal.payload().length;
@@ -186,6 +200,7 @@ final class ProposalRouter {
             queue.clear();
             queuedPayloadIds.clear();
             queuedBytes = 0;
+            hasQueuedSweep = false;
             filtersByIncarnation.clear();
         }
     }

@@ -48,7 +48,7 @@ class MarkerSchedulerTests {
             while (!proposals.contains(EntryType.CHECKPOINT)) {
                 logTime += STEP_MILLIS;
                 markers.onDispatched(new LogEntry(1, 1, logTime, EntryType.COMMANDS, payload));
-                markers.proposeDueMarkers(isPeerRecovering);
+                markers.proposeDueMarkers(isPeerRecovering, false);
             }
             assertThat(logTime - startTime).isEqualTo(expectedMillis);
         }
@@ -71,11 +71,25 @@ class MarkerSchedulerTests {
 
     @Test
     void leaderProposesADigestEveryMinuteUnlessAPeerRecovers() {
-        assertThat(runTenMinutes(markers -> markers.proposeDueMarkers(false), false))
+        assertThat(runTenMinutes(markers -> markers.proposeDueMarkers(false, false), false))
                 .filteredOn(entry -> entry.type() == EntryType.DIGEST)
                 .hasSize(9);
-        assertThat(runTenMinutes(markers -> markers.proposeDueMarkers(true), false))
+        assertThat(runTenMinutes(markers -> markers.proposeDueMarkers(true, false), false))
                 .noneMatch(entry -> entry.type() == EntryType.DIGEST);
+    }
+
+    @Test
+    void leaderOmitsNoPartitionWhileSweepsAreQueued() {
+        int[] tickCount = {0};
+
+        List<LogEntry> entries =
+                runTenMinutes(markers -> markers.proposeDueMarkers(false, tickCount[0]++ % 32 != 0), false);
+
+        assertThat(entries.stream()
+                        .filter(entry -> entry.type() == EntryType.SWEEP)
+                        .map(entry -> SweepEntry.getPartitionNumber(entry.payload())))
+                .hasSizeLessThanOrEqualTo(Math.ceilDiv(tickCount[0], 32))
+                .startsWith(1, 2, 3, 4);
     }
 
     @Test

@@ -11,7 +11,6 @@ import java.util.StringJoiner;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTests {
     @Test
@@ -46,7 +45,6 @@ class SimulationTests {
     }
 
     @Test
-    @ExpectedToFail("see journal/bugs/simulator-slow-majority-answers-nothing.md")
     void slowMajorityBesideAHungDiskAnswersRequests() {
         assertThat(Simulation.runSeed(52_002_801).violation()).isNull();
     }

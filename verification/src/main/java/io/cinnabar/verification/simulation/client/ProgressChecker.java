@@ -64,7 +64,7 @@ public final class ProgressChecker {
     }
 
     /** A leader's window is a few KiB here, so on slow disks and links the commands of a stopped load commit for long. */
-    private static void waitForBacklog(SimulationContext context) {
+    public static void waitForBacklog(SimulationContext context) {
         long endNanos = context.events().getNanos() + 10 * TIMEOUT_NANOS;
         long startIndex;
         do {
