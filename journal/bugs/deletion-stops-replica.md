@@ -10,6 +10,6 @@ the exit closed the last descriptors of all other deleted files.
 **Fix.** These steps first write a lost file again, and repeat up to 100 times while it is absent. The replica's own deletion
 of a file no longer fails if another program was faster.
 
-**Test.** `GuardedFileSystemTests.deletionBetweenTheStepsOfAMetadataWriteFailsNoStep`. No test forces the repeats.
+**Test.** `GuardedFileSystemTests.deletionBetweenTheStepsOfAMetadataWriteFailsNoStep`. `renameIsRepeatedIfItsFileIsDeletedAfterTheCheck` forces a repeat.
 
 **Cost.** Two more `stat` calls for each metadata write; their time was not measured.

@@ -78,7 +78,8 @@ public final class CheckpointLoader implements AutoCloseable {
         }
     }
 
-    public void start(PartitionInstaller installer) {
+    /** Throws {@link DamagedFileException} unless the hashes of the images give the checkpoint's digest. */
+    static void verifyDigest(Checkpoint checkpoint) {
         long digest = 0;
         for (int partitionNumber = 0; partitionNumber < Partition.COUNT; partitionNumber++) {
             StoredImage image = checkpoint.getImage(partitionNumber);
@@ -86,7 +87,15 @@ public final class CheckpointLoader implements AutoCloseable {
         }
         if (digest != checkpoint.getDigest()) {
             String reason = "the images have digest=%x, expected %x".formatted(digest, checkpoint.getDigest());
-            reportDamage(new DamagedFileException(CheckpointStore.MANIFEST_NAME, 0, reason));
+            throw new DamagedFileException(CheckpointStore.MANIFEST_NAME, 0, reason);
+        }
+    }
+
+    public void start(PartitionInstaller installer) {
+        try {
+            verifyDigest(checkpoint);
+        } catch (DamagedFileException e) {
+            reportDamage(e);
         }
         for (int task = 0; task < settings.loadTaskCount(); task++) {
             background.execute(() -> loadNext(installer));

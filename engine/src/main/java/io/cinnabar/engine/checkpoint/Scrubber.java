@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rereads the stored checkpoint at a low rate, so that damage is found while peers or memory still have the state. It
- * checks all checksums, each chain against its hash, and that a run covers each id that an image refers to. Confined to
- * the core thread.
+ * checks the digest, all checksums, each chain against its hash, and that a run covers each id that an image refers to.
+ * Confined to the core thread.
  */
 public final class Scrubber {
     private final CheckpointStore store;
@@ -137,6 +137,7 @@ public final class Scrubber {
             if (endId < 0) {
                 List<DetailsRun> runs = checkpoint.getDetailsRuns();
                 endId = runs.isEmpty() ? 0 : runs.getLast().getLastId();
+                CheckpointLoader.verifyDigest(checkpoint);
             }
             while (nextPartitionNumber < Partition.COUNT) {
                 StoredImage image = checkpoint.getImage(nextPartitionNumber++);
@@ -149,7 +150,7 @@ public final class Scrubber {
             for (DetailsRun run : checkpoint.getDetailsRuns()) {
                 if (run.getLastId() > lastVerifiedId && run.getFirstId() <= endId) {
                     lastVerifiedId = run.getLastId();
-                    run.getExtent().read(buffer);
+                    run.verify(buffer);
                     return buffer.getLength();
                 }
             }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.partition.Partition;
+import io.cinnabar.engine.snapshot.Digests;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
@@ -18,9 +19,11 @@ import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.storage.file.StorageException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -256,6 +259,47 @@ class CheckpointDamageTests {
         assertThat(reportCount).isGreaterThan(50);
     }
 
+    @Test
+    void manifestWithMutatedBytesOrLengthAndAValidChecksumFailsOnlyAsDamage() {
+        MemoryFileSystem.Image intactFiles = disk.copy();
+        byte[] original = disk.readFile(CheckpointStore.MANIFEST_NAME);
+        // Most rows are those of empty images, so every second change is aimed at the others.
+        int[] usedOffsets = IntStream.range(0, original.length - Integer.BYTES)
+                .filter(offset -> original[offset] != 0)
+                .toArray();
+        List<Object> expectedState = history.describeState(400);
+        SplittableRandom random = new SplittableRandom(2);
+        int reportCount = 0;
+        for (int trial = 0; trial < 3000; trial++) {
+            byte[] manifest = Arrays.copyOf(
+                    original, trial % 50 == 0 ? 8 + random.nextInt(2 * original.length) : original.length);
+            for (int change = random.nextInt(3); change >= 0; change--) {
+                int offset = random.nextBoolean()
+                        ? usedOffsets[random.nextInt(usedOffsets.length)] + random.nextInt(4)
+                        : random.nextInt(usedOffsets[usedOffsets.length - 1]);
+                manifest[offset % manifest.length] = (byte) random.nextInt(256);
+            }
+            int checksumOffset = manifest.length - Integer.BYTES;
+            Bytes.putInt(manifest, checksumOffset, Extent.computeChecksum(manifest, 0, checksumOffset));
+            disk.restore(intactFiles, MemoryFileSystem.RestoreMode.REPLACE_DIRECTORY);
+            disk.replaceFile(CheckpointStore.MANIFEST_NAME, manifest);
+            try (SimulatedReplica replica = SimulatedReplica.start(disk, history, trial)) {
+                if (replica.store.getDamage() == null && replica.failures.isEmpty()) {
+                    replica.runScrubPass((_, _) -> {});
+                    assertThat(History.describeState(replica.engine))
+                            .as("trial=%d", trial)
+                            .isEqualTo(expectedState);
+                } else {
+                    assertThat(replica.failures).allMatch(DamagedFileException.class::isInstance);
+                    reportCount++;
+                }
+            } catch (CompletionException e) {
+                assertThat(e).as("trial=%d", trial).cause().isInstanceOf(DamagedFileException.class);
+            }
+        }
+        assertThat(reportCount).isGreaterThan(1000);
+    }
+
     private static void assertReusableWithout(CheckpointStore store, long damagedId) {
         try (Checkpoint base = store.acquireReusable()) {
             assertThat(base.getImage(0).index()).isEqualTo(400);
@@ -268,15 +312,21 @@ class CheckpointDamageTests {
     private static void restoreCheckpoint(SimulatedReplica replica, long hashError, boolean keepsDetails) {
         try (Checkpoint base = replica.store.acquire();
                 CheckpointWriter writer = replica.store.createWriter(base, base.getPoint(), FormatVersion.CURRENT)) {
+            long digest = 0;
             for (int number = 0; number < Partition.COUNT; number++) {
                 writer.begin(number, /* isDelta= */ true);
                 writer.finish(
                         number,
                         base.getImage(number).length(),
                         base.getImage(number).hash() + hashError);
+                digest = Digests.addImage(
+                        digest,
+                        number,
+                        base.getImage(number).length(),
+                        base.getImage(number).hash() + hashError);
             }
             writer.setDetails(keepsDetails ? base.getDetailsRuns() : List.of());
-            assertThat(writer.commit(base.getDigest())).isTrue();
+            assertThat(writer.commit(digest)).isTrue();
         }
     }
 
@@ -285,16 +335,6 @@ class CheckpointDamageTests {
     }
 
     private Scrubber runScrubPass(SimulatedReplica replica) {
-        Scrubber scrubber = new Scrubber(
-                replica.store,
-                CheckpointSettings.TINY,
-                SlotMachine::new,
-                replica.coreTasks::add,
-                replica.backgroundTasks::add,
-                (_, areDetailsLost) -> scrubReports.add(areDetailsLost));
-        replica.tickListeners.add(scrubber::tick);
-        replica.runUntil(() -> scrubber.getCompletedPassCount() == 1);
-        replica.tickListeners.removeLast();
-        return scrubber;
+        return replica.runScrubPass((_, areDetailsLost) -> scrubReports.add(areDetailsLost));
     }
 }

@@ -2,8 +2,15 @@ package io.cinnabar.engine.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.partition.Partition;
+import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.checkpoint.Checkpoint;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.checkpoint.CheckpointWriter;
+import io.cinnabar.storage.checkpoint.DetailsRun;
+import io.cinnabar.storage.checkpoint.Extent;
+import io.cinnabar.storage.checkpoint.FileAppender;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.MemoryFileSystem;
 import java.util.ArrayList;
@@ -11,7 +18,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-/** Passes during which the checkpoint changes. */
 final class ScrubberTests {
     private final List<DamagedFileException> damages = new ArrayList<>();
 
@@ -42,5 +48,93 @@ final class ScrubberTests {
             assertThat(scrubber.getVerifiedBytes()).isPositive();
             assertThat(damages).isEmpty();
         }
+    }
+
+    @Test
+    void wrongDigestInTheManifestIsReportedAndTheNextCheckpointRepairsIt() {
+        try (SimulatedReplica replica = SimulatedReplica.start(new MemoryFileSystem(1), new History(1), 1)) {
+            replica.storeCheckpointAt(100);
+            try (Checkpoint base = replica.store.acquire();
+                    CheckpointWriter writer =
+                            replica.store.createWriter(base, base.getPoint(), FormatVersion.CURRENT)) {
+                writer.keepImages();
+                writer.setDetails(base.getDetailsRuns());
+                assertThat(writer.commit(base.getDigest() + 1)).isTrue();
+            }
+            assertThat(runPass(replica)).containsExactly(false);
+            assertThat(damages).singleElement().asString().contains("digest");
+            replica.storeCheckpointAt(101);
+            assertThat(runPass(replica)).isEmpty();
+        }
+    }
+
+    /** The run's checksum is computed when it is written, so it also covers bytes that changed in memory before. */
+    @Test
+    void wrongDetailsInARunWithAValidChecksumAreReported() {
+        History history = new History(1);
+        try (SimulatedReplica replica = SimulatedReplica.start(new MemoryFileSystem(1), history, 1)) {
+            replica.storeCheckpointAt(100);
+            try (Checkpoint base = replica.store.acquire()) {
+                assertThat(base.getDetailsRuns()).hasSizeGreaterThan(2);
+                for (int runIndex = 0; runIndex < base.getDetailsRuns().size(); runIndex++) {
+                    String name = storeWrongRun(replica.store, base, runIndex);
+                    assertThat(runPass(replica)).containsExactly(true);
+                    assertThat(damages).singleElement().asString().contains(name);
+                    try (Checkpoint reusable = replica.store.acquireReusable()) {
+                        assertThat(reusable.getDetailsRuns())
+                                .noneMatch(run -> run.getFile().getName().equals(name));
+                    }
+                }
+            }
+        }
+    }
+
+    @Test
+    void flippedBitInAnyFileOfLinesIsReportedAndTheNextCheckpointRepairsIt() {
+        MemoryFileSystem disk = new MemoryFileSystem(1);
+        try (SimulatedReplica replica = SimulatedReplica.start(disk, new History(1), 1)) {
+            replica.storeCheckpointAt(100);
+            for (int number = 0; number < History.KEY_COUNT; number++) {
+                Extent extent;
+                try (Checkpoint checkpoint = replica.store.acquire()) {
+                    extent = checkpoint.getImage(number).chunks().getFirst().extent();
+                }
+                disk.flipBit(extent.file().getName(), (extent.offset() + 20L) * Byte.SIZE);
+                assertThat(runPass(replica)).containsExactly(false);
+                assertThat(damages)
+                        .singleElement()
+                        .asString()
+                        .contains(extent.file().getName());
+                replica.storeCheckpointAt(101L + number);
+                assertThat(runPass(replica)).isEmpty();
+            }
+        }
+    }
+
+    /** Stores {@code base} with a changed last byte of details in one run, and returns the name of that run's file. */
+    private static String storeWrongRun(CheckpointStore store, Checkpoint base, int runIndex) {
+        List<DetailsRun> runs = new ArrayList<>(base.getDetailsRuns());
+        ByteWriter records = new ByteWriter();
+        runs.get(runIndex).readAll(records);
+        records.getArray()[records.getLength() - 1]++;
+        try (FileAppender appender = store.createDetailsAppender(/* isUrgent= */ true, 0);
+                CheckpointWriter writer = store.createWriter(base, base.getPoint(), FormatVersion.CURRENT)) {
+            runs.set(runIndex, DetailsRun.write(appender, records));
+            writer.keepImages();
+            writer.setDetails(runs);
+            assertThat(writer.commit(base.getDigest())).isTrue();
+        }
+        return runs.get(runIndex).getFile().getName();
+    }
+
+    /** Replaces {@link #damages} by those of one pass, and returns for each whether details are lost. */
+    private List<Boolean> runPass(SimulatedReplica replica) {
+        damages.clear();
+        List<Boolean> reports = new ArrayList<>();
+        replica.runScrubPass((damage, areDetailsLost) -> {
+            damages.add(damage);
+            reports.add(areDetailsLost);
+        });
+        return reports;
     }
 }

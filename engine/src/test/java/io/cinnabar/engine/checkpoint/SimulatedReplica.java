@@ -147,6 +147,15 @@ final class SimulatedReplica implements Checkpointer.Listener, AutoCloseable {
         assertThat(History.describeState(engine)).isEqualTo(history.describeState(engine.getPosition()));
     }
 
+    Scrubber runScrubPass(Scrubber.Listener listener) {
+        Scrubber scrubber = new Scrubber(
+                store, CheckpointSettings.TINY, SlotMachine::new, coreTasks::add, backgroundTasks::add, listener);
+        tickListeners.add(scrubber::tick);
+        runUntil(() -> scrubber.getCompletedPassCount() == 1);
+        tickListeners.removeLast();
+        return scrubber;
+    }
+
     void runUntil(BooleanSupplier condition) {
         for (int stepCount = 0; !condition.getAsBoolean(); stepCount++) {
             if (stepCount == MAX_STEP_COUNT) {

@@ -113,6 +113,18 @@ public final class DetailsRun {
                 : new DetailsRun(extent, firstId, position, recordBytes, recordCount, getGarbageBytes());
     }
 
+    /**
+     * Reads the extent into {@code scratch}, and verifies each record too: its checksum dates from its command, whereas
+     * that of the extent also covers bytes that changed in memory before they were written.
+     */
+    public void verify(ByteWriter scratch) {
+        extent.read(scratch);
+        byte[] array = scratch.getArray();
+        for (int offset = 0; offset < recordBytes; offset += DetailsRecords.getRecordBytes(array, offset)) {
+            requireIntact(array, requireComplete(array, offset, recordBytes));
+        }
+    }
+
     /** Replaces the content of {@code target} by the records up to the last id. */
     public void readAll(ByteWriter target) {
         extent.read(target);
@@ -209,14 +221,18 @@ public final class DetailsRun {
         int end = records.getLength();
         for (int offset = fromOffset; offset < end; offset += DetailsRecords.getRecordBytes(array, offset)) {
             if (DetailsRecords.getId(array, requireComplete(array, offset, end)) == id) {
-                if (!DetailsRecords.isIntact(array, offset)) {
-                    throw getFile()
-                            .reportDamage(extent.offset(), "the details with id=%d fail their checksum".formatted(id));
-                }
+                requireIntact(array, offset);
                 return offset;
             }
         }
         return -1;
+    }
+
+    private void requireIntact(byte[] array, int offset) {
+        if (!DetailsRecords.isIntact(array, offset)) {
+            long id = DetailsRecords.getId(array, offset);
+            throw getFile().reportDamage(extent.offset(), "the details with id=%d fail their checksum".formatted(id));
+        }
     }
 
     private int requireComplete(byte[] array, int offset, int endOffset) {

@@ -3,16 +3,20 @@ package io.cinnabar.storage.file;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.cinnabar.storage.file.FileSystem.DirectoryLock;
 import io.cinnabar.storage.metadata.MetadataFile;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 final class GuardedFileSystemTests {
@@ -90,6 +94,28 @@ final class GuardedFileSystemTests {
 
         assertThat(fileSystem.getIdentity("metadata")).isEqualTo(new DiskFileSystem(directory).getIdentity("metadata"));
         assertThat(directory.resolve("metadata")).hasBinaryContent(content);
+    }
+
+    /** A rename takes the monitor between its check of the file and the system call. */
+    @Test
+    @Timeout(60)
+    void renameIsRepeatedIfItsFileIsDeletedAfterTheCheck() throws Exception {
+        fileSystem.replaceFile("first", content);
+        FutureTask<Void> renaming = new FutureTask<>(() -> fileSystem.rename("first", "second"), null);
+        Thread thread = new Thread(renaming);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        synchronized (fileSystem) {
+            thread.start();
+            while (threads.getThreadInfo(thread.threadId()).getLockOwnerId()
+                    != Thread.currentThread().threadId()) {
+                Thread.sleep(1);
+            }
+            Files.delete(directory.resolve("first"));
+        }
+        renaming.get();
+
+        assertThat(directory.resolve("second")).hasBinaryContent(content);
+        assertThat(directory.resolve("first")).doesNotExist();
     }
 
     @Test
