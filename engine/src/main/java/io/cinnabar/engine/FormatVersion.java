@@ -17,10 +17,13 @@ public final class FormatVersion {
     /** Commit 8a3e90a: the state is images and details, and remembers the bookings that ended or moved. */
     public static final int THIRD = 3;
 
-    /** Release 0.2.0. It opens the state of {@link #THIRD} as it is, and has other rules. */
+    /** Commit e23d75b8. Like each later version, it opens the state of {@link #THIRD} as it is, and has other rules. */
     public static final int FOURTH = 4;
 
-    public static final int CURRENT = FOURTH;
+    /** Release 0.2.0. */
+    public static final int FIFTH = 5;
+
+    public static final int CURRENT = FIFTH;
 
     private static final int VALUE_BITS = 16;
 

@@ -35,15 +35,16 @@ public record BackupHeader(
     private static final long MAGIC = 0x50554B4341424E43L;
 
     /** From version 3, the upper half of its four bytes holds flags. */
-    private static final int VERSION = 4;
+    private static final int VERSION = 5;
 
     private static final int FIRST_IMAGE_VERSION = 3;
+    private static final int FIRST_VERSION_WITH_COMPLETE_TIME = 4;
 
     private static final int UNAUTHENTICATED_FLAG = 1;
 
     /** Returns the length of a header from its first {@link #MIN_LENGTH} bytes. */
     static int getLength(byte[] bytes) {
-        return Bytes.getUnsignedShort(bytes, Long.BYTES) == VERSION ? LENGTH : MIN_LENGTH;
+        return Bytes.getUnsignedShort(bytes, Long.BYTES) >= FIRST_VERSION_WITH_COMPLETE_TIME ? LENGTH : MIN_LENGTH;
     }
 
     static BackupHeader decode(byte[] bytes) {
@@ -63,7 +64,7 @@ public record BackupHeader(
                 clusterId,
                 (flags & UNAUTHENTICATED_FLAG) != 0,
                 point,
-                version == VERSION ? reader.readLong() : point.logTime(),
+                version >= FIRST_VERSION_WITH_COMPLETE_TIME ? reader.readLong() : point.logTime(),
                 reader.readLong(),
                 reader.readInt(),
                 reader.readLong());
