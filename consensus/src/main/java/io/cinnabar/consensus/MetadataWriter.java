@@ -3,8 +3,8 @@ package io.cinnabar.consensus;
 import io.cinnabar.consensus.RaftMetadata.DiskState;
 
 /**
- * Changes {@link RaftMetadata} and tracks what of it is durable. The term, the vote and the disk state must be durable
- * before any later message or log write; counters delay nothing.
+ * Changes {@link RaftMetadata} and tracks what of it is durable. The term, the vote, the disk state and the force
+ * records must be durable before any later message or log write; counters delay nothing.
  */
 final class MetadataWriter {
     private final RaftMetadata metadata;
@@ -47,6 +47,22 @@ final class MetadataWriter {
     void setDiskState(DiskState diskState) {
         metadata.diskState = diskState;
         requireSave();
+    }
+
+    long getForceId() {
+        return metadata.forceId;
+    }
+
+    ForceRecords getForceRecords() {
+        return metadata.forceRecords;
+    }
+
+    void mergeForceRecords(ForceRecords records) {
+        ForceRecords merged = metadata.forceRecords.merge(records);
+        if (!merged.equals(metadata.forceRecords)) {
+            metadata.forceRecords = merged;
+            requireSave();
+        }
     }
 
     private void requireSave() {

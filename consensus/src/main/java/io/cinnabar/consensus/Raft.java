@@ -107,7 +107,7 @@ public final class Raft {
                 role.onPeerConnected(from);
             }
             case ProbeResponse response -> guard.handleProbeResponse(from, response);
-            case CounterUpdate update -> context.metadata.witnessCounter(from, update.counter());
+            case CounterUpdate update -> guard.handleCounterUpdate(from, update);
         }
     }
 

@@ -101,11 +101,12 @@ public sealed interface RaftMessage {
     record ReadIndexResponse(long term, long incarnation, long sequence, long index) implements RaftMessage {}
 
     /** Asks for the highest rollback counter that the receiver has seen from the sender. */
-    record ProbeRequest(long term, long nonce) implements RaftMessage {}
+    record ProbeRequest(long term, long nonce, ForceRecords forceRecords) implements RaftMessage {}
 
     /** Answers the {@link ProbeRequest} with the same {@code nonce}. */
-    record ProbeResponse(long term, long nonce, long witnessedCounter) implements RaftMessage {}
+    record ProbeResponse(long term, long nonce, long witnessedCounter, ForceRecords forceRecords)
+            implements RaftMessage {}
 
     /** Announces the sender's durable rollback counter. */
-    record CounterUpdate(long term, long counter) implements RaftMessage {}
+    record CounterUpdate(long term, long counter, ForceRecords forceRecords) implements RaftMessage {}
 }

@@ -22,7 +22,7 @@ import java.util.List;
 
 /** Encodes a {@link RaftMessage} as {@code u8 version, u8 type}, then the record's components in order. */
 public final class RaftMessageCodec {
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
 
     private static final Type[] TYPES = Type.values();
     private static final VotePhase[] VOTE_PHASES = VotePhase.values();
@@ -120,13 +120,17 @@ public final class RaftMessageCodec {
                         .writeLong(response.sequence())
                         .writeLong(response.index());
             case ProbeRequest request ->
-                writeHeader(writer, Type.PROBE_REQUEST, message).writeLong(request.nonce());
+                request.forceRecords()
+                        .encode(writeHeader(writer, Type.PROBE_REQUEST, message).writeLong(request.nonce()));
             case ProbeResponse response ->
-                writeHeader(writer, Type.PROBE_RESPONSE, message)
-                        .writeLong(response.nonce())
-                        .writeLong(response.witnessedCounter());
+                response.forceRecords()
+                        .encode(writeHeader(writer, Type.PROBE_RESPONSE, message)
+                                .writeLong(response.nonce())
+                                .writeLong(response.witnessedCounter()));
             case CounterUpdate update ->
-                writeHeader(writer, Type.COUNTER_UPDATE, message).writeLong(update.counter());
+                update.forceRecords()
+                        .encode(writeHeader(writer, Type.COUNTER_UPDATE, message)
+                                .writeLong(update.counter()));
         }
     }
 
@@ -178,9 +182,10 @@ public final class RaftMessageCodec {
             case READ_INDEX_REQUEST -> new ReadIndexRequest(term, reader.readLong(), reader.readLong());
             case READ_INDEX_RESPONSE ->
                 new ReadIndexResponse(term, reader.readLong(), reader.readLong(), reader.readLong());
-            case PROBE_REQUEST -> new ProbeRequest(term, reader.readLong());
-            case PROBE_RESPONSE -> new ProbeResponse(term, reader.readLong(), reader.readLong());
-            case COUNTER_UPDATE -> new CounterUpdate(term, reader.readLong());
+            case PROBE_REQUEST -> new ProbeRequest(term, reader.readLong(), ForceRecords.decode(reader));
+            case PROBE_RESPONSE ->
+                new ProbeResponse(term, reader.readLong(), reader.readLong(), ForceRecords.decode(reader));
+            case COUNTER_UPDATE -> new CounterUpdate(term, reader.readLong(), ForceRecords.decode(reader));
         };
         reader.requireEnd();
         return message;

@@ -3,10 +3,14 @@ package io.cinnabar.consensus;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
+import java.security.SecureRandom;
 
 /** The persistent state of a replica apart from its log, and the two ways to create it offline. */
 public final class RaftMetadata {
-    private static final int VERSION = 1;
+    /** Still written while no vote has been forced. */
+    private static final int VERSION_WITHOUT_FORCES = 1;
+
+    private static final int VERSION = 2;
 
     /** What is known about the disk. Ordinals are stored, so constants may only be appended. */
     enum DiskState {
@@ -31,6 +35,11 @@ public final class RaftMetadata {
     /** The highest counter received from each peer, by replica id. */
     final long[] witnessedCounters;
 
+    /** The random id of the last force of this disk. It is 0 without one, and for that of an earlier release. */
+    long forceId;
+
+    ForceRecords forceRecords = ForceRecords.NONE;
+
     private RaftMetadata(int replicaCount, DiskState diskState) {
         this.diskState = diskState;
         witnessedCounters = new long[replicaCount + 1];
@@ -49,6 +58,10 @@ public final class RaftMetadata {
     public static byte[] forceVoting(byte[] metadata, int replicaCount) {
         RaftMetadata forced = decode(metadata, replicaCount);
         forced.diskState = DiskState.FORCED;
+        if (forced.forceId != 0) {
+            forced.forceRecords = forced.forceRecords.merge(ForceRecords.create(forced.forceId, ForceRecords.ENDED));
+        }
+        forced.forceId = new SecureRandom().nextLong();
         return forced.encode();
     }
 
@@ -60,9 +73,10 @@ public final class RaftMetadata {
         ByteReader reader = new ByteReader(bytes);
         int version = reader.readUnsignedByte();
         int storedReplicaCount = reader.readUnsignedByte();
-        if (version != VERSION || storedReplicaCount != replicaCount) {
-            throw new MalformedMessageException("Raft metadata has version=%d and replicaCount=%d, expected %d and %d"
-                    .formatted(version, storedReplicaCount, VERSION, replicaCount));
+        if (version < VERSION_WITHOUT_FORCES || version > VERSION || storedReplicaCount != replicaCount) {
+            throw new MalformedMessageException(
+                    "Raft metadata has version=%d and replicaCount=%d, expected 1 to %d and %d"
+                            .formatted(version, storedReplicaCount, VERSION, replicaCount));
         }
         metadata.term = reader.readLong();
         metadata.votedFor = reader.readUnsignedByte();
@@ -71,13 +85,18 @@ public final class RaftMetadata {
         for (int replicaId = 1; replicaId <= replicaCount; replicaId++) {
             metadata.witnessedCounters[replicaId] = reader.readLong();
         }
+        if (version > VERSION_WITHOUT_FORCES) {
+            metadata.forceId = reader.readLong();
+            metadata.forceRecords = ForceRecords.decode(reader);
+        }
         reader.requireEnd();
         return metadata;
     }
 
     byte[] encode() {
+        boolean hasForces = forceId != 0 || !forceRecords.equals(ForceRecords.NONE);
         ByteWriter writer = new ByteWriter()
-                .writeByte(VERSION)
+                .writeByte(hasForces ? VERSION : VERSION_WITHOUT_FORCES)
                 .writeByte(witnessedCounters.length - 1)
                 .writeLong(term)
                 .writeByte(votedFor)
@@ -85,6 +104,9 @@ public final class RaftMetadata {
                 .writeLong(counter);
         for (int replicaId = 1; replicaId < witnessedCounters.length; replicaId++) {
             writer.writeLong(witnessedCounters[replicaId]);
+        }
+        if (hasForces) {
+            forceRecords.encode(writer.writeLong(forceId));
         }
         return writer.finish();
     }

@@ -29,6 +29,9 @@ final class RestartGuard {
     private final boolean[] hasAnswered;
     private final long[] peerNonces;
 
+    /** The id of this disk's last force. The replica id stands in for that of an earlier release, which stored none. */
+    private final long forceId;
+
     private long nonce;
     private long incarnation;
     private long restartEpoch;
@@ -58,6 +61,8 @@ final class RestartGuard {
         hasAnswered = new boolean[context.replicaCount + 1];
         peerNonces = new long[context.replicaCount + 1];
 
+        forceId = metadata.getForceId() != 0 ? metadata.getForceId() : context.replicaId;
+
         DiskState diskState = metadata.getDiskState();
         if (restartState.metadata().length == 0 && restartState.baseIndex() > 0) {
             setStale(DiskState.DAMAGED, "its metadata is lost, and may have marked its state as damaged");
@@ -69,6 +74,8 @@ final class RestartGuard {
             setStale(DiskState.COPY, "its metadata file is a copy");
         } else if (restartState.isCopy() && diskState == DiskState.FORCED) {
             setStale(DiskState.STALE, "it is a copy of a forced directory, and force-vote holds only where it ran");
+        } else if (diskState == DiskState.FORCED && !metadata.getForceRecords().hasStarted(forceId)) {
+            metadata.mergeForceRecords(ForceRecords.create(forceId, context.createUniqueId()));
         }
         switch (metadata.getDiskState()) {
             case INTACT -> pendingClaim = ClaimKind.RESUME;
@@ -182,19 +189,27 @@ final class RestartGuard {
 
     void probeIfUnanswered(int peerId) {
         if (!hasAnswered[peerId]) {
-            context.send(peerId, new ProbeRequest(metadata.getTerm(), nonce));
+            context.send(peerId, new ProbeRequest(metadata.getTerm(), nonce, metadata.getForceRecords()));
         }
     }
 
     void handleProbeRequest(int from, ProbeRequest request) {
+        mergeForceRecords(request.forceRecords());
         if (peerNonces[from] != request.nonce()) {
             peerNonces[from] = request.nonce();
             restartEpoch = context.createUniqueId();
         }
-        context.send(from, new ProbeResponse(metadata.getTerm(), request.nonce(), metadata.getWitnessedCounter(from)));
+        context.send(
+                from,
+                new ProbeResponse(
+                        metadata.getTerm(),
+                        request.nonce(),
+                        metadata.getWitnessedCounter(from),
+                        metadata.getForceRecords()));
     }
 
     void handleProbeResponse(int from, ProbeResponse response) {
+        mergeForceRecords(response.forceRecords());
         if (response.nonce() != nonce || hasAnswered[from]) {
             return;
         }
@@ -209,6 +224,19 @@ final class RestartGuard {
             takeOverIfNeeded();
         }
         evaluateProbe();
+    }
+
+    void handleCounterUpdate(int from, CounterUpdate update) {
+        mergeForceRecords(update.forceRecords());
+        metadata.witnessCounter(from, update.counter());
+    }
+
+    private void mergeForceRecords(ForceRecords records) {
+        metadata.mergeForceRecords(records);
+        if (metadata.getDiskState() == DiskState.FORCED
+                && metadata.getForceRecords().hasEnded(forceId)) {
+            becomeStale(DiskState.STALE, "it is an image of a forced disk, and that force-vote has been used already");
+        }
     }
 
     private void handleRollback(int witnessId, long witnessedCounter) {
@@ -250,6 +278,9 @@ final class RestartGuard {
                     context.replicaId,
                     metadata.getTerm());
             restoreCounter();
+            if (metadata.getForceRecords().hasStarted(forceId)) {
+                metadata.mergeForceRecords(ForceRecords.create(forceId, ForceRecords.ENDED));
+            }
             metadata.setDiskState(DiskState.INTACT);
         }
     }
@@ -299,6 +330,9 @@ final class RestartGuard {
 
     /** Sends the term, and the counter once the peer's answer to the probe can no longer be affected by it. */
     void announceCounter(int peerId) {
-        context.send(peerId, new CounterUpdate(metadata.getTerm(), hasAnswered[peerId] ? announcedCounter : 0));
+        context.send(
+                peerId,
+                new CounterUpdate(
+                        metadata.getTerm(), hasAnswered[peerId] ? announcedCounter : 0, metadata.getForceRecords()));
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import io.cinnabar.verification.simulation.fault.Divergence;
 import java.util.Collection;
@@ -90,6 +91,33 @@ class ForcedVoteScenarioTests {
             diverged.forceVoting();
             scenario.startAll();
             scenario.checkProgress();
+        }
+    }
+
+    @Test
+    void blockImageOfAForcedDiskCompletesNoMajorityWhenItIsDeployedAgain() {
+        try (Scenario scenario = new Scenario(3)) {
+            SimulatedMachine forced = scenario.getLeader();
+            SimulatedMachine lagging = scenario.listFollowers().getFirst();
+            SimulatedMachine holder = scenario.listFollowers().getLast();
+            scenario.getMachines().forEach(SimulatedMachine::kill);
+            forced.getDisk().erase();
+            holder.getDisk().erase();
+            forced.forceVoting();
+            MemoryFileSystem.Image image = forced.getDisk().copy();
+            scenario.startAll();
+            scenario.checkProgress();
+            lagging.kill();
+            Command.Buy purchase = scenario.buySeat(holder, 0);
+            scenario.getMachines().forEach(SimulatedMachine::kill);
+
+            forced.getDisk().restore(image, MemoryFileSystem.RestoreMode.ROLL_BACK_BLOCKS);
+            forced.start();
+            lagging.start();
+
+            scenario.checkUnavailable(List.of(forced, lagging));
+            holder.start();
+            scenario.checkPurchased(purchase);
         }
     }
 
