@@ -142,8 +142,12 @@ public final class ImportCommand extends ClientCommand {
             printValue(timetable.summary(), ImportCommand::printSummary);
             return ExitCode.OK;
         }
-        TimetableLoader loader =
-                TimetableLoader.compare(OperationSubmitter.forClient(getClient(), Duration.ZERO), timetable, options);
+        OperationSubmitter submitter = OperationSubmitter.forClient(getClient(), Duration.ZERO);
+        int reopenedCount = isDiff ? 0 : TimetableLoader.reopenSuspendedDepartures(submitter, timetable).size();
+        if (reopenedCount > 0) {
+            printWarning("reopened %d departures whose sales an unfinished import had closed".formatted(reopenedCount));
+        }
+        TimetableLoader loader = TimetableLoader.compare(submitter, timetable, options);
         if (!isDiff && !resetsOmitted) {
             requireEarlierFlags(loader.findOmittedInputs());
         }

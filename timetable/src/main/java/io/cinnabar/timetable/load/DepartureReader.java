@@ -53,6 +53,11 @@ final class DepartureReader {
                 .join();
     }
 
+    /** Includes the dates that {@link NeighborHashes} needs for the departures of {@code dates}. */
+    List<DepartureSummary> listWithNeighbors(DateRange dates) {
+        return listDepartures(dates.addMargin(NeighborHashes.MARGIN_DAY_COUNT));
+    }
+
     /** Reads the departures of the compared dates, and those of earlier dates that run at the imported times. */
     List<LoadedDeparture> readDepartures(Timetable timetable) {
         DateRange dates = timetable.comparedDates();
@@ -98,14 +103,14 @@ final class DepartureReader {
         return readContents(loaded, readBookings(loaded.getId(), null, new ArrayList<>()), true);
     }
 
-    CompletableFuture<DepartureDefinition> readCurrentDefinition(LoadedDeparture loaded) {
-        return readDeparture(loaded.getId()).thenApply(result -> {
+    CompletableFuture<DepartureDefinition> readCurrentDefinition(DepartureSummary summary) {
+        return readDeparture(summary.id()).thenApply(result -> {
             if (!result.isAccepted()) {
-                throw new ConcurrentChangeException(loaded.getId());
+                throw new ConcurrentChangeException(summary.id());
             }
             requireHash(
-                    loaded.getId(),
-                    loaded.getState().definitionHash(),
+                    summary.id(),
+                    summary.state().definitionHash(),
                     result.getValue().definitionHash());
             return result.getValue().definition();
         });
@@ -114,7 +119,7 @@ final class DepartureReader {
     private CompletableFuture<Contents> readContents(
             LoadedDeparture loaded, CompletableFuture<List<Booking>> pendingBookings, boolean readsBlockedSeats) {
         int expectedHash = loaded.getState().definitionHash();
-        return readCurrentDefinition(loaded)
+        return readCurrentDefinition(loaded.getSummary())
                 .thenCombine(pendingBookings, (definition, bookings) -> {
                     bookings.forEach(booking -> booking.lines()
                             .forEach(line -> requireHash(loaded.getId(), expectedHash, line.definitionHash())));

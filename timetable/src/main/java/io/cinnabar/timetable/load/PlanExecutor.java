@@ -17,6 +17,7 @@ import io.cinnabar.timetable.match.FeedScope;
 import io.cinnabar.timetable.match.LoadedDeparture;
 import io.cinnabar.timetable.match.Matching;
 import io.cinnabar.timetable.match.Matching.Match;
+import io.cinnabar.timetable.match.SuspensionMarker;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -95,21 +97,31 @@ final class PlanExecutor {
 
     /** Two departures may exchange sections, so no order of their replacements is safe while they are on sale. */
     private void suspendDepartures() {
+        List<Load> loads = pendingLoads.stream()
+                .filter(load -> load.mayLoseSection() && load.getLoaded().isOnSale())
+                .toList();
+        if (loads.isEmpty()) {
+            return;
+        }
+        NeighborHashes hashes = new NeighborHashes(
+                reader.listWithNeighbors(scope.timetable().comparedDates()), submitter.getImportId());
+        Function<Load, DepartureState> createSuspendedState = load -> load.getLoaded()
+                .createSuspendedState(new SuspensionMarker(
+                        submitter.getImportId(),
+                        hashes.computeHash(load.getLoaded().getSummary())));
         List<Load> bookedLoads = new ArrayList<>();
         Pipeline.run(
-                List.copyOf(pendingLoads).stream()
-                        .filter(load ->
-                                load.mayLoseSection() && load.getLoaded().isOnSale()),
+                loads.stream(),
                 Pipeline.WINDOW,
-                load -> submitter.submitCommand(
-                        createSuspension(load.getLoaded(), load.getLoaded().getSource())),
+                load -> submitter.submitCommand(createSuspension(
+                        load.getLoaded(), createSuspendedState.apply(load).importSource())),
                 (load, result) -> {
                     if (!result.isAccepted()) {
                         recordRejection(load.match().id(), result.getRejection());
                         dropLoad(load);
                         return;
                     }
-                    suspendedStates.put(load.getLoaded(), load.getLoaded().createSuspendedState());
+                    suspendedStates.put(load.getLoaded(), createSuspendedState.apply(load));
                     if (load.getLoaded().isProtected()) {
                         bookedLoads.add(load);
                     }
@@ -138,7 +150,7 @@ final class PlanExecutor {
                 // An import would erase the origin of an operator's departure.
                 deferred.stream().filter(departure -> !departure.isCreatedByOperator()),
                 Pipeline.MANIFEST_WINDOW,
-                departure -> reader.readCurrentDefinition(departure)
+                departure -> reader.readCurrentDefinition(departure.getSummary())
                         .thenCompose(definition -> submitter.submitCommand(new Command.ImportDeparture(
                                 definition, departure.getSource(), suspendedStates.get(departure)))),
                 (departure, result) -> {

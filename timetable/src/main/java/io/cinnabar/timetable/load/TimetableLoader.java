@@ -73,6 +73,16 @@ public final class TimetableLoader {
         createdCount = (int) plan.loads.stream().filter(Load::isCreation).count();
     }
 
+    /**
+     * Reopens the departures that an interrupted import has closed in order to move them, as far as that is safe. Call it
+     * before {@link #compare}, so that they are on sale even if this import then loads nothing.
+     *
+     * @return the reopened departures
+     */
+    public static List<DepartureId> reopenSuspendedDepartures(OperationSubmitter submitter, Timetable timetable) {
+        return SuspensionRollback.reopenDepartures(submitter, timetable.comparedDates());
+    }
+
     public static TimetableLoader compare(OperationSubmitter submitter, Timetable timetable, LoadOptions options) {
         return new TimetableLoader(submitter, timetable, options);
     }

@@ -53,6 +53,10 @@ public final class LoadedDeparture {
         numberKeys = numbers.stream().map(TrainNumbers::toKey).toList();
     }
 
+    public DepartureSummary getSummary() {
+        return summary;
+    }
+
     public DepartureId getId() {
         return summary.id();
     }
@@ -91,20 +95,20 @@ public final class LoadedDeparture {
                 && arrivalTime.isBefore(Instant.now());
     }
 
-    /** Returns its import source without a cancellation. */
+    /** Returns its import source without a cancellation or a suspension. */
     public String getSource() {
-        String source = getState().importSource();
+        String source = SuspensionMarker.removeFrom(getState().importSource());
         return source.startsWith(CANCELLED_PREFIX) ? source.substring(CANCELLED_PREFIX.length()) : source;
     }
 
     /** Returns the state that it has after an import has closed its sales in order to replace it. */
-    public DepartureState createSuspendedState() {
+    public DepartureState createSuspendedState(SuspensionMarker marker) {
         DepartureState state = getState();
         return new DepartureState(
                 DepartureState.Status.WITHDRAWN,
                 state.definitionHash(),
                 state.origin(),
-                getSource(),
+                marker.prependTo(getSource()),
                 state.importedHash(),
                 true,
                 state.delayMinutes());

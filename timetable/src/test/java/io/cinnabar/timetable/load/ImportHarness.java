@@ -109,7 +109,9 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
 
     /** Loads the trips if the options decide every difference, as the command does. */
     TimetableLoader importTrips(LoadOptions options, String... trips) {
-        TimetableLoader loader = compare(options, trips);
+        Timetable timetable = readTimetable(trips);
+        TimetableLoader.reopenSuspendedDepartures(this, timetable);
+        TimetableLoader loader = TimetableLoader.compare(this, timetable, options);
         if (loader.canLoad()) {
             loader.load();
         }

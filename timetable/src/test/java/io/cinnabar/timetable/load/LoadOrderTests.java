@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.load.Difference.Kind;
@@ -15,13 +17,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No train gains a section before the departure that had it has lost it. */
 class LoadOrderTests extends ImportTestBase {
     private static final LoadOptions SKIP_CONFLICTS = new LoadOptions("", Policy.APPLY_FEED, Policy.STOP, true);
     private static final String THROUGH_TRIP = "t 100 A=8:00 B=8:30 C=9:00";
     private static final String[] SPLIT_TRIPS = {"u 200 B=8:30 C=9:00", "t 100 A=8:00 B=8:30"};
+    private static final String[] UNNUMBERED_TRIPS = {"t - A=8:00 B=9:00", "x - E=8:00 F=9:00"};
+    private static final String[] RETIMED_TRIPS = {"u - A=8:05 B=9:05", "y - E=8:05 F=9:05"};
 
     @Test
     void keepsARenumberedDepartureThatGetsItsFirstBookingDuringTheImport() {
@@ -71,13 +74,7 @@ class LoadOrderTests extends ImportTestBase {
     void sellsASectionOnceAfterAnInterruption(int commandCount) {
         load(THROUGH_TRIP, "u 200 C=9:00 D=9:30");
         String[] trips = {"u 200 B=8:30 C=9:00 D=9:30", "t 100 A=7:55 B=8:25"};
-        AtomicInteger remainingCount = new AtomicInteger(commandCount);
-        harness.beforeImportCommand = () -> {
-            if (remainingCount.getAndDecrement() == 0) {
-                throw new CancellationException();
-            }
-        };
-        assertThatThrownBy(() -> load(trips)).isInstanceOf(CancellationException.class);
+        interruptImport(commandCount, trips);
         assertThat(harness.listDepartures())
                 .filteredOn(summary -> summary.salesOpen()
                         && harness.getDefinition(summary.id()).stops().size() == 3)
@@ -87,20 +84,64 @@ class LoadOrderTests extends ImportTestBase {
     }
 
     @Test
-    @ExpectedToFail("A suspended departure equals a withdrawn one, which is not reopened beside an ambiguous departure")
     void reopensASuspendedDepartureIfTheRepeatedImportSkipsAConflict() {
-        load("t - A=8:00 B=9:00", "x - E=8:00 F=9:00");
-        String[] trips = {"u - A=8:05 B=9:05", "y - E=8:05 F=9:05"};
-        AtomicInteger remainingCount = new AtomicInteger(1);
-        harness.beforeImportCommand = () -> {
-            if (remainingCount.getAndDecrement() == 0) {
-                throw new CancellationException();
-            }
-        };
-        assertThatThrownBy(() -> load(trips)).isInstanceOf(CancellationException.class);
+        load(UNNUMBERED_TRIPS);
+        interruptImport(1, RETIMED_TRIPS);
         sell("x", "E", "F");
-        harness.importTrips(SKIP_CONFLICTS, trips);
+        harness.importTrips(SKIP_CONFLICTS, RETIMED_TRIPS);
         assertOnSale("t AB 08:00", "x EF 08:00");
+    }
+
+    @Test
+    void reopensASuspendedDepartureIfTheRepeatedImportLoadsNothing() {
+        load(UNNUMBERED_TRIPS);
+        interruptImport(1, RETIMED_TRIPS);
+        sell("x", "E", "F");
+        assertThat(harness.importTrips(CLOSE_WITHDRAWN, RETIMED_TRIPS).canLoad())
+                .isFalse();
+        assertOnSale("t AB 08:00", "x EF 08:00");
+    }
+
+    @Test
+    void reopensTheOtherSuspendedDeparturesAfterAnInterruptedRollback() {
+        load(UNNUMBERED_TRIPS);
+        interruptImport(2, RETIMED_TRIPS);
+        harness.blockSeat(createId("x"), 1);
+        interruptImport(1, RETIMED_TRIPS);
+        harness.importTrips(SKIP_CONFLICTS, RETIMED_TRIPS);
+        assertOnSale("t AB 08:00", "x EF 08:00");
+    }
+
+    @Test
+    void reopensNoSuspendedDepartureAfterAnotherHasMoved() {
+        load(UNNUMBERED_TRIPS);
+        interruptImport(3, RETIMED_TRIPS);
+        harness.blockSeat(createId("x"), 1);
+        harness.importTrips(SKIP_CONFLICTS, RETIMED_TRIPS);
+        assertOnSale("t AB 08:05");
+    }
+
+    @Test
+    void reopensNoSuspendedDepartureThatAnOperatorHasReplaced() {
+        load(UNNUMBERED_TRIPS);
+        interruptImport(1, RETIMED_TRIPS);
+        DepartureDefinition suspended = harness.getDefinition(createId("t"));
+        harness.execute(new Command.LoadDeparture(
+                new DepartureDefinition(createId("manual"), suspended.stops(), suspended.coaches())));
+        harness.importTrips(CLOSE_WITHDRAWN, RETIMED_TRIPS);
+        assertOnSale("manual AB 08:00", "x EF 08:00");
+    }
+
+    @Test
+    void reopensASuspendedDepartureAfterChangesOnDistantDates() {
+        load(UNNUMBERED_TRIPS);
+        interruptImport(1, RETIMED_TRIPS);
+        selectEdition(7);
+        load("n 7 G=8:00 H=9:00");
+        selectEdition(0);
+        sell("x", "E", "F");
+        harness.importTrips(CLOSE_WITHDRAWN, RETIMED_TRIPS);
+        assertOnSale("t AB 08:00", "x EF 08:00", "7 GH 08:00");
     }
 
     @Test
@@ -171,6 +212,16 @@ class LoadOrderTests extends ImportTestBase {
         harness.beforeImportCommand = () -> harness.compare(CLOSE_WITHDRAWN, "u - A=8:00 B=9:00");
         load("t - A=8:00 B=9:00", "x - E=8:00 F=9:00");
         assertOnSale("t AB 08:00", "x EF 08:00");
+    }
+
+    private void interruptImport(int commandCount, String... trips) {
+        AtomicInteger remainingCount = new AtomicInteger(commandCount);
+        harness.beforeImportCommand = () -> {
+            if (remainingCount.getAndDecrement() == 0) {
+                throw new CancellationException();
+            }
+        };
+        assertThatThrownBy(() -> load(trips)).isInstanceOf(CancellationException.class);
     }
 
     /** Returns the failure of the import that ends last. */

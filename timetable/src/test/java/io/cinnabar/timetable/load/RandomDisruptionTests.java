@@ -13,6 +13,7 @@ import io.cinnabar.timetable.load.DisruptiveEditions.PhysicalCall;
 import io.cinnabar.timetable.load.LoadOptions.Policy;
 import io.cinnabar.timetable.match.ImportRecord;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -25,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Imports {@link DisruptiveEditions} with omitted flags, skipped conflicts, concurrent sales and interruptions. Before
+ * Imports {@link DisruptiveEditions} with omitted flags, skipped conflicts, concurrent sales, interruptions and concurrent imports. Before
  * each command, no leg is on sale twice, no sold seat is on sale, and each booking has its train and its calls.
  */
 class RandomDisruptionTests extends ImportTestBase {
@@ -40,10 +41,33 @@ class RandomDisruptionTests extends ImportTestBase {
     private DisruptiveEditions editions;
     private Random random;
     private int loadCount;
+    private String[] currentTrips;
+    private Map<String, String> currentRows;
+    private boolean isImportPaused;
 
     @ParameterizedTest
     @MethodSource("io.cinnabar.timetable.load.RandomEditionTests#listSeeds")
     void keepsEveryBookingAndSellsNoSeatTwice(int seed) {
+        importEditions(seed, () -> {});
+    }
+
+    @ParameterizedTest
+    @MethodSource("io.cinnabar.timetable.load.RandomEditionTests#listSeeds")
+    void keepsEveryBookingAndSellsNoSeatTwiceWithConcurrentImports(int seed) {
+        importEditions(seed, () -> {
+            if (!isImportPaused && random.nextInt(5) == 0) {
+                isImportPaused = true;
+                history.add("paused");
+                createEdition();
+                importEdition();
+                checkInvariants();
+                history.add("resumed");
+                isImportPaused = false;
+            }
+        });
+    }
+
+    private void importEditions(int seed, Runnable beforeImportCommand) {
         random = new Random(seed * 0x9E3779B97F4A7C15L);
         editions = new DisruptiveEditions(random);
         load(createEdition());
@@ -57,12 +81,12 @@ class RandomDisruptionTests extends ImportTestBase {
                 history.add("interrupted");
                 throw new CancellationException();
             }
+            beforeImportCommand.run();
         };
         for (int edition = 0; edition < EDITION_COUNT; edition++) {
-            String[] trips = createEdition();
-            Map<String, String> rows = new LinkedHashMap<>();
+            createEdition();
             for (int attempt = random.nextInt(ATTEMPT_COUNT); attempt < ATTEMPT_COUNT; attempt++) {
-                importEdition(trips, rows);
+                importEdition();
                 checkInvariants();
             }
             if (random.nextInt(3) == 0) {
@@ -77,10 +101,14 @@ class RandomDisruptionTests extends ImportTestBase {
         String[] trips = editions.createEdition();
         harness.stopRows = editions.formatStops();
         history.add("%n%s with %s".formatted(List.of(trips), harness.stopRows.replace('\n', ' ')));
+        currentTrips = trips;
+        currentRows = new LinkedHashMap<>();
         return trips;
     }
 
-    private void importEdition(String[] trips, Map<String, String> rows) {
+    private void importEdition() {
+        String[] trips = currentTrips;
+        Map<String, String> rows = currentRows;
         harness.setDecisions(
                 random.nextInt(6) == 0 ? new String[0] : rows.values().toArray(String[]::new));
         LoadOptions options = new LoadOptions(
@@ -90,10 +118,16 @@ class RandomDisruptionTests extends ImportTestBase {
             checkOmittedLayouts(trips);
             TimetableLoader loader = harness.importTrips(options, trips);
             loadCount += loader.canLoad() ? 1 : 0;
-            loader.getReport().differences().forEach(difference -> answerQuestion(difference, rows));
+            if (Arrays.equals(trips, currentTrips)) {
+                loader.getReport().differences().forEach(difference -> answerQuestion(difference, rows));
+            }
         } catch (InputException e) {
             assertThat(e).hasMessageContaining("--train-names");
         } catch (CancellationException e) {
+            checkInvariants();
+        } catch (ConcurrentChangeException e) {
+            assertThat(e).hasMessageContaining("another import has changed");
+            assertThat(history).contains("resumed");
             checkInvariants();
         }
     }
