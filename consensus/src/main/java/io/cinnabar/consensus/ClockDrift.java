@@ -13,8 +13,8 @@ final class ClockDrift {
     /** A clock that moves further in one window was set, not slewed. */
     private static final long MAX_DRIFT_MILLIS = WINDOW_MILLIS / 4;
 
-    /** Both clocks are truncated to milliseconds. */
-    private static final long ROUNDING_MILLIS = 1;
+    /** Both clocks are read only at ticks, which are up to 25 ms apart. */
+    private static final long TOLERANCE_MILLIS = 30;
 
     private final RaftContext context;
     private final PeerClock[] clocks;
@@ -34,8 +34,8 @@ final class ClockDrift {
     void observeWallClock(int peerId, long wallMillis, long round) {
         if (round >= firstRound) {
             clocks[peerId - 1].narrowOffset(
-                    wallMillis - Math.max(getMonotonicMillis(), firstRoundMillis) - ROUNDING_MILLIS,
-                    wallMillis - firstRoundMillis + ROUNDING_MILLIS);
+                    wallMillis - Math.max(getMonotonicMillis(), firstRoundMillis) - TOLERANCE_MILLIS,
+                    wallMillis - firstRoundMillis + TOLERANCE_MILLIS);
         }
     }
 
