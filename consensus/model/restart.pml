@@ -261,14 +261,16 @@ inline becomeLeader(c) {
 }
 
 /*
- * A refused candidate ends its campaign and extends its log by the voter's, which acknowledges and commits nothing. The
- * model also lets followers do so, and without a refusal.
+ * A refused candidate ends its campaign and merges a part of the voter's more recent log into its own, which acknowledges
+ * and commits nothing. At a conflict it truncates its log, and a crash may leave no more than the common prefix. The
+ * model also lets followers do so, without a refusal, and below their commit index.
  */
 #ifdef SUFFIX_REPLACES_LOG
 #define IS_SUFFIX(c, p) (log[p] != log[c])
 #else
-#define IS_SUFFIX(c, p) (log[p] != log[c] && CONTAINS(log[p], log[c]) && CONTAINS(log[c], gap[p]))
+#define IS_SUFFIX(c, p) (log[p] > log[c] && CONTAINS(log[p], gap[c]) && CONTAINS(log[c], gap[p]))
 #endif
+#define HAS_CONFLICT(c, p) (!CONTAINS(log[p], log[c]))
 #define MAY_ADOPT_SUFFIX(c, p) (suffixCount < SUFFIXES && role[c] != LEADER && IS_VOTING(c) && IS_VOTING(p) && IS_SUFFIX(c, p))
 inline adoptSuffix(c, p) {
     printf("%d adopts log=%d of %d\n", c, sentLog, p);
@@ -331,6 +333,8 @@ inline commit(l) {
     }
 #if SKIPS
     advanceSkipPoint(l);
+    /* Until the first skip every committed entry is a skip point, and so is each checkpoint of a release without skips. */
+    assert(skipCount > 0 || CONTAINS(skipPoint[term[l]] | 1, committedLog[term[l]]));
 #endif
     for (i : term[l] + 1 .. MAX_TERM) { assert(electedLog[i] == 0 || CONTAINS(electedLog[i], committedLog[term[l]])) }
 }
@@ -499,6 +503,14 @@ inline completeProbe(p) {
         use(p); sentLog = log[self] & (FIRST_ENTRY(term[self]) - 1); replicate(self, p) \
     } \
     :: d_step { MAY_CONTACT(p) && MAY_ADOPT_SUFFIX(self, p) -> use(p); sentLog = log[p]; adoptSuffix(self, p) } \
+    :: d_step { \
+        MAY_CONTACT(p) && MAY_ADOPT_SUFFIX(self, p) && HAS_CONFLICT(self, p) -> \
+        use(p); sentLog = log[p] & log[self]; adoptSuffix(self, p) \
+    } \
+    :: d_step { \
+        PARTIAL && MAY_CONTACT(p) && MAY_ADOPT_SUFFIX(self, p) && HAS_CONFLICT(self, p) -> \
+        use(p); sentLog = log[p] & (log[self] | (FIRST_ENTRY(term[p]) - 1)); adoptSuffix(self, p) \
+    } \
     :: d_step { READS && MAY_CONTACT(p) && MAY_ANSWER_ROUND(self, p) -> use(p); answerRound(self, p) } \
     :: d_step { MAY_CONTACT(p) && MAY_JOIN(self, p) -> join(self, p) } \
     :: d_step { MAY_CONTACT(p) && MAY_PROBE(self, p) -> use(p); probe(self, p) }

@@ -27,7 +27,8 @@ abstract sealed class Campaigner implements RoleState permits PreCandidate, Cand
                 phase,
                 context.createUniqueId(),
                 context.log.getLastIndex(),
-                context.log.getLastTerm());
+                context.log.getLastTerm(),
+                context.log.getCommitIndex());
     }
 
     /** Moves to the next role if the responses suffice. */
@@ -39,6 +40,10 @@ abstract sealed class Campaigner implements RoleState permits PreCandidate, Cand
     /** Returns whether the votes suffice once the grace period is over, unless a silent peer refuses. */
     boolean isInGracePeriod() {
         return false;
+    }
+
+    final long getBallotId() {
+        return request.ballotId();
     }
 
     final void handleVoteResponse(int from, VoteResponse response) {

@@ -39,7 +39,7 @@ final class Candidate extends Campaigner {
 
     private final PreCandidate preVote;
 
-    /** The entries that refusing voters hold after this log. The log must not change until the election has ended. */
+    /** Entries of the more recent logs of refusing voters. This log must not change until the election has ended. */
     private final List<LogEntry> suffix = new ArrayList<>();
 
     private boolean isRetryScheduled;
@@ -56,19 +56,29 @@ final class Candidate extends Campaigner {
     }
 
     void handleLogSuffix(LogSuffix message) {
-        long lastTerm =
-                suffix.isEmpty() ? context.log.getLastTerm() : suffix.getLast().term();
-        if (message.previousIndex() == context.log.getLastIndex() + suffix.size()
-                && message.previousTerm() == lastTerm) {
+        boolean isContinuation = suffix.isEmpty()
+                ? context.log.contains(message.previousIndex(), message.previousTerm())
+                : suffix.getLast().index() == message.previousIndex()
+                        && suffix.getLast().term() == message.previousTerm();
+        if (message.ballotId() == getBallotId() && isContinuation) {
             message.entries().forEach(entry -> ControlPayloads.verifyMembership(entry, context.replicaCount));
             suffix.addAll(message.entries());
         }
     }
 
-    /** Ends the refusal of a voter that cannot win itself. This neither acknowledges nor commits the entries. */
+    /**
+     * Ends the refusal of a voter that cannot win itself. This neither acknowledges nor commits the entries. A more recent
+     * log holds every entry whose commit relies on this one, so a conflict discards none of those.
+     */
     @Override
     void onTimeout() {
-        suffix.forEach(context.log::append);
+        LogTail log = context.log;
+        // A later term can commit an entry that the voter lacks without reaching this log (Raft figure 8).
+        boolean contradictsCommit = suffix.stream()
+                .anyMatch(entry -> entry.index() == log.getCommitIndex() && !log.contains(entry.index(), entry.term()));
+        if (!contradictsCommit) {
+            log.merge(suffix);
+        }
     }
 
     @Override

@@ -76,7 +76,7 @@ public sealed interface RaftMessage {
     }
 
     /** Asks for a vote. {@code ballotId} is unique for each phase of each election, also across restarts. */
-    record VoteRequest(long term, VotePhase phase, long ballotId, long lastIndex, long lastTerm)
+    record VoteRequest(long term, VotePhase phase, long ballotId, long lastIndex, long lastTerm, long commitIndex)
             implements RaftMessage {}
 
     /**
@@ -88,8 +88,9 @@ public sealed interface RaftMessage {
             long term, long ballotId, boolean isGranted, VotingState votingState, long restartEpoch, long wallMillis)
             implements RaftMessage {}
 
-    /** Entries by which a refusing voter's log extends the candidate's. They need not be committed. */
-    record LogSuffix(long term, long previousIndex, long previousTerm, List<LogEntry> entries) implements RaftMessage {}
+    /** Entries of a voter whose log is more recent than that of the ballot's request. They need not be committed. */
+    record LogSuffix(long term, long ballotId, long previousIndex, long previousTerm, List<LogEntry> entries)
+            implements RaftMessage {}
 
     /** Tells the target of a leadership transfer to campaign. */
     record TimeoutNow(long term) implements RaftMessage {}

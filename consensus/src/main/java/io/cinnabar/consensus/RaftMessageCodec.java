@@ -96,7 +96,8 @@ public final class RaftMessageCodec {
                         .writeEnum(request.phase())
                         .writeLong(request.ballotId())
                         .writeLong(request.lastIndex())
-                        .writeLong(request.lastTerm());
+                        .writeLong(request.lastTerm())
+                        .writeLong(request.commitIndex());
             case VoteResponse response ->
                 writeHeader(writer, Type.VOTE_RESPONSE, message)
                         .writeLong(response.ballotId())
@@ -106,6 +107,7 @@ public final class RaftMessageCodec {
                         .writeLong(response.wallMillis());
             case LogSuffix suffix ->
                 writeHeader(writer, Type.LOG_SUFFIX, message)
+                        .writeLong(suffix.ballotId())
                         .writeLong(suffix.previousIndex())
                         .writeLong(suffix.previousTerm())
                         .writeInt(suffix.entries().size());
@@ -165,7 +167,12 @@ public final class RaftMessageCodec {
                         reader.readLong());
             case VOTE_REQUEST ->
                 new VoteRequest(
-                        term, reader.readEnum(VOTE_PHASES), reader.readLong(), reader.readLong(), reader.readLong());
+                        term,
+                        reader.readEnum(VOTE_PHASES),
+                        reader.readLong(),
+                        reader.readLong(),
+                        reader.readLong(),
+                        reader.readLong());
             case VOTE_RESPONSE ->
                 new VoteResponse(
                         term,
@@ -175,8 +182,10 @@ public final class RaftMessageCodec {
                         reader.readLong(),
                         reader.readLong());
             case LOG_SUFFIX -> {
+                long ballotId = reader.readLong();
                 long previousIndex = reader.readLong();
-                yield new LogSuffix(term, previousIndex, reader.readLong(), decodeEntries(term, previousIndex, reader));
+                yield new LogSuffix(
+                        term, ballotId, previousIndex, reader.readLong(), decodeEntries(term, previousIndex, reader));
             }
             case TIMEOUT_NOW -> new TimeoutNow(term);
             case READ_INDEX_REQUEST -> new ReadIndexRequest(term, reader.readLong(), reader.readLong());

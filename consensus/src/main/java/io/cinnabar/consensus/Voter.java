@@ -104,18 +104,24 @@ final class Voter {
         return true;
     }
 
-    /** A refusal can defeat a majority, so it comes with what the candidate lacks, if that extends its log. */
+    /** A refusal can defeat a majority, so it comes with what the candidate lacks. */
     private void sendLogSuffix(int candidateId, VoteRequest request) {
         LogTail log = context.log;
-        if (suffixTerms[candidateId] == request.term() || !log.contains(request.lastIndex(), request.lastTerm())) {
+        // Logs that conflict may do so anywhere above the candidate's commit index.
+        long sentIndex = log.contains(request.lastIndex(), request.lastTerm())
+                ? request.lastIndex()
+                : Math.max(request.commitIndex(), log.getBaseIndex());
+        if (suffixTerms[candidateId] == request.term() || sentIndex > request.lastIndex()) {
             return;
         }
         suffixTerms[candidateId] = request.term();
-        long sentIndex = request.lastIndex();
         while (sentIndex < log.getLastIndex()
-                && log.getByteCount(request.lastIndex(), sentIndex) < context.settings.maxInFlightBytes()) {
+                && log.getByteCount(Math.min(request.lastIndex(), sentIndex), sentIndex)
+                        < context.settings.maxInFlightBytes()) {
             List<LogEntry> entries = log.getEntries(sentIndex + 1, context.settings.maxMessageBytes());
-            context.send(candidateId, new LogSuffix(request.term(), sentIndex, log.getTerm(sentIndex), entries));
+            context.send(
+                    candidateId,
+                    new LogSuffix(request.term(), request.ballotId(), sentIndex, log.getTerm(sentIndex), entries));
             sentIndex += entries.size();
         }
     }

@@ -22,9 +22,9 @@ class EncodingTests {
         return List.of(
                 new AppendRequest(9, 2, 3, 8, 1, 5, 6, 7, new SkipPoint(10, 11, 12), List.of(entry)),
                 new RaftMessage.AppendResponse(1, 2, 3, 4, 5, VotingState.STALE, true, false, 6),
-                new RaftMessage.VoteRequest(1, RaftMessage.VotePhase.VOTE, 2, 3, 4),
+                new RaftMessage.VoteRequest(1, RaftMessage.VotePhase.VOTE, 2, 3, 4, 5),
                 new RaftMessage.VoteResponse(1, 2, true, VotingState.CONFIRMED, 3, 4),
-                new RaftMessage.LogSuffix(9, 3, 8, List.of(entry)),
+                new RaftMessage.LogSuffix(9, 2, 3, 8, List.of(entry)),
                 new RaftMessage.TimeoutNow(1),
                 new RaftMessage.ReadIndexRequest(1, 2, 3),
                 new RaftMessage.ReadIndexResponse(1, 2, 3, 4),

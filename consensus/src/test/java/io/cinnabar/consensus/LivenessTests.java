@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A connected, intact majority commits although its disks or links are slow, or a fault beside it persists. */
 class LivenessTests {
@@ -123,13 +122,15 @@ class LivenessTests {
         checkStableLeader(cluster, 4_000);
     }
 
-    @Test
-    @ExpectedToFail("a candidate adopts only entries that extend its log")
-    void deposedLeaderWithAConflictingLogBlocksNoElection() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 150})
+    void deposedLeaderWithAConflictingLogBlocksNoElection(int conflictingCount) {
         TestCluster cluster = createCluster(5, 1);
         TestReplica firstLeader = cluster.getLeader();
         cluster.isolate(List.of(firstLeader));
-        cluster.propose(firstLeader);
+        for (int count = 0; count < conflictingCount; count++) {
+            cluster.propose(firstLeader);
+        }
         cluster.run(10);
         cluster.kill(firstLeader);
         cluster.hold(packet -> packet.message() instanceof RaftMessage.AppendRequest);
