@@ -22,6 +22,9 @@ public interface ExecutionContext {
     /** Returns the segment that all keys in the partition of the first key share. Stored results live there. */
     Segment getSharedSegment();
 
+    /** Is {@link #getSharedSegment()} for the key at {@code keyIndex}. Valid until the next call of this method. */
+    Segment getSharedSegment(int keyIndex);
+
     /**
      * Stores a non-empty range of the command's own array as details, at most once per command. Returns their id, which
      * is the command's log position, and so positive.

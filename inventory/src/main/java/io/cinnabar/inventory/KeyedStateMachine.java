@@ -6,6 +6,7 @@ import io.cinnabar.engine.ForwardingStateMachine;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.deduplication.DeduplicatingStateMachine;
 import io.cinnabar.engine.deduplication.ResultPolicy;
+import io.cinnabar.engine.deduplication.StoredResult;
 import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.protocol.ByteReader;
@@ -47,6 +48,11 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         }
 
         @Override
+        public Segment getSharedSegment(int keyIndex) {
+            return outer.getSharedSegment(keyIndex + 1);
+        }
+
+        @Override
         public long storeDetails(int offset, int length) {
             return outer.storeDetails(offset, length);
         }
@@ -63,11 +69,13 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     }
 
     private final ReceiptDescriber describer = new ReceiptDescriber();
+    private final FormerResults formerResults = new FormerResults(describer);
     private final ByteWriter commandResult = new ByteWriter();
 
     /** Of the keyed command that was executed last. */
     private boolean shouldStoreResult;
 
+    private boolean isIdReused;
     private KeyRetention retention = KeyRetention.GUARDED;
 
     KeyedStateMachine(StateMachine delegate) {
@@ -93,6 +101,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         if (hasCommand(array, offset)) {
             validateCommand(array, offset, contentOffset, end);
         } else {
+            Request.checkRange("marker", getMarker(array, offset), KeyedCommand.MARKER, KeyedCommand.MARKER);
             Request.checkRange("keyCount", Envelope.getKeyCount(array, offset), 1, 1);
             Request.checkRange("rejection length", end - contentOffset, 1, 4 * KeyedCommand.MAX_MESSAGE_LENGTH);
             KeyedCommand.readRejection(new ByteReader(array, contentOffset, end - contentOffset));
@@ -132,8 +141,9 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
             return;
         }
         int contentOffset = getContentOffset(array, offset);
+        isIdReused = false;
         if (hasCommand(array, offset)) {
-            executeWrappedCommand(array, contentOffset, new CommandContext(context), result);
+            executeWrappedCommand(getMarker(array, offset), array, contentOffset, new CommandContext(context), result);
         } else {
             result.writeBytes(array, contentOffset, offset + Envelope.getLength(array, offset) - contentOffset);
             shouldStoreResult = true;
@@ -168,7 +178,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
             return minRetentionEnd;
         }
         if (!shouldStoreResult) {
-            return NOT_STORED;
+            return isIdReused ? ID_REUSED : NOT_STORED;
         }
         return getFlag(array, offset, KeyedCommand.LONG_LIVED_OFFSET)
                 ? Math.max(minRetentionEnd, logTime + retention.computeMillis(longLivedBytes))
@@ -201,9 +211,29 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         delegate.validate(array, commandOffset, true);
     }
 
-    private void executeWrappedCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
+    /** Fills {@link #commandResult} and returns true, unless the attempt has no result. */
+    private boolean resolveCommand(byte marker, byte[] array, int offset, ExecutionContext context) {
         commandResult.truncate(0);
-        delegate.executeCommand(array, offset, context, commandResult);
+        StoredResult former = marker == KeyedCommand.MARKER ? null : formerResults.findResult(array, offset, context);
+        if (marker == KeyedCommand.PROBE_MARKER) {
+            // Only the command with its details has the fingerprint of a former result.
+            return former == null && delegate.answerWithoutGrowth(array, offset, context, commandResult);
+        }
+        if (former == null) {
+            delegate.executeCommand(array, offset, context, commandResult);
+            return true;
+        }
+        isIdReused = !formerResults.canAnswer(array, offset, context, former);
+        commandResult.writeBytes(former.result());
+        return !isIdReused;
+    }
+
+    private void executeWrappedCommand(
+            byte marker, byte[] array, int offset, ExecutionContext context, ByteWriter result) {
+        if (!resolveCommand(marker, array, offset, context)) {
+            shouldStoreResult = false;
+            return;
+        }
         ByteReader reader = new ByteReader(commandResult.getArray(), 0, commandResult.getLength());
         boolean isAccepted = reader.readBoolean();
         int resultOffset = result.getLength();
@@ -225,7 +255,12 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     }
 
     static boolean isKeyed(byte[] array, int offset) {
-        return array[Envelope.getCommandBodyOffset(array, offset)] == KeyedCommand.MARKER;
+        byte marker = getMarker(array, offset);
+        return marker <= KeyedCommand.MARKER && marker >= KeyedCommand.PROBE_MARKER;
+    }
+
+    private static byte getMarker(byte[] array, int offset) {
+        return array[Envelope.getCommandBodyOffset(array, offset)];
     }
 
     private static boolean hasCommand(byte[] array, int offset) {

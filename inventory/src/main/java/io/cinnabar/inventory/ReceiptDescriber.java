@@ -1,7 +1,9 @@
 package io.cinnabar.inventory;
 
 import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.inventory.state.DeclaredDepartures;
+import io.cinnabar.inventory.state.DepartureHeader;
 import io.cinnabar.inventory.state.Line;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
@@ -51,6 +53,25 @@ final class ReceiptDescriber {
             lines.add(describeLine(request.lines[index], receipt));
         }
         return new DescribedReceipt(reference, status, version, expiryTime, lines);
+    }
+
+    /** Returns whether {@code receipt}, which another command may have got at any time, fits the current definitions. */
+    boolean canDescribe(ByteReader receipt, ExecutionContext context) {
+        departures.bind(context, request.keyCount);
+        for (int index = 0; index < request.lineCount; index++) {
+            DepartureHeader header = departures.getHeader(request.lines[index].line.keyIndex);
+            if (!header.exists() || header.getDefinitionHash() != request.lines[index].definitionHash) {
+                return false;
+            }
+        }
+        try {
+            describeReceipt(receipt, context);
+            return receipt.getRemaining() == 0;
+        } catch (DamagedStateException damage) {
+            throw damage;
+        } catch (RuntimeException mismatch) {
+            return false;
+        }
     }
 
     private BookingReference readReference(ByteReader receipt) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +53,7 @@ final class CommandExecutor {
         CompletableFuture<NamedResult<DescribedReceipt>> attempts = lineExecutor.executeLines(
                 request,
                 lines.stream().map(CompletedLine::new).toList(),
-                resolved -> request.execute(commandFactory.apply(resolved)));
+                resolved -> request.execute(commandFactory.apply(resolved), FormerIds.computeSalt(resolved, 0)));
         return finishBookingRequest(request, attempts, reference, lines);
     }
 
@@ -90,7 +91,7 @@ final class CommandExecutor {
             return submitter.submit(command, null).thenApply(result -> NamedResult.convert(result, change -> change));
         }
         PendingRequest<Change> request = beginDepartureRequest(Fingerprints.computeForCommand(command), requestId);
-        return request.finish(request.execute(command));
+        return request.finish(request.execute(command, FormerIds.NO_SALT));
     }
 
     CompletableFuture<NamedResult<Change>> setSeatsBlocked(
@@ -100,7 +101,8 @@ final class CommandExecutor {
         return request.finish(cache.runWithDefinitions(List.of(departure), (definitions, isCurrent) -> {
             NameResolver resolver = definitions.getResolver(departure);
             return request.execute(
-                    new Command.SetSeatsBlocked(departure, resolver.resolveSeats(seats), blocked, resolver.getHash()));
+                    new Command.SetSeatsBlocked(departure, resolver.resolveSeats(seats), blocked, resolver.getHash()),
+                    FormerIds.computeSaltForBlock(resolver.getHash()));
         }));
     }
 
@@ -132,7 +134,12 @@ final class CommandExecutor {
 
     private static CompletableFuture<NamedResult<DescribedReceipt>> executeUpdate(
             PendingRequest<DescribedReceipt> request, Command.BookingUpdate update) {
-        return BookingFinder.followReference(update.reference(), hop -> request.execute(replaceReference(update, hop)));
+        AtomicInteger hopCount = new AtomicInteger();
+        return BookingFinder.followReference(
+                update.reference(),
+                hop -> request.execute(
+                        replaceReference(update, hop),
+                        FormerIds.computeSalt(update.lines(), hopCount.getAndIncrement())));
     }
 
     private static CompletableFuture<NamedResult<NamedReceipt>> finishBookingRequest(

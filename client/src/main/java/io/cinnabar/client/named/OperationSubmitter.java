@@ -15,6 +15,11 @@ public interface OperationSubmitter {
     /** Executes {@code operation}. A null {@code requestId} marks a read, or a command that no caller repeats. */
     <R> CompletableFuture<R> submit(Operation<R> operation, @Nullable UUID requestId);
 
+    /** Returns the request id that the same front end of release 0.1 used for a call that now has {@code requestId}. */
+    default UUID getFormerRequestId(UUID requestId) {
+        return requestId;
+    }
+
     /** Returns what to report for {@code failure} while an earlier attempt of the same call may still take effect. */
     default Throwable markOutcomeUnknown(Throwable failure) {
         if (failure instanceof CinnabarException refused) {

@@ -31,8 +31,22 @@ final class PendingRequest<T> {
         this.requestId = requestId == null ? UUID.randomUUID() : requestId;
     }
 
-    CompletableFuture<NamedResult<T>> execute(Command<?> command) {
-        return submit(request.createExecution(command));
+    /** {@code formerSalt} is from {@link FormerIds}. */
+    CompletableFuture<NamedResult<T>> execute(Command<?> command, long formerSalt) {
+        if (!request.isLongLived()) {
+            return submit(request.createExecution(command));
+        }
+        UUID formerId = FormerIds.deriveId(submitter.getFormerRequestId(requestId), formerSalt);
+        Command<?> withoutDetails = removeDetails(command);
+        if (withoutDetails == null) {
+            return submit(request.createExecution(command, formerId));
+        }
+        // A retry must not write details to the log again, since they may have been erased.
+        return submitter
+                .submit(request.createProbe(withoutDetails, formerId), requestId)
+                .thenCompose(outcome -> outcome.isPresent()
+                        ? completedFuture(recordOutcome(outcome.get()))
+                        : submit(request.createExecution(command, formerId)));
     }
 
     /**
@@ -59,19 +73,38 @@ final class PendingRequest<T> {
     }
 
     private CompletableFuture<NamedResult<T>> submit(KeyedCommand<T> attempt) {
-        return submitter.submit(attempt, requestId).thenApply(outcome -> {
-            Result<T> result = outcome.result();
-            // Only a rejection that a front end has stored has a message.
-            isResultStored = result.isAccepted()
-                    || !outcome.message().isEmpty()
-                    || !result.getRejection().cause().isResolvedByCaller();
-            if (!isResultStored) {
-                hasUnstoredResult = true;
-            }
-            return outcome.message().isEmpty()
-                    ? NamedResult.convert(result, value -> value)
-                    : NamedResult.reject(
-                            NamedRejection.from(result.getRejection()).withMessage(outcome.message()));
-        });
+        return submitter.submit(attempt, requestId).thenApply(this::recordOutcome);
+    }
+
+    private NamedResult<T> recordOutcome(KeyedCommand.Outcome<T> outcome) {
+        Result<T> result = outcome.result();
+        // Only a rejection that a front end has stored has a message.
+        isResultStored = result.isAccepted()
+                || !outcome.message().isEmpty()
+                || !result.getRejection().cause().isResolvedByCaller();
+        if (!isResultStored) {
+            hasUnstoredResult = true;
+        }
+        return outcome.message().isEmpty()
+                ? NamedResult.convert(result, value -> value)
+                : NamedResult.reject(NamedRejection.from(result.getRejection()).withMessage(outcome.message()));
+    }
+
+    /** Returns null if {@code command} has no details. */
+    private static @Nullable Command<?> removeDetails(Command<?> command) {
+        byte[] empty = {};
+        if (command instanceof Command.Buy buy && buy.details().length > 0) {
+            return new Command.Buy(buy.id(), buy.lines(), empty);
+        }
+        if (command instanceof Command.Purchase purchase && purchase.details().length > 0) {
+            return new Command.Purchase(purchase.reference(), purchase.expectedVersion(), empty);
+        }
+        if (command instanceof Command.Exchange exchange
+                && exchange.details() != null
+                && exchange.details().length > 0) {
+            return new Command.Exchange(
+                    exchange.reference(), exchange.expectedVersion(), exchange.lineNumbers(), exchange.lines(), empty);
+        }
+        return null;
     }
 }

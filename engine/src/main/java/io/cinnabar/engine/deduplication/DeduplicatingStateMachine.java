@@ -137,11 +137,17 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     }
 
     private void executeAndStore(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
+        int codeOffset = result.getLength();
         int resultOffset = result.writeEnum(ResultCode.EXECUTED).getLength();
         delegate.executeCommand(array, offset, context, result);
         Segment shared = context.getSharedSegment();
         long logTime = context.getLogTime();
         long retentionEnd = policy.getRetentionEnd(array, offset, logTime, ResultStore.getLongLivedBytes(shared));
+        if (retentionEnd == ResultPolicy.ID_REUSED) {
+            result.truncate(codeOffset);
+            result.writeEnum(ResultCode.REQUEST_ID_REUSED);
+            return;
+        }
         if (retentionEnd == ResultPolicy.NOT_STORED) {
             return;
         }

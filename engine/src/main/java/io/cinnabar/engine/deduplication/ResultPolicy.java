@@ -10,6 +10,9 @@ public interface ResultPolicy {
 
     long NOT_STORED = -1;
 
+    /** Is {@link #NOT_STORED} for a command that changed nothing, and gets {@code REQUEST_ID_REUSED} instead of its result. */
+    long ID_REUSED = -2;
+
     default int getFingerprint(byte[] array, int offset) {
         return DeduplicatingStateMachine.computeFingerprint(array, offset);
     }
@@ -21,7 +24,7 @@ public interface ResultPolicy {
 
     /**
      * Returns the last log time at which the result of the command that was just executed is kept, at least
-     * {@link Deadlines#getRetentionEnd}, or {@link #NOT_STORED}. {@code longLivedBytes} is the size of the results in its partition
+     * {@link Deadlines#getRetentionEnd}, or {@link #NOT_STORED} or {@link #ID_REUSED}. {@code longLivedBytes} is the size of the results in its partition
      * that are kept longer than that.
      */
     default long getRetentionEnd(byte[] array, int offset, long logTime, int longLivedBytes) {

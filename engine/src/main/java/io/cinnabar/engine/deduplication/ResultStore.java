@@ -5,8 +5,10 @@ import io.cinnabar.engine.image.Prefetcher;
 import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Envelope;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A view of the stored results in the shared segment of one partition. Results with a similar lifetime form a queue of
@@ -67,6 +69,17 @@ public final class ResultStore {
         }
         int hash = ResultIndex.computeHash(key, idHigh, idLow);
         return index.findRecord(segment.getImage(), hash, key, idHigh, idLow, logTime);
+    }
+
+    /** Returns a copy of the first record under the first key and the request id of a command, or null. */
+    public @Nullable StoredResult findResult(Segment segment, byte[] array, int offset, long logTime) {
+        int record = findRecord(
+                segment,
+                Envelope.getSegmentKey(array, offset, 0),
+                Envelope.getRequestIdHigh(array, offset),
+                Envelope.getRequestIdLow(array, offset),
+                logTime);
+        return record == Image.NULL ? null : ResultRecords.read(segment.getImage(), record);
     }
 
     /** Keeps the record that {@link #findRecord} has just returned until at least {@code retentionEnd}. */

@@ -20,6 +20,7 @@ final class RequestContext implements ExecutionContext {
     private final DetailsAccess details;
     private final @Nullable Segment[] segments = new Segment[Envelope.MAX_KEY_COUNT];
     private final Segment sharedSegment;
+    private final Segment otherSharedSegment;
     private final CRC32C checksum = new CRC32C();
 
     private byte[] array = new byte[0];
@@ -34,6 +35,7 @@ final class RequestContext implements ExecutionContext {
         this.state = state;
         this.details = details;
         sharedSegment = state.createView();
+        otherSharedSegment = state.createView();
     }
 
     /** Starts a request with no keys. {@code newPosition} counts the commands up to and including it. */
@@ -87,6 +89,11 @@ final class RequestContext implements ExecutionContext {
     @Override
     public Segment getSharedSegment() {
         return sharedSegment;
+    }
+
+    @Override
+    public Segment getSharedSegment(int keyIndex) {
+        return otherSharedSegment.bindShared(getSegment(keyIndex).getPartitionNumber());
     }
 
     @Override

@@ -7,6 +7,8 @@ import io.cinnabar.protocol.Hashes;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.Varints;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * keys    the home segment, then those of the command
- * body    u8 {@link #MARKER}, i32 fingerprint, bool isLongLived, bool hasCommand, the command's envelope or a result
+ * body    u8 marker, i32 fingerprint, bool isLongLived, bool hasCommand, the command's envelope or a result
  * result  string message, then a command's result, with a {@link DescribedReceipt} in place of a {@link Receipt}
  * </pre>
  *
@@ -28,6 +30,15 @@ import org.jspecify.annotations.Nullable;
 public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>> {
     /** In place of an {@link Opcode}. */
     public static final byte MARKER = -1;
+
+    /**
+     * The wrapped envelope has the request id under which release 0.1 sent that command alone. A result that is stored for
+     * it becomes the request's, and the command is not executed.
+     */
+    public static final byte FORMER_ID_MARKER = -2;
+
+    /** Is {@link #FORMER_ID_MARKER} for a {@link Request#createProbe probe}, whose result is empty if it finds none. */
+    public static final byte PROBE_MARKER = -3;
 
     // Offsets in the body.
     public static final int FINGERPRINT_OFFSET = 1;
@@ -59,7 +70,20 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
 
         /** Returns an attempt that executes {@code command}, unless the request has a result. */
         public KeyedCommand<T> createExecution(Command<?> command) {
-            return new KeyedCommand<>(this, command, new byte[0]);
+            return new KeyedCommand<>(this, MARKER, command, null, new byte[0]);
+        }
+
+        /** Is {@link #createExecution(Command)}, but also finds a result that release 0.1 stored under {@code formerId}. */
+        public KeyedCommand<T> createExecution(Command<?> command, UUID formerId) {
+            return new KeyedCommand<>(this, FORMER_ID_MARKER, command, formerId, new byte[0]);
+        }
+
+        /**
+         * Returns an attempt that never executes {@code command}, which may therefore lack its details. It gets the
+         * request's result, or a rejection that the booking's id, reference, version or status causes, or else nothing.
+         */
+        public Operation<Optional<Outcome<T>>> createProbe(Command<?> command, UUID formerId) {
+            return new Probe<>(new KeyedCommand<>(this, PROBE_MARKER, command, formerId, new byte[0]));
         }
 
         /** Returns an attempt that makes {@code rejection} the request's result, unless it has one. */
@@ -74,20 +98,42 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
                 reference.write(result);
                 Varints.write(result, rejection.currentVersion());
             }
-            return new KeyedCommand<>(this, null, result.finish());
+            return new KeyedCommand<>(this, MARKER, null, null, result.finish());
         }
     }
 
     /** {@code message} is that of {@link Request#createRejection}, and empty for the result of a command. */
     public record Outcome<T>(Result<T> result, String message) {}
 
+    private record Probe<T>(KeyedCommand<T> attempt) implements Operation<Optional<Outcome<T>>> {
+        @Override
+        public boolean isCommand() {
+            return true;
+        }
+
+        @Override
+        public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
+            attempt.encode(writer, requestIdHigh, requestIdLow, deadline);
+        }
+
+        @Override
+        public Optional<Outcome<T>> decodeResult(ByteReader reader) {
+            return reader.getRemaining() == 0 ? Optional.empty() : Optional.of(attempt.decodeResult(reader));
+        }
+    }
+
     private final Request<T> request;
+    private final byte marker;
     private final @Nullable Command<?> command;
+    private final @Nullable UUID formerId;
     private final byte[] rejection;
 
-    private KeyedCommand(Request<T> request, @Nullable Command<?> command, byte[] rejection) {
+    private KeyedCommand(
+            Request<T> request, byte marker, @Nullable Command<?> command, @Nullable UUID formerId, byte[] rejection) {
         this.request = request;
+        this.marker = marker;
         this.command = command;
+        this.formerId = formerId;
         this.rejection = rejection;
     }
 
@@ -113,7 +159,8 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
         int commandKeyCount = 0;
         if (command != null) {
             ByteWriter envelope = new ByteWriter();
-            command.encode(envelope, requestIdHigh, requestIdLow, 0);
+            UUID commandId = formerId != null ? formerId : new UUID(requestIdHigh, requestIdLow);
+            command.encode(envelope, commandId.getMostSignificantBits(), commandId.getLeastSignificantBits(), 0);
             content = envelope.finish();
             commandKeyCount = Envelope.getKeyCount(content, 0);
         }
@@ -124,7 +171,7 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
                     writer, Envelope.getSegmentKey(content, 0, keyIndex), Envelope.getPartMask(content, 0, keyIndex));
         }
         Envelope.writeCommandFields(writer, offset, requestIdHigh, requestIdLow, deadline);
-        writer.writeByte(MARKER)
+        writer.writeByte(marker)
                 .writeInt(request.fingerprint)
                 .writeBoolean(request.isLongLived)
                 .writeBoolean(command != null)

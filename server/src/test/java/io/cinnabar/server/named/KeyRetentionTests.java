@@ -1,16 +1,11 @@
 package io.cinnabar.server.named;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cinnabar.client.named.NamedInventory;
 import io.cinnabar.client.named.NamedLineRequest;
 import io.cinnabar.client.named.NamedReceipt;
 import io.cinnabar.client.named.NamedResult;
-import io.cinnabar.client.named.OperationSubmitter;
-import io.cinnabar.protocol.ByteWriter;
-import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Change;
@@ -25,7 +20,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -135,37 +129,6 @@ class KeyRetentionTests extends NamedInventoryTestBase {
                             () -> submit(request.createExecution(command), key).join())
                     .hasMessageContaining("REQUEST_ID_REUSED");
         }
-    }
-
-    @Test
-    @ExpectedToFail("release 0.1 stored a result under its first departure, where a keyed command does not look")
-    void aResultOfTheFirstReleasesAnswersAKeyedRetry() {
-        Command.SetSalesOpen closing = new Command.SetSalesOpen(DEPARTURE, false);
-        submit(closing, key).join().getValue();
-        operate(new Command.SetSalesOpen(DEPARTURE, true));
-
-        second.operate(closing, key).join().requireValue();
-        assertThat(buy(second, UUID.randomUUID(), createLine("1")).rejection()).isNull();
-    }
-
-    @Test
-    @ExpectedToFail("a retry is answered by executing its whole command from the log")
-    void aRetryDoesNotSubmitErasedDetails() {
-        NamedReceipt sold = buy(first, key, createLine("1")).requireValue();
-        first.update(new Command.EraseDetails(parseReference(sold), 1), null)
-                .join()
-                .requireValue();
-        ByteWriter submitted = new ByteWriter();
-        OperationSubmitter recorder = new OperationSubmitter() {
-            @Override
-            public <R> CompletableFuture<R> submit(Operation<R> operation, UUID requestId) {
-                operation.encode(submitted, 0, 0, 0);
-                return KeyRetentionTests.this.submit(operation, requestId);
-            }
-        };
-
-        buy(new NamedInventory(recorder, 0), key, createLine("1")).requireValue();
-        assertThat(new String(submitted.finish(), ISO_8859_1)).doesNotContain(new String(DETAILS, ISO_8859_1));
     }
 
     private void assertUnguardedResultsAreKept(int storedKilobytes, Duration delay) {

@@ -206,8 +206,11 @@ class NamedRetryTests extends NamedInventoryTestBase {
 
         remainingCount.set(0);
         assertThatThrownBy(() -> buy(inventory, key, createLine("1"))).hasMessageContaining("TIMEOUT (not applied)");
-        // The attempt gets DEFINITION_CHANGED, which does not stop a delayed copy.
+        // No copy of a probe takes effect.
         remainingCount.set(1);
+        assertThatThrownBy(() -> buy(inventory, key, createLine("1"))).hasMessageContaining("TIMEOUT (not applied)");
+        // The attempt gets DEFINITION_CHANGED, which does not stop a delayed copy.
+        remainingCount.set(2);
         assertThatThrownBy(() -> buy(inventory, key, createLine("1")))
                 .hasMessageContaining("TIMEOUT (outcome unknown)");
     }

@@ -48,14 +48,15 @@ public final class HttpApi implements AutoCloseable {
             throws IOException {
         server = new HttpServer(listenAddress, security, settings);
         try {
-            OperationSubmitter submitter = createSubmitter(monitor.getHandler(), server);
+            FormerRequestIds formerIds = new FormerRequestIds();
+            OperationSubmitter submitter = createSubmitter(monitor.getHandler(), server, formerIds);
             // Two caches, so that reads neither evict the definitions of commands nor use up their memory.
             long cacheBytes = Runtime.getRuntime().maxMemory() / 16;
             DefinitionReadScheduler scheduler = createScheduler();
             NamedInventory inventory =
                     new NamedInventory(submitter, cacheBytes, moveToDefinitionLoops(scheduler, server));
             NamedInventory readInventory = new NamedInventory(submitter, cacheBytes, scheduler);
-            IdempotencyKeys keys = new IdempotencyKeys(submitter);
+            IdempotencyKeys keys = new IdempotencyKeys(submitter, formerIds);
             ReplicaMetrics metrics = new ReplicaMetrics(monitor, cluster.getReplicaCount());
             metrics.registerGauge("http_connections", "Open HTTP connections.", server::getConnectionCount);
             metrics.registerGauge(
@@ -108,7 +109,8 @@ public final class HttpApi implements AutoCloseable {
     }
 
     /** Returns a submitter for use on the event loops, each of which has its own batches and validator. */
-    private static OperationSubmitter createSubmitter(RequestHandler handler, HttpServer server) {
+    private static OperationSubmitter createSubmitter(
+            RequestHandler handler, HttpServer server, FormerRequestIds formerIds) {
         @SuppressWarnings("ThreadLocalUsage") // The threads end with this object.
         ThreadLocal<BatchingSubmitter> submitters = ThreadLocal.withInitial(() -> new BatchingSubmitter(
                 handler, new RequestValidator(InventoryStateMachine.create(), handler), server.getCurrentEventLoop()));
@@ -116,6 +118,11 @@ public final class HttpApi implements AutoCloseable {
             @Override
             public <R> CompletableFuture<R> submit(Operation<R> operation, @Nullable UUID requestId) {
                 return submitters.get().submit(operation, requestId);
+            }
+
+            @Override
+            public UUID getFormerRequestId(UUID requestId) {
+                return formerIds.getFormerId(requestId);
             }
 
             @Override

@@ -42,9 +42,11 @@ final class IdempotencyKeys {
     private final Set<UUID> requestIdsInProgress = ConcurrentHashMap.newKeySet();
 
     private final StoredKeys storedKeys;
+    private final FormerRequestIds formerIds;
 
-    IdempotencyKeys(OperationSubmitter submitter) {
+    IdempotencyKeys(OperationSubmitter submitter, FormerRequestIds formerIds) {
         this.storedKeys = new StoredKeys(submitter);
+        this.formerIds = formerIds;
     }
 
     /** Runs {@code command} with the request id of the request's key, or with null if it has none. */
@@ -84,7 +86,9 @@ final class IdempotencyKeys {
             Supplier<CompletableFuture<Response>> canonicalCall = call;
             call = () -> runIfUsed(computeRequestId(scope, key), saleDepartures, command, canonicalCall);
         }
-        return runExclusively(requestId, call);
+        Supplier<CompletableFuture<Response>> completeCall = call;
+        return runExclusively(
+                requestId, () -> formerIds.runWithFormerId(requestId, computeRequestId(scope, key), completeCall));
     }
 
     /** Fails if another request with several commands has used {@code requestId}. */

@@ -10,6 +10,10 @@ import io.cinnabar.client.named.NamedInventory;
 import io.cinnabar.client.named.NamedLineRequest;
 import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.Query;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -82,6 +86,28 @@ class IdempotencyKeyTests {
     }
 
     @Test
+    void anUpperCaseUuidFindsTheResultsOfAllItemsThatTheFirstReleasesLoaded() throws Exception {
+        loadDepartures("T1", "T2").expectStatus(200);
+        try (CinnabarClient binary = cluster.connectBinary("client.properties")) {
+            for (String train : List.of("T1", "T2")) {
+                DepartureId id = new DepartureId(train, LocalDate.parse(ApiClient.DATE));
+                DepartureDefinition definition = binary.submit(new Query.GetDeparture(id))
+                        .join()
+                        .getValue()
+                        .definition();
+                binary.submit(new Command.SetSalesOpen(id, false)).join().getValue();
+                binary.submit(new Command.RetireDeparture(id)).join().getValue();
+                binary.submit(new Command.LoadDeparture(definition), hashAsSent(UPPER_CASE_KEY))
+                        .join()
+                        .getValue();
+            }
+        }
+        // A second execution would be UNCHANGED.
+        assertThat(loadWithKey(UPPER_CASE_KEY, "T1", "T2").expectStatus(200).findValuesAsString("change"))
+                .containsExactly("CREATED", "CREATED");
+    }
+
+    @Test
     void aRetrySurvivesEnablingTlsAndNewKeysBelongToTheirToken() throws Exception {
         JsonNode receipt = sell(client, "order-1");
         cluster.enableTls();
@@ -146,9 +172,13 @@ class IdempotencyKeyTests {
     }
 
     private ApiClient.Reply loadDepartures(String... trains) {
+        return loadWithKey("nightly-load", trains);
+    }
+
+    private ApiClient.Reply loadWithKey(String key, String... trains) {
         String definitions =
                 Stream.of(trains).map(train -> formatLine(train, DEFINITION)).collect(Collectors.joining(","));
-        return client.send("POST", "/v1/departures", "{'departures': [%s]}".formatted(definitions), "nightly-load");
+        return client.send("POST", "/v1/departures", "{'departures': [%s]}".formatted(definitions), key);
     }
 
     private ApiClient connectSeller() throws IOException {

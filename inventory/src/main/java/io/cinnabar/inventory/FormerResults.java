@@ -1,0 +1,55 @@
+package io.cinnabar.inventory;
+
+import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.deduplication.ResultPolicy;
+import io.cinnabar.engine.deduplication.ResultStore;
+import io.cinnabar.engine.deduplication.StoredResult;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.inventory.KeyedCommand;
+import io.cinnabar.protocol.inventory.Rejection.Cause;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the result of a request that release 0.1 sent without a {@link KeyedCommand}, and so stored under its first
+ * departure. Each method takes the wrapped command and its context.
+ */
+final class FormerResults {
+    private static final Cause[] CAUSES = Cause.values();
+
+    private final ResultStore results = new ResultStore();
+    private final ReceiptDescriber describer;
+
+    FormerResults(ReceiptDescriber describer) {
+        this.describer = describer;
+    }
+
+    /** Ignores {@code DEFINITION_CHANGED}, which the front end could not resolve once that definition is restored. */
+    @Nullable
+    StoredResult findResult(byte[] array, int offset, ExecutionContext context) {
+        StoredResult stored = results.findResult(context.getSharedSegment(0), array, offset, context.getLogTime());
+        if (stored == null) {
+            return null;
+        }
+        ByteReader result = new ByteReader(stored.result());
+        boolean isTransient = !result.readBoolean() && result.readEnum(CAUSES) == Cause.DEFINITION_CHANGED;
+        return isTransient ? null : stored;
+    }
+
+    /**
+     * Returns whether {@code stored} is a valid answer. Any seller can store a result with an equal 32-bit fingerprint, so
+     * its shape is checked too, and no receipt confirms an erasure.
+     */
+    boolean canAnswer(byte[] array, int offset, ExecutionContext context, StoredResult stored) {
+        if (stored.fingerprint() != ResultPolicy.DEFAULT.getFingerprint(array, offset)) {
+            return false;
+        }
+        ByteReader result = new ByteReader(stored.result());
+        if (!result.readBoolean()) {
+            return true;
+        }
+        if (!describer.wrap(array, offset)) {
+            return result.getRemaining() == Byte.BYTES;
+        }
+        return !describer.getRequest().opcode.isAdministrative() && describer.canDescribe(result, context);
+    }
+}

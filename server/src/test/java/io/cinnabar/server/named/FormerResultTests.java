@@ -1,0 +1,196 @@
+package io.cinnabar.server.named;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinnabar.client.named.NamedLineRequest;
+import io.cinnabar.client.named.NamedReceipt;
+import io.cinnabar.client.named.NamedResult;
+import io.cinnabar.client.named.NamedSeat;
+import io.cinnabar.engine.FormatVersion;
+import io.cinnabar.engine.deduplication.ResultPolicy;
+import io.cinnabar.engine.deduplication.ResultStore;
+import io.cinnabar.engine.deduplication.StoredResult;
+import io.cinnabar.engine.partition.Partition;
+import io.cinnabar.engine.partition.Segment;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Hashes;
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Change;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Receipt;
+import io.cinnabar.protocol.inventory.Rejection.Cause;
+import io.cinnabar.protocol.inventory.Result;
+import io.cinnabar.protocol.inventory.Seat;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Retries by names of requests that release 0.1 sent as plain commands, and executed under its rules. */
+class FormerResultTests extends NamedInventoryTestBase {
+    private static final DepartureId DEPARTURE = new DepartureId("1", DATE);
+    private static final NamedLineRequest LINE = createLine("1", "second", 1);
+    private static final Command.SetSalesOpen CLOSING = new Command.SetSalesOpen(DEPARTURE, false);
+
+    private final UUID key = UUID.randomUUID();
+    private int definitionHash;
+    private Command.Buy sale;
+
+    @BeforeEach
+    void loadDeparture() {
+        load("1");
+        definitionHash = submit(new Query.GetDeparture(DEPARTURE), null)
+                .join()
+                .getValue()
+                .definitionHash();
+        sale = new Command.Buy(
+                BookingId.from(key),
+                List.of(new LineRequest.BestAvailable(DEPARTURE, 0, 2, 1, 1, definitionHash)),
+                DETAILS);
+    }
+
+    @Test
+    void aClosingIsNotRepeated() {
+        submitFormer(CLOSING, key).getValue();
+        operate(new Command.SetSalesOpen(DEPARTURE, true));
+
+        assertThat(second.operate(CLOSING, key).join().value()).isEqualTo(Change.UPDATED);
+        assertThat(buy(second, UUID.randomUUID(), LINE).rejection()).isNull();
+    }
+
+    @Test
+    void aBlockIsNotRepeated() {
+        List<Seat> seats = List.of(new Seat(0, 0));
+        Command.SetSeatsBlocked unblocking = new Command.SetSeatsBlocked(DEPARTURE, seats, false, definitionHash);
+        submitFormer(new Command.SetSeatsBlocked(DEPARTURE, seats, true, definitionHash), deriveSaleId())
+                .getValue();
+        operate(unblocking);
+
+        second.setSeatsBlocked(DEPARTURE, List.of(new NamedSeat("A", "1")), true, key)
+                .join()
+                .requireValue();
+        assertThat(first.operate(unblocking, null).join().value()).isEqualTo(Change.UNCHANGED);
+    }
+
+    @Test
+    void aCancelledSaleGetsItsReceiptForThirtyDays() {
+        Receipt receipt = sellAndCancel();
+
+        NamedResult<NamedReceipt> retried = buy(first, key, LINE);
+        assertThat(retried.requireValue().reference())
+                .isEqualTo(receipt.reference().toString());
+        advanceTime(Duration.ofDays(29));
+        assertThat(buy(second, key, LINE)).isEqualTo(retried);
+        assertThat(countBookings("1")).isZero();
+    }
+
+    @Test
+    void aLiveSaleGetsItsReceipt() {
+        submitFormer(sale, deriveSaleId()).getValue();
+        assertThat(buy(first, key, LINE).requireValue().status()).isEqualTo(BookingStatus.PURCHASED);
+        assertThat(countBookings("1")).isOne();
+    }
+
+    @Test
+    void aRejectedSaleStaysRejected() {
+        operate(CLOSING);
+        submitFormer(sale, deriveSaleId()).getRejection();
+        operate(new Command.SetSalesOpen(DEPARTURE, true));
+        assertThat(buy(first, key, LINE).rejection().cause()).isEqualTo(Cause.SALES_CLOSED);
+    }
+
+    @Test
+    void anUpdateFindsTheResultOfItsSecondReference() {
+        load("2");
+        BookingId id = parseReference(buy(LINE, createLine("2"))).id();
+        Command.Cancel cancellation = new Command.Cancel(new BookingReference(id, DEPARTURE));
+        BookingReference current =
+                submitFormer(cancellation, deriveId(0, 0)).getRejection().currentReference();
+        submitFormer(new Command.Cancel(current), deriveId(0, 1)).getValue();
+
+        assertThat(second.update(cancellation, key).join().requireValue().status())
+                .isEqualTo(BookingStatus.CANCELLED);
+    }
+
+    @Test
+    void anotherRequestUnderTheKeyIsRefused() {
+        sellAndCancel();
+        assertThatThrownBy(() -> buy(first, key, createLine("1", "first", 1)))
+                .hasMessageContaining("REQUEST_ID_REUSED");
+        assertThat(countBookings("1")).isZero();
+    }
+
+    @Test
+    void aReceiptIsNotDescribedByAnotherDefinition() {
+        buy(LINE);
+        sellAndCancel();
+        load("1", "Bern HB", COACHES);
+        assertThatThrownBy(() -> buy(first, key, LINE)).hasMessageContaining("REQUEST_ID_REUSED");
+    }
+
+    /** A truncated receipt, and ones with an absent coach, a coach beyond the limit, and an absent seat. */
+    @ParameterizedTest
+    @ValueSource(strings = {"010101", "01010102000005", "010101020000ff", "0101010200ff01"})
+    void aResultOfAnotherCommandWithAnEqualFingerprintIsRefused(String result) {
+        UUID id = deriveSaleId();
+        ByteWriter envelope = new ByteWriter();
+        sale.encode(envelope, id.getMostSignificantBits(), id.getLeastSignificantBits(), 0);
+        long segmentKey = DEPARTURE.getSegmentKey();
+        StoredResult stored = new StoredResult(
+                segmentKey,
+                id.getMostSignificantBits(),
+                id.getLeastSignificantBits(),
+                ResultPolicy.DEFAULT.getFingerprint(envelope.finish(), 0),
+                logTime + 1000,
+                false,
+                HexFormat.of().parseHex(result));
+        Segment shared = engine.getState().getSharedSegment(Partition.getNumber(segmentKey));
+        shared.getImage().setWritable(true);
+        new ResultStore().insert(shared, stored, logTime);
+
+        assertThatThrownBy(() -> buy(first, key, LINE)).hasMessageContaining("REQUEST_ID_REUSED");
+    }
+
+    @Test
+    @ExpectedToFail("release 0.1 kept nothing of an ended booking once its result had expired")
+    void aCancelledSaleIsNotRepeatedAfterItsResultHasExpired() {
+        sellAndCancel();
+        advanceTime(Duration.ofMinutes(11));
+        buy(first, key, LINE);
+        assertThat(countBookings("1")).isZero();
+    }
+
+    private Receipt sellAndCancel() {
+        Receipt receipt = submitFormer(sale, deriveSaleId()).getValue();
+        submitFormer(new Command.Cancel(receipt.reference()), null).getValue();
+        return receipt;
+    }
+
+    private <T> Result<T> submitFormer(Command<T> command, UUID requestId) {
+        engine.setFormatVersion(FormatVersion.SECOND);
+        Result<T> result = submit(command, requestId).join();
+        engine.setFormatVersion(FormatVersion.CURRENT);
+        return result;
+    }
+
+    private UUID deriveSaleId() {
+        return deriveId(Hashes.hashId(1, definitionHash), 0);
+    }
+
+    /** As {@code NamedInventory.deriveRequestId} of release 0.1.2. */
+    private UUID deriveId(long combinedHash, int attempt) {
+        return new UUID(
+                key.getMostSignificantBits() ^ Hashes.hashId(combinedHash, attempt), key.getLeastSignificantBits());
+    }
+}
