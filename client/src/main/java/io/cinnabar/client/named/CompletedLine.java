@@ -7,8 +7,8 @@ record CompletedLine(
         NamedLineRequest request,
         @Nullable Call from,
         @Nullable Call to) {
-    /** One of a train's {@code callCount} calls at the stop {@code code}; {@code callIndex} counts from 0. */
-    record Call(String code, int callIndex, int callCount) {}
+    /** One of a train's {@code callCount} calls at {@code code}, named {@code name}; {@code callIndex} counts from 0. */
+    record Call(String code, String name, int callIndex, int callCount) {}
 
     CompletedLine(NamedLineRequest request) {
         this(request, null, null);

@@ -221,7 +221,7 @@ final class NameResolver {
     CompletedLine.Call describeCall(int stopIndex) {
         String code = stops.get(stopIndex).code();
         List<Integer> calls = findCallsByCode(code);
-        return new CompletedLine.Call(code, calls.indexOf(stopIndex), calls.size());
+        return new CompletedLine.Call(code, stops.get(stopIndex).name(), calls.indexOf(stopIndex), calls.size());
     }
 
     NamedLine describeLine(BookedLine line) {
@@ -324,6 +324,22 @@ final class NameResolver {
 
     /** Returns the indexes of the calls that correspond to {@code inherited}, of the replaced train; at least one. */
     private List<Integer> findInheritedStops(CompletedLine.Call inherited) {
+        List<Integer> calls = findCorrespondingCalls(inherited);
+        String inheritedName = foldText(inherited.name());
+        for (int index : calls) {
+            // Feeds give a station's code to another station, in another edition or another feed.
+            String name = getFoldedStops().get(index).name();
+            if (!name.isEmpty() && !inheritedName.isEmpty() && !name.equals(inheritedName)) {
+                throw new UnresolvedNameException(
+                        Rejection.Cause.STOP_NOT_FOUND,
+                        "stop=%s has name=%s on departure=%s, but name=%s on the replaced one; give the line's from and to"
+                                .formatted(inherited.code(), stops.get(index).name(), id, inherited.name()));
+            }
+        }
+        return calls;
+    }
+
+    private List<Integer> findCorrespondingCalls(CompletedLine.Call inherited) {
         List<Integer> calls = findCallsByCode(inherited.code());
         if (calls.isEmpty()) {
             throw createStopNotFound(inherited.code());

@@ -8,13 +8,17 @@ import java.util.concurrent.Executor;
  */
 final class FlushingExecutor implements Executor {
     private final Executor serialExecutor;
+    private final Runnable prepare;
     private final Runnable flushTask;
     private boolean isFlushQueued;
 
-    FlushingExecutor(Executor serialExecutor, Runnable flush) {
+    /** @param prepare runs before each task and each flush */
+    FlushingExecutor(Executor serialExecutor, Runnable prepare, Runnable flush) {
         this.serialExecutor = serialExecutor;
+        this.prepare = prepare;
         flushTask = () -> {
             isFlushQueued = false;
+            prepare.run();
             flush.run();
         };
     }
@@ -22,6 +26,7 @@ final class FlushingExecutor implements Executor {
     @Override
     public void execute(Runnable task) {
         serialExecutor.execute(() -> {
+            prepare.run();
             task.run();
             if (!isFlushQueued) {
                 isFlushQueued = true;

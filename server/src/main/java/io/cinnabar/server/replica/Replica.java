@@ -31,6 +31,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
     private static final byte[] NO_PAYLOAD = new byte[0];
     private static final long IDLE_AFTER_MILLIS = 1000;
+    private static final long MAX_LOG_TIME_AGE_NANOS = 50_000_000;
 
     private final ReplicaEnvironment environment;
     private final ReplicaStorage storage;
@@ -60,6 +61,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private volatile boolean isIdle;
     private volatile boolean isYieldingToPeer;
     private volatile boolean isLeader;
+    private long raftTickNanos;
     private long lastCommandLogTime;
     private int repairCount;
     private @Nullable Runnable drainListener;
@@ -73,7 +75,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         this.storage = storage;
         this.observer = observer;
         startMillis = environment.wallClock().getAsLong() - environment.uptimeMillis();
-        core = new FlushingExecutor(environment.executors().core(), this::flush);
+        core = new FlushingExecutor(environment.executors().core(), this::refreshLogTime, this::flush);
         logRate = new LogRateMonitor(environment.getReplicaCount());
         reads = new ReadPipeline(settings.requests(), latencyMonitor);
         raftEffects = new RaftEffects(environment, settings, storage, reads, logTimeMonitor, core);
@@ -105,7 +107,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         Replica replica = new Replica(environment, settings, storage, observer);
         replica.state.preloadCheckpoint();
         replica.core.execute(() -> {
-            replica.raft.tick(environment.getNanos(), environment.wallClock().getAsLong());
+            replica.tickRaft(environment.getNanos());
 
             if (replica.raft.isAwaitingRepair() || replica.isCheckpointLost()) {
                 replica.recovery.startRepair();
@@ -275,10 +277,22 @@ public final class Replica implements RequestHandler, AutoCloseable {
         storage.close();
     }
 
+    /** After a pause, requests can precede the next tick, and would run at the log time before the pause. */
+    private void refreshLogTime() {
+        if (raft.getRole() == Role.LEADER && environment.getNanos() - raftTickNanos > MAX_LOG_TIME_AGE_NANOS) {
+            tickRaft(environment.getNanos());
+        }
+    }
+
+    private void tickRaft(long nowNanos) {
+        raftTickNanos = nowNanos;
+        raft.tick(nowNanos, environment.wallClock().getAsLong());
+    }
+
     private void advanceTime() {
         isTickQueued.set(false);
         long nowNanos = environment.getNanos();
-        raft.tick(nowNanos, environment.wallClock().getAsLong());
+        tickRaft(nowNanos);
         isLeader = raft.getRole() == Role.LEADER;
         raftEffects.getPayloadResolver().tick(nowNanos, latencyMonitor.getRecentNanos());
         recovery.tick(latencyMonitor.getRatio());

@@ -3,11 +3,12 @@ package io.cinnabar.server.named;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cinnabar.client.named.NamedLine;
 import io.cinnabar.client.named.NamedLineRequest;
 import io.cinnabar.client.named.NamedReceipt;
 import io.cinnabar.client.named.NamedResult;
 import io.cinnabar.client.named.NamedSeat;
+import io.cinnabar.protocol.inventory.BookedLine;
+import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Stop;
 import java.util.List;
@@ -105,13 +106,28 @@ class NamedExchangeTests extends NamedInventoryTestBase {
         loadRoute("new", newRoute);
         NamedResult<NamedReceipt> result =
                 exchange(first, null, buy(createRangeLine("old", from, to)), createRangeLine("new", null, null));
-        NamedLine line =
-                result.rejection() == null ? result.requireValue().addedLines().getFirst() : null;
-        assertThat(
-                        line == null
-                                ? result.rejection().cause().name()
-                                : line.from().name() + "-" + line.to().name())
+        BookedLine line = result.rejection() == null
+                ? submit(new Query.GetBooking(parseReference(result.requireValue())), null)
+                        .join()
+                        .getValue()
+                        .lines()
+                        .getFirst()
+                : null;
+        assertThat(line == null ? result.rejection().cause().name() : line.fromStop() + "-" + line.toStop())
                 .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Airport, false", "BRAVO, true", "'', true"})
+    void anInheritedStopKeepsItsName(String newName, boolean isAccepted) {
+        load("old", List.of(new Stop("1", "Alpha"), new Stop("2", "Bravo"), new Stop("3", "Charlie")), COACHES);
+        load("new", List.of(new Stop("1", "Alpha"), new Stop("2", newName), new Stop("3", "Charlie")), COACHES);
+        NamedReceipt booking = buy(createRangeLine("old", "2", "3"));
+        assertThat(exchange(first, null, booking, createRangeLine("new", null, null))
+                                .rejection()
+                        == null)
+                .isEqualTo(isAccepted);
+        assertThat(countBookings("old")).isEqualTo(isAccepted ? 0 : 1);
     }
 
     @Test
@@ -131,12 +147,12 @@ class NamedExchangeTests extends NamedInventoryTestBase {
         assertThat(countBookings("T1029")).isZero();
     }
 
-    /** Each letter of {@code route} is a stop's code. A stop's name is its index. */
+    /** Each letter of {@code route} is a stop's code. */
     private void loadRoute(String train, String route) {
         load(
                 train,
                 IntStream.range(0, route.length())
-                        .mapToObj(index -> new Stop(route.substring(index, index + 1), Integer.toString(index)))
+                        .mapToObj(index -> new Stop(route.substring(index, index + 1), ""))
                         .toList(),
                 COACHES);
     }

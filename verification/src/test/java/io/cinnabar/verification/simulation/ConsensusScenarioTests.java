@@ -3,6 +3,7 @@ package io.cinnabar.verification.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.verification.simulation.check.Counter;
@@ -138,6 +139,25 @@ class ConsensusScenarioTests {
             assertThat(read.hasResults()).isFalse();
             scenario.network.heal();
             scenario.checkPurchased(purchase);
+        }
+    }
+
+    @ForEachClusterSize
+    void commandThatArrivesDuringAPauseRunsAtTheCurrentLogTime(int replicaCount) {
+        try (Scenario scenario = new Scenario(replicaCount)) {
+            SimulatedMachine leader = scenario.getLeader();
+            Command.Hold hold = new Command.Hold(scenario.createBookingId(), Scenario.createLines(0), 1_000);
+            BookingReference reference =
+                    scenario.execute(leader, hold).getValue().reference();
+            scenario.runMillis(100);
+            scenario.getMachines().forEach(SimulatedMachine::pause);
+            scenario.runMillis(3_000);
+            Command.Purchase purchase = new Command.Purchase(reference, new byte[0]);
+            Attempt attempt = scenario.send(leader, scenario.track(purchase));
+            scenario.runMillis(100);
+            scenario.getMachines().forEach(SimulatedMachine::resume);
+            scenario.waitUntil(attempt::hasResults);
+            assertThat(attempt.decodeResult(0, purchase).isAccepted()).isFalse();
         }
     }
 
