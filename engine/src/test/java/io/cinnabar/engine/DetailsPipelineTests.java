@@ -25,21 +25,7 @@ final class DetailsPipelineTests {
     private final ArrayDeque<Runnable> backgroundTasks = new ArrayDeque<>();
     private final RecordingStore store = new RecordingStore();
     private final List<BatchResults> delivered = new ArrayList<>();
-    private final Engine engine = new Engine(
-            ChaoticMachine::new,
-            new EngineSettings(
-                    SchedulerKind.CHAIN,
-                    EngineSettings.TINY.workerCount(),
-                    /* quantum= */ 1,
-                    /* spinCount= */ 0,
-                    /* requestsPerWorker= */ 1,
-                    EngineSettings.TINY.steadyWorkerCount(),
-                    /* windowBytes= */ 2_000,
-                    /* loadingWindowBytes= */ 8_000,
-                    /* maxBatchCount= */ 256,
-                    /* maxReadResultBytes= */ 64),
-            new EngineExecutors(
-                    runner.getExecutors().core(), runner.getExecutors().workers(), backgroundTasks::add));
+    private Engine engine = createEngine(/* loadingWindowBytes= */ 8_000);
 
     @BeforeEach
     void startEngine() {
@@ -70,14 +56,40 @@ final class DetailsPipelineTests {
 
     @Test
     void backlogOfASlowStoreWithdrawsCapacity() {
-        while (engine.hasCapacity() && engine.getDispatchedPoint().index() < 1_000) {
-            dispatch(encodeCommand(1, 1));
-            runner.runAll();
-        }
-        assertThat(engine.getDispatchedPoint().index()).isBetween(10L, 100L);
-
+        assertThat(dispatchUntilFull()).isBetween(10L, 100L);
         runAllTasks();
         assertThat(engine.hasCapacity()).isTrue();
+    }
+
+    @Test
+    void capacityReturnsBeforeTheWholeBacklogIsStored() {
+        long entryCount = dispatchUntilFull();
+        Snapshot snapshot = engine.openSnapshot();
+
+        while (!engine.hasCapacity()) {
+            backgroundTasks.remove().run();
+            runner.runAll();
+        }
+        backgroundTasks.remove().run();
+        runner.runAll();
+
+        assertThat(store.countAppends()).isLessThan(entryCount * 2 / 3);
+        assertThat(backgroundTasks).as("no task hashes the snapshot yet").hasSize(1);
+        runAllTasks();
+        assertThat(store.countAppends()).isEqualTo(entryCount);
+        assertThat(snapshot.isReady()).isTrue();
+    }
+
+    @Test
+    void backlogDoesNotFillTheLoadingWindowOnceEveryPartitionIsInstalled() {
+        long expectedCount = dispatchUntilFull();
+        engine.close();
+        store.retainedPosition = 0;
+
+        engine = createEngine(/* loadingWindowBytes= */ 64_000);
+        startEngine();
+
+        assertThat(dispatchUntilFull()).isEqualTo(expectedCount);
     }
 
     @Test
@@ -149,6 +161,33 @@ final class DetailsPipelineTests {
         assertThat(store.retainedPosition).isEqualTo(3);
     }
 
+    private Engine createEngine(long loadingWindowBytes) {
+        return new Engine(
+                ChaoticMachine::new,
+                new EngineSettings(
+                        SchedulerKind.CHAIN,
+                        EngineSettings.TINY.workerCount(),
+                        /* quantum= */ 1,
+                        /* spinCount= */ 0,
+                        /* requestsPerWorker= */ 1,
+                        EngineSettings.TINY.steadyWorkerCount(),
+                        /* windowBytes= */ 2_000,
+                        loadingWindowBytes,
+                        /* maxBatchCount= */ 256,
+                        /* maxReadResultBytes= */ 64),
+                new EngineExecutors(
+                        runner.getExecutors().core(), runner.getExecutors().workers(), backgroundTasks::add));
+    }
+
+    /** Runs no background task, and returns the number of dispatched entries. */
+    private long dispatchUntilFull() {
+        while (engine.hasCapacity() && engine.getDispatchedPoint().index() < 1_000) {
+            dispatch(encodeCommand(1, 1));
+            runner.runAll();
+        }
+        return engine.getDispatchedPoint().index();
+    }
+
     private void dispatch(byte[]... commands) {
         engine.dispatch(createEntry(engine.getDispatchedPoint().index() + 1, commands), null);
     }
@@ -164,6 +203,10 @@ final class DetailsPipelineTests {
         final List<CompletableFuture<Void>> reads = new ArrayList<>();
         long retainedPosition;
         boolean isReceiving;
+
+        long countAppends() {
+            return calls.stream().filter(call -> call.startsWith("append")).count();
+        }
 
         @Override
         public boolean isMissing(long id) {

@@ -53,12 +53,17 @@ final class DetailsBuffers {
         return entry == null ? null : entry.getValue();
     }
 
-    /** Returns the buffers with ids up to {@code position}, to which nothing more is added. */
-    List<DetailsBuffer> seal(long position) {
-        if (openBuffer != null && openBuffer.getFirstId() <= position) {
+    /** Returns the oldest buffer, to which nothing more is added, or null if it has no id up to {@code position}. */
+    @Nullable
+    DetailsBuffer sealOldest(long position) {
+        Map.Entry<Long, DetailsBuffer> oldest = buffersByFirstId.firstEntry();
+        if (oldest == null || oldest.getKey() > position) {
+            return null;
+        }
+        if (oldest.getValue() == openBuffer) {
             openBuffer = null;
         }
-        return List.copyOf(buffersByFirstId.headMap(position, true).values());
+        return oldest.getValue();
     }
 
     /** Removes a sealed buffer. */
@@ -72,7 +77,8 @@ final class DetailsBuffers {
     }
 
     void freeAll() {
-        seal(Long.MAX_VALUE).forEach(this::recycle);
+        openBuffer = null;
+        List.copyOf(buffersByFirstId.values()).forEach(this::recycle);
         spareBuffers.forEach(DetailsBuffer::free);
         spareBuffers.clear();
     }

@@ -13,7 +13,6 @@ import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.StorageException;
 import io.cinnabar.storage.file.UnreadableFileException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
@@ -37,10 +37,13 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
     private static final CompletableFuture<?> DONE = CompletableFuture.completedFuture(null);
     private static final ThreadLocal<ByteWriter> BLOCK_SCRATCH = ThreadLocal.withInitial(ByteWriter::new);
 
-    /** This many full buffers are written in the background, with one sync. */
+    /** With more than this many buffers, the oldest is written in the background. */
     private static final int FLUSH_BUFFER_COUNT = 4;
 
-    /** With this many buffers, {@link #append} waits for the disk. */
+    /** With more than this many, the log's long writes are crowding out the short ones of a background task. */
+    private static final int URGENT_BUFFER_COUNT = 8;
+
+    /** With more than this many, {@link #append} waits until one is written. */
     private static final int MAX_BUFFER_COUNT = 16;
 
     private final CheckpointStore store;
@@ -53,8 +56,8 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
     private volatile long retainedPosition;
     private volatile long oldestOpenIndex = Long.MAX_VALUE;
 
-    /** Held while buffers are written. Taken before this object's monitor. */
-    private final Object flushLock = new Object();
+    /** Held while one buffer is written, and taken before this object's monitor. Fair, so an append waits for few. */
+    private final ReentrantLock flushLock = new ReentrantLock(/* fair= */ true);
 
     private final ByteWriter flushedRecords = new ByteWriter();
 
@@ -118,15 +121,10 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         liveBytes.addAndGet(length);
         appendedBytes.addAndGet(DetailsRecords.HEADER_BYTES + length);
         if (isFlushDue) {
-            background.execute(() -> {
-                synchronized (this) {
-                    isFlushScheduled = false;
-                }
-                tryFlush(id - 1);
-            });
+            background.execute(this::flushInBackground);
         }
         if (isOverLimit) {
-            tryFlush(id - 1);
+            tryFlushAbove(MAX_BUFFER_COUNT);
         }
     }
 
@@ -363,7 +361,9 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
      */
     public void addTo(CheckpointWriter writer) {
         long position = writer.getPoint().position();
-        flush(position);
+        for (boolean isFlushed = true; isFlushed; ) {
+            isFlushed = flushOldestBuffer(position, 0);
+        }
 
         synchronized (this) {
             if (isClosed) {
@@ -455,45 +455,74 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         }
     }
 
-    /** After a failure the details stay in memory. The next checkpoint then fails too, and reports the cause. */
-    private void tryFlush(long position) {
-        try {
-            flush(position);
-        } catch (StorageException e) {
-            // The buffers are still bounded: they hold less than the log, which cannot be truncated meanwhile.
+    /** Only one such task exists at a time, since each further one would block a background thread. */
+    private void flushInBackground() {
+        boolean hasSucceeded = tryFlushAbove(FLUSH_BUFFER_COUNT);
+        boolean isFlushDue;
+        synchronized (this) {
+            isFlushDue = hasSucceeded && buffers.getCount() > FLUSH_BUFFER_COUNT;
+            isFlushScheduled = isFlushDue;
+        }
+        if (isFlushDue) {
+            background.execute(this::flushInBackground);
         }
     }
 
-    /** Turns the buffers with ids up to {@code position} into synced runs. */
-    private void flush(long position) {
-        synchronized (flushLock) {
-            List<DetailsBuffer> flushedBuffers;
-            synchronized (this) {
-                flushedBuffers = buffers.seal(position);
-                isFlushing = true;
-            }
-
-            Map<DetailsBuffer, DetailsRun> newRuns = new LinkedHashMap<>();
-            try {
-                for (DetailsBuffer buffer : flushedBuffers) {
-                    buffer.writeRecords(retainedPosition, flushedRecords);
-                    if (flushedRecords.getLength() > 0) {
-                        newRuns.put(buffer, DetailsRun.write(getFlushAppender(buffer), flushedRecords));
-                    }
-                }
-                newRuns.values().forEach(run -> run.getExtent().sync());
-                replaceBuffers(flushedBuffers, newRuns);
-            } catch (StorageException e) {
-                closeFlushFile();
-                newRuns.values().forEach(run -> run.getFile().release());
-                throw e;
-            } finally {
-                synchronized (this) {
-                    isFlushing = false;
-                    freeBuffersIfClosed();
-                }
-            }
+    /**
+     * Writes the oldest buffer if there are more than {@code keptCount}, and returns false if that fails. The details
+     * then stay in memory. The next checkpoint fails too, and reports the cause.
+     */
+    private boolean tryFlushAbove(int keptCount) {
+        try {
+            flushOldestBuffer(Long.MAX_VALUE, keptCount);
+            return true;
+        } catch (StorageException e) {
+            // The buffers are still bounded: they hold less than the log, which cannot be truncated meanwhile.
+            return false;
         }
+    }
+
+    /**
+     * Turns the oldest buffer into a synced run. Returns false instead if it has no id up to {@code position}, or if
+     * there are at most {@code keptCount} buffers.
+     */
+    private boolean flushOldestBuffer(long position, int keptCount) {
+        flushLock.lock();
+        try {
+            DetailsBuffer buffer;
+            synchronized (this) {
+                buffer = buffers.getCount() > keptCount ? buffers.sealOldest(position) : null;
+                isFlushing = buffer != null;
+            }
+            if (buffer != null) {
+                writeBuffer(buffer);
+            }
+            return buffer != null;
+        } finally {
+            synchronized (this) {
+                isFlushing = false;
+                freeBuffersIfClosed();
+            }
+            flushLock.unlock();
+        }
+    }
+
+    private void writeBuffer(DetailsBuffer buffer) {
+        DetailsRun run = null;
+        try {
+            buffer.writeRecords(retainedPosition, flushedRecords);
+            if (flushedRecords.getLength() > 0) {
+                run = DetailsRun.write(getFlushAppender(buffer), flushedRecords);
+                run.getExtent().sync();
+            }
+        } catch (StorageException e) {
+            closeFlushFile();
+            if (run != null) {
+                run.getFile().release();
+            }
+            throw e;
+        }
+        replaceBuffer(buffer, run);
     }
 
     private synchronized FileAppender getFlushAppender(DetailsBuffer buffer) {
@@ -503,21 +532,17 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
             appender = store.createDetailsAppender(/* isUrgent= */ false, buffer.getPurgeEpoch());
             flushAppender = appender;
         }
+        appender.setLongWrites(buffers.getCount() > URGENT_BUFFER_COUNT);
         return appender;
     }
 
-    private synchronized void replaceBuffers(
-            List<DetailsBuffer> flushedBuffers, Map<DetailsBuffer, DetailsRun> newRuns) {
-        for (DetailsBuffer buffer : flushedBuffers) {
-
-            DetailsRun run = newRuns.get(buffer);
-            if (run != null) {
-                run.addGarbage(buffer.sumWrittenGarbage());
-                liveBytes.addAndGet(run.getGarbageBytes() - run.getDetailsBytes());
-                replaceRuns(List.of(), run);
-            }
-            buffers.recycle(buffer);
+    private synchronized void replaceBuffer(DetailsBuffer buffer, @Nullable DetailsRun run) {
+        if (run != null) {
+            run.addGarbage(buffer.sumWrittenGarbage());
+            liveBytes.addAndGet(run.getGarbageBytes() - run.getDetailsBytes());
+            replaceRuns(List.of(), run);
         }
+        buffers.recycle(buffer);
     }
 
     private synchronized void freeBuffersIfClosed() {

@@ -5,6 +5,7 @@ import io.cinnabar.engine.details.DetailsStore;
 import io.cinnabar.engine.partition.State;
 import io.cinnabar.engine.scheduler.WorkerOutput.NoteKind;
 import io.cinnabar.storage.LogPoint;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -39,6 +40,7 @@ final class DetailsPipeline {
     private final EngineExecutors executors;
     private final Runnable progressListener;
     private final MissingDetailsQueue missingDetails;
+    private final long maxTaskBytes;
 
     /** In log order. A snapshot's pin may outlast millions of later ones, so each is removed when it is released. */
     private final SequencedSet<Pin> pins = new LinkedHashSet<>();
@@ -47,7 +49,7 @@ final class DetailsPipeline {
             new PriorityQueue<>(Comparator.comparingLong(WaitingReads::lastId));
 
     /** The applied batches with notes that no task has taken yet, in log order. */
-    private List<Batch> queuedBatches = new ArrayList<>();
+    private final ArrayDeque<Batch> queuedBatches = new ArrayDeque<>();
 
     private boolean isWriting;
     private long backlogBytes;
@@ -65,8 +67,10 @@ final class DetailsPipeline {
             EngineExecutors executors,
             long position,
             long maxMissingBytes,
+            long maxTaskBytes,
             Runnable progressListener) {
         missingDetails = new MissingDetailsQueue(maxMissingBytes);
+        this.maxTaskBytes = maxTaskBytes;
         this.store = store;
         this.state = state;
         this.executors = executors;
@@ -108,15 +112,17 @@ final class DetailsPipeline {
             markStored(index, position);
             return;
         }
-        List<Batch> batches = queuedBatches;
-        queuedBatches = new ArrayList<>();
+        List<Batch> batches = takeBatches();
+        LogPoint lastPoint = batches.getLast().point;
+        long writtenIndex = queuedBatches.isEmpty() ? index : lastPoint.index();
+        long writtenPosition = queuedBatches.isEmpty() ? position : lastPoint.position();
         isWriting = true;
         runInBackground(() -> {
             long byteCount = writeNotes(batches);
             runOnCore(() -> {
                 isWriting = false;
                 backlogBytes -= byteCount;
-                markStored(index, position);
+                markStored(writtenIndex, writtenPosition);
                 advance(appliedIndex, appliedPosition);
                 progressListener.run();
             });
@@ -150,6 +156,16 @@ final class DetailsPipeline {
             retainedPosition = position;
             store.setRetainedPosition(position);
         }
+    }
+
+    /** A task's entries leave the backlog only at its end, and on a slow disk no entry is dispatched until then. */
+    private List<Batch> takeBatches() {
+        List<Batch> batches = new ArrayList<>();
+        for (long byteCount = 0; byteCount < maxTaskBytes && !queuedBatches.isEmpty(); ) {
+            batches.add(queuedBatches.remove());
+            byteCount += getBacklogBytes(batches.getLast());
+        }
+        return batches;
     }
 
     private void markStored(long index, long position) {

@@ -46,6 +46,9 @@ public final class Dispatcher {
     private static final byte DEMANDED = 1;
     private static final byte DEMANDED_BY_READ = 2;
 
+    /** Snapshots and reads of new details wait for the whole backlog, which a saturated disk keeps at its limit. */
+    private static final int MAX_BACKLOG_WINDOWS = 4;
+
     private final State state;
     private final PartitionInstaller installer;
     private final PartitionSource source;
@@ -94,6 +97,7 @@ public final class Dispatcher {
                 executors,
                 appliedPoint.position(),
                 2L * settings.maxReadResultBytes(),
+                settings.windowBytes(),
                 this::reportProgress);
         WorkerEnvironment environment =
                 new WorkerEnvironment(settings, executors.workers(), stateMachines, state, installer, this::postRetire);
@@ -114,6 +118,7 @@ public final class Dispatcher {
     public boolean hasEntryCapacity() {
         return entryBytes < maxWindowBytes
                 && entryBytes + details.getBacklogBytes() < settings.loadingWindowBytes()
+                && details.getBacklogBytes() < MAX_BACKLOG_WINDOWS * maxWindowBytes
                 && unappliedEntries.size() < settings.maxBatchCount() / 2;
     }
 

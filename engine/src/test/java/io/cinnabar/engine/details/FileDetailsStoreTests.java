@@ -14,6 +14,8 @@ import io.cinnabar.storage.checkpoint.Extent;
 import io.cinnabar.storage.checkpoint.StoreSettings;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.MemoryFileSystem;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -60,6 +62,53 @@ class FileDetailsStoreTests {
             }
             assertReadable(stalled, LongStream.rangeClosed(1, 40_000).toArray());
         }
+    }
+
+    @Test
+    void appendAtTheLimitWaitsForOnlyOneBuffer() {
+        try (FileDetailsStore stalled = new FileDetailsStore(store, Checkpoint.createEmpty(), _ -> {}, damages::add)) {
+            for (long id = 1; stalled.listRuns().isEmpty(); id++) {
+                append(stalled, id);
+            }
+
+            assertThat(stalled.listRuns()).hasSize(1);
+        }
+    }
+
+    @Test
+    void slowDiskOccupiesOneBackgroundThread() {
+        ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+        try (FileDetailsStore slow = new FileDetailsStore(store, Checkpoint.createEmpty(), tasks::add, damages::add)) {
+            LongStream.rangeClosed(1, 12_000).forEach(id -> append(slow, id));
+
+            for (int runCount = 0; !tasks.isEmpty(); runCount++) {
+                assertThat(tasks).hasSize(1);
+                assertThat(slow.listRuns()).hasSize(runCount);
+                tasks.remove().run();
+            }
+            assertThat(slow.listRuns()).hasSizeGreaterThan(8);
+        }
+    }
+
+    @Test
+    void writesAreLongerOnlyWhileManyBuffersWait() {
+        ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+        MemoryFileSystem largeDisk = new MemoryFileSystem(3);
+        StoreSettings settings = new StoreSettings(64 << 20, 4096, 1 << 20, 25);
+        List<Long> operationCounts = new ArrayList<>();
+        try (CheckpointStore checkpoints = CheckpointStore.open(largeDisk, settings, Runnable::run);
+                FileDetailsStore slow =
+                        new FileDetailsStore(checkpoints, Checkpoint.createEmpty(), tasks::add, damages::add)) {
+            LongStream.rangeClosed(1, 40_000).forEach(id -> append(slow, id));
+            while (!tasks.isEmpty()) {
+                long startCount = largeDisk.getOperationCount();
+                tasks.remove().run();
+                operationCounts.add(largeDisk.getOperationCount() - startCount);
+            }
+        }
+
+        // The first run also creates the file.
+        assertThat(operationCounts.get(1)).isLessThanOrEqualTo(operationCounts.getLast() / 2);
     }
 
     @Test

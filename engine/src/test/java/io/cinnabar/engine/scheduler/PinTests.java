@@ -8,7 +8,8 @@ import java.lang.ref.WeakReference;
 import org.junit.jupiter.api.Test;
 
 final class PinTests {
-    private final DetailsPipeline pipeline = new DetailsPipeline(new MemoryDetailsStore(), null, null, 0, 1, () -> {});
+    private final DetailsPipeline pipeline =
+            new DetailsPipeline(new MemoryDetailsStore(), null, null, 0, 1, 1, () -> {});
 
     @Test
     void releasedPinIsFreedWhileAnOlderOneIsHeld() {

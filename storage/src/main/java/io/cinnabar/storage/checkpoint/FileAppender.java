@@ -23,23 +23,28 @@ public final class FileAppender implements AutoCloseable {
     private final DataFiles dataFiles;
     private final DataFile.Kind kind;
     private final StoreSettings settings;
-    private final int writeBytes;
     private final Priority priority;
     private final int purgeEpoch;
     private final ArrayDeque<DataFile> idleFiles = new ArrayDeque<>();
     private boolean isClosed;
+    private volatile boolean hasLongWrites;
 
     FileAppender(DataFiles dataFiles, DataFile.Kind kind, StoreSettings settings, Priority priority, int purgeEpoch) {
         this.dataFiles = dataFiles;
         this.kind = kind;
         this.settings = settings;
-        this.writeBytes = (priority == Priority.URGENT ? 4 : 1) * FileSystem.BACKGROUND_WRITE_BYTES;
+        this.hasLongWrites = priority == Priority.URGENT;
         this.priority = priority;
         this.purgeEpoch = purgeEpoch;
     }
 
     public int getPurgeEpoch() {
         return purgeEpoch;
+    }
+
+    /** Long writes delay the log more, and get a larger share of a saturated disk, which serves writers in turn. */
+    public void setLongWrites(boolean isEnabled) {
+        hasLongWrites = isEnabled;
     }
 
     /** Does no I/O. A later append still works, in a file of its own. */
@@ -59,6 +64,7 @@ public final class FileAppender implements AutoCloseable {
         if (length < 1 || length > Extent.MAX_LENGTH) {
             throw new IllegalArgumentException("length=%d is outside 1..%d".formatted(length, Extent.MAX_LENGTH));
         }
+        int writeBytes = (hasLongWrites ? 4 : 1) * FileSystem.BACKGROUND_WRITE_BYTES;
         DataFile file = takeFile();
         int fileOffset = (int) file.getLength();
         try {
