@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class CommandPipeline {
     private final SequencedMap<Long, Payload> uncommittedBySequence = new LinkedHashMap<>();
     private final ArrayDeque<RequestGroup> executing = new ArrayDeque<>();
     private long lastSequence;
+    private long dispatchedIndex;
 
     private static final class Payload {
         final byte[] bytes;
@@ -82,14 +84,18 @@ final class CommandPipeline {
     }
 
     void tick(long nowNanos) {
+        List<Payload> overduePayloads = new ArrayList<>();
         for (Iterator<Payload> iterator = uncommittedBySequence.values().iterator(); iterator.hasNext(); ) {
             Payload payload = iterator.next();
             if (nowNanos - payload.group.getStartNanos() > settings.timeoutNanos()) {
                 iterator.remove();
                 payload.group.refuse(payload.sendCount == 0 ? Refusal.NO_LEADER : Refusal.OUTCOME_UNKNOWN);
             } else if (nowNanos - payload.sendNanos > settings.resendNanos()) {
-                send(payload, nowNanos);
+                overduePayloads.add(payload);
             }
+        }
+        if (!overduePayloads.isEmpty()) {
+            resendUnlogged(overduePayloads, nowNanos);
         }
         executing.removeIf(RequestGroup::isAnswered);
     }
@@ -103,6 +109,7 @@ final class CommandPipeline {
     /** Returns the receiver of the entry's results if this replica is waiting for them. */
     @Nullable
     Consumer<BatchResults> claimEntry(LogEntry entry, LongSupplier nanoClock) {
+        dispatchedIndex = entry.index();
         if (entry.type() != EntryType.COMMANDS || CommandBatch.getOrigin(entry.payload()) != origin) {
             return null;
         }
@@ -136,6 +143,18 @@ final class CommandPipeline {
         uncommittedBySequence.clear();
         executing.forEach(group -> group.refuse(Refusal.OUTCOME_UNKNOWN));
         executing.clear();
+    }
+
+    /** A payload in the log is not lost but waits for a disk, which a second copy would make slower still. */
+    private void resendUnlogged(List<Payload> payloads, long nowNanos) {
+        Set<PayloadId> loggedIds = router.listLoggedPayloadIds(origin, dispatchedIndex);
+        for (Payload payload : payloads) {
+            if (loggedIds.contains(new PayloadId(payload.bytes))) {
+                payload.sendNanos = nowNanos;
+            } else {
+                send(payload, nowNanos);
+            }
+        }
     }
 
     private List<RequestBatch> takeBatches() {

@@ -1,6 +1,7 @@
 package io.cinnabar.server.replica;
 
 import io.cinnabar.consensus.Raft;
+import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
@@ -10,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -86,6 +88,19 @@ final class ProposalRouter {
         }
         enqueue(proposal);
         return true;
+    }
+
+    /** Returns the payloads of {@code origin} among the entries after {@code afterIndex} that Raft has in memory. */
+    Set<PayloadId> listLoggedPayloadIds(long origin, long afterIndex) {
+        Set<PayloadId> ids = new HashSet<>();
+        long firstIndex = Math.max(afterIndex + 1, raft.getFirstCachedIndex());
+        for (long index = firstIndex; index <= raft.getLastIndex(); index++) {
+            LogEntry entry = Objects.requireNonNull(raft.getEntry(index));
+            if (entry.type() == EntryType.COMMANDS && CommandBatch.getOrigin(entry.payload()) == origin) {
+                ids.add(new PayloadId(entry.payload()));
+            }
+        }
+        return ids;
     }
 
     /** Decodes a peer's proposal on the calling thread, and returns the task that handles it on the core thread. */

@@ -17,6 +17,7 @@ import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.server.fuzz.Samples;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.SkipPoint;
@@ -64,6 +65,28 @@ class ProposalRouterTests implements PeerTransport {
         router.propose(EntryType.COMMANDS, new CommandBatch.Builder().build(7, 1));
         router.flush(0);
         assertThat(raft.getLastIndex()).isEqualTo(startIndex + 3);
+    }
+
+    @Test
+    void originResendsOnlyThePayloadsThatItsLogLacks() {
+        Raft raft = createSingleLeader();
+        ProposalRouter router = createRouter(raft, LEADER_ID, 1, createResolver(LEADER_ID));
+        CommandPipeline commands = new CommandPipeline(7, RequestSettings.DEFAULT, router, new LatencyMonitor());
+        long resendNanos = RequestSettings.DEFAULT.resendNanos() + 1;
+        long startIndex = raft.getLastIndex();
+        commands.add(new RequestBatch(true, Samples.encodeOperation(Samples.BUY), 1, null));
+        commands.flush(0);
+        router.flush(0);
+
+        commands.tick(resendNanos);
+        router.flush(resendNanos);
+        assertThat(raft.getLastIndex()).isEqualTo(startIndex + 1);
+
+        // The state has passed the entry without executing it, as after a transfer.
+        commands.claimEntry(new LogEntry(startIndex + 1, 1, 0, EntryType.TIME, new byte[0]), () -> 0);
+        commands.tick(2 * resendNanos);
+        router.flush(2 * resendNanos);
+        assertThat(raft.getLastIndex()).isEqualTo(startIndex + 2);
     }
 
     @Test
