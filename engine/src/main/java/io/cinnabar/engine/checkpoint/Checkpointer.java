@@ -152,6 +152,20 @@ public final class Checkpointer {
         }
     }
 
+    /** Ends the running checkpoint's pacing and yielding. Unlike {@link #expedite}, it leaves no work to the next. */
+    public void stopPacing() {
+        if (run != null) {
+            run.isExpedited = true;
+        }
+    }
+
+    /** Abandons the running checkpoint, which may still be stored if it is already replacing the manifest. */
+    public void cancelCheckpoint() {
+        if (run != null) {
+            run.end();
+        }
+    }
+
     /** Ends the running checkpoint's yielding, but not its pacing, because a later checkpoint waits for it. */
     public void stopYielding() {
         if (run != null) {
@@ -161,9 +175,7 @@ public final class Checkpointer {
 
     /** Abandons all work. A checkpoint that is already replacing the manifest may still be stored. */
     public void cancel() {
-        if (run != null) {
-            run.end();
-        }
+        cancelCheckpoint();
         collector.cancel();
         recountBytes = 0;
     }

@@ -76,10 +76,11 @@ final class Maintenance {
         MemoryUsage usage = state.getEngine().getMemoryUsage();
         memory.updatePartitions(memoryLimit, usage, state.getEngine()::listImageSpace, nowNanos);
         memory.update(memoryLimit.computeUtilization(usage), nowNanos);
+        long maxUndoBytes = memoryLimit.computeMaxUndoBytes(usage);
+        state.limitUndoBytes(usage, maxUndoBytes);
         boolean isPurgeOverdue = purges.isOverdue(logTime);
         recovery.setLeaseLimits(new LeaseLimits(
-                memoryLimit.computeMaxUndoBytes(usage),
-                isPurgeOverdue || budget.isNearlyFull() ? state.getBlockedCollectionIndex() : 0));
+                maxUndoBytes, isPurgeOverdue || budget.isNearlyFull() ? state.getBlockedCollectionIndex() : 0));
         recovery.setMaxBytesAfterGap(budget.getMaxBytesAfterGap());
         if (applier.isBasedOnCheckpoint()) {
             long retainIndex = isPurgeOverdue ? Long.MAX_VALUE : recovery.getRetainIndex();

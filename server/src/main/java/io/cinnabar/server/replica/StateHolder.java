@@ -8,6 +8,7 @@ import io.cinnabar.engine.checkpoint.Checkpointer;
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.engine.image.VersionClosedException;
+import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.partition.PartitionInstaller;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.admin.StateDigest;
@@ -16,6 +17,8 @@ import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.StorageException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -38,10 +41,10 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     private final Consumer<String> damageListener;
     private final Checkpointer checkpointer;
     private final DigestMonitor digestMonitor;
+    private final List<Snapshot> digestSnapshots = new ArrayList<>();
     private volatile Engine engine;
     private @Nullable FileDetailsStore details;
     private int engineGeneration;
-    private int runningDigestCount;
 
     /** Peers have a digest to compare with only at a marker. */
     private boolean isCheckpointAtMarker;
@@ -108,7 +111,7 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     void abandonWork() {
         checkpointer.cancel();
         digestMonitor.clearLocalDigests();
-        runningDigestCount = 0;
+        cancelDigests();
         engineGeneration++;
     }
 
@@ -147,12 +150,30 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
 
     /** Computes the digest at the entry that was just dispatched, from every byte of the images. */
     void startDigest() {
-        if (runningDigestCount < MAX_RUNNING_DIGESTS) {
-            runningDigestCount++;
-            int generation = engineGeneration;
+        if (digestSnapshots.size() < MAX_RUNNING_DIGESTS) {
             Snapshot snapshot = engine.openSnapshot();
-            snapshot.whenReady(
-                    () -> environment.executors().background().execute(() -> computeDigest(snapshot, generation)));
+            digestSnapshots.add(snapshot);
+            snapshot.whenReady(() -> environment.executors().background().execute(() -> computeDigest(snapshot)));
+        }
+    }
+
+    /**
+     * Bounds the undo logs of checkpoints and digests. One snapshot saves each line at most once, so it may exceed
+     * {@code maxUndoBytes} by the images, and a checkpoint ends however slow the disk is. But it also retains the undo
+     * logs of all later snapshots.
+     */
+    void limitUndoBytes(MemoryUsage usage, long maxUndoBytes) {
+        long excessBytes = usage.undoBytes() - maxUndoBytes;
+        if (excessBytes > usage.getImageBytes() && (checkpointer.isRunning() || !digestSnapshots.isEmpty())) {
+            LOGGER.warn(
+                    "abandoned the running checkpoint and digests: undoBytes={} exceeds maxUndoBytes={} plus imageBytes={}",
+                    usage.undoBytes(),
+                    maxUndoBytes,
+                    usage.getImageBytes());
+            checkpointer.cancelCheckpoint();
+            cancelDigests();
+        } else if (excessBytes > 0) {
+            checkpointer.stopPacing();
         }
     }
 
@@ -192,18 +213,22 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     }
 
     /** Runs on a background thread. */
-    private void computeDigest(Snapshot snapshot, int generation) {
+    private void computeDigest(Snapshot snapshot) {
         try (snapshot) {
             long digest = snapshot.computeDigest();
             core.execute(() -> {
-                if (generation == engineGeneration) {
-                    runningDigestCount--;
+                if (digestSnapshots.remove(snapshot)) {
                     recordDigest(snapshot.getPoint(), digest);
                 }
             });
         } catch (VersionClosedException e) {
-            LOGGER.debug("the engine was replaced during a digest", e);
+            LOGGER.debug("a digest was cancelled, or its engine was replaced", e);
         }
+    }
+
+    private void cancelDigests() {
+        digestSnapshots.forEach(Snapshot::close);
+        digestSnapshots.clear();
     }
 
     private void recordDigest(LogPoint point, long digest) {

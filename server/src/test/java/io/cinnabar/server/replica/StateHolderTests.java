@@ -8,7 +8,9 @@ import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.engine.SchedulerKind;
 import io.cinnabar.engine.checkpoint.CheckpointLoader;
 import io.cinnabar.engine.checkpoint.CheckpointSettings;
+import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.recovery.RouteChoice;
@@ -30,7 +32,10 @@ import java.util.UUID;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 
-class StateHolderTests {
+class StateHolderTests implements PeerTransport {
+    private static final long IMAGE_BYTES = 4000;
+    private static final long MAX_UNDO_BYTES = 1000;
+
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final List<String> damageReports = new ArrayList<>();
 
@@ -42,14 +47,7 @@ class StateHolderTests {
         try (CheckpointStore store = CheckpointStore.open(fileSystem, StoreSettings.DEFAULT, tasks::add);
                 StateHolder state = createStateHolder(fileSystem, store);
                 Checkpoint empty = store.acquire()) {
-            new CheckpointLoader(empty, CheckpointSettings.TINY, tasks::add, tasks::add, _ -> {})
-                    .start(state.restartEngine(LogPoint.ORIGIN, empty, (_, _) -> {}));
-            CommandBatch.Builder batch = new CommandBatch.Builder();
-            for (Command<?> command : List.of(new Command.LoadDeparture(Samples.DEFINITION), Samples.BUY)) {
-                byte[] envelope = encodeValue(writer -> command.encode(writer, 1, batch.getCount(), 1000));
-                batch.add(envelope, 0, envelope.length, 1);
-            }
-            state.getEngine().dispatch(new LogEntry(1, 1, 1, EntryType.COMMANDS, batch.build(1, 1)), null);
+            startInventory(state, empty);
             state.storeCheckpointNow();
             runTasks();
             assertThat(store.getPoint().index()).isEqualTo(1);
@@ -65,6 +63,83 @@ class StateHolderTests {
         assertThat(replies).allSatisfy(reply -> assertThat(reply.getResult(0)).isEmpty());
     }
 
+    @Test
+    void checkpointIsNotPacedOnceItsUndoLogsExceedTheLimit() {
+        MemoryFileSystem fileSystem = new MemoryFileSystem(1);
+        try (CheckpointStore store = CheckpointStore.open(fileSystem, StoreSettings.DEFAULT, tasks::add);
+                StateHolder state = createStateHolder(fileSystem, store);
+                Checkpoint empty = store.acquire()) {
+            startInventory(state, empty);
+            state.tick(0, /* isServingTransfer= */ true);
+            state.startCheckpoint();
+
+            limitUndoBytes(state, MAX_UNDO_BYTES);
+            assertThat(state.isCheckpointing()).isTrue();
+
+            limitUndoBytes(state, MAX_UNDO_BYTES + IMAGE_BYTES);
+            assertThat(store.getPoint().index()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void checkpointAndDigestEndOnceTheyRetainMoreThanTheLimitAndTheImages() {
+        MemoryFileSystem fileSystem = new MemoryFileSystem(1);
+        try (CheckpointStore store = CheckpointStore.open(fileSystem, StoreSettings.DEFAULT, tasks::add);
+                StateHolder state = createStateHolder(fileSystem, store);
+                Checkpoint empty = store.acquire()) {
+            startInventory(state, empty);
+            state.startCheckpoint();
+            state.startDigest();
+
+            limitUndoBytes(state, MAX_UNDO_BYTES + IMAGE_BYTES + 1);
+            dispatchCommands(state, new Command.Buy(new BookingId(3, 4), Samples.BUY.lines(), new byte[0]));
+            runTasks();
+
+            assertThat(state.getEngine().getMemoryUsage().undoBytes()).isZero();
+            assertThat(store.getPoint().index()).isZero();
+            assertThat(state.getDigestMonitor().getLocalDigests()).isEmpty();
+
+            state.startDigest();
+            state.storeCheckpointNow();
+            runTasks();
+            assertThat(store.getPoint().index()).isEqualTo(2);
+            assertThat(state.getDigestMonitor().getLocalDigests()).hasSize(1);
+        }
+    }
+
+    @Override
+    public void sendControl(int peerId, byte[] message) {
+        throw new AssertionError("a single replica has no peerId=" + peerId);
+    }
+
+    @Override
+    public void sendBulk(int peerId, int streamIndex, byte[] message) {
+        sendControl(peerId, message);
+    }
+
+    private void startInventory(StateHolder state, Checkpoint empty) {
+        new CheckpointLoader(empty, CheckpointSettings.TINY, tasks::add, tasks::add, _ -> {})
+                .start(state.restartEngine(LogPoint.ORIGIN, empty, (_, _) -> {}));
+        dispatchCommands(state, new Command.LoadDeparture(Samples.DEFINITION), Samples.BUY);
+    }
+
+    private static void dispatchCommands(StateHolder state, Command<?>... commands) {
+        long index = state.getEngine().getDispatchedPoint().index() + 1;
+        CommandBatch.Builder batch = new CommandBatch.Builder();
+        for (Command<?> command : commands) {
+            byte[] envelope = encodeValue(writer -> command.encode(writer, index, batch.getCount(), 1000));
+            batch.add(envelope, 0, envelope.length, 1);
+        }
+        state.getEngine().dispatch(new LogEntry(index, 1, 1, EntryType.COMMANDS, batch.build(1, index)), null);
+    }
+
+    /** No time passes, so a paced checkpoint makes no progress. */
+    private void limitUndoBytes(StateHolder state, long undoBytes) {
+        state.limitUndoBytes(new MemoryUsage(IMAGE_BYTES, 0, 0, undoBytes, IMAGE_BYTES + undoBytes, 0), MAX_UNDO_BYTES);
+        state.tick(0, /* isServingTransfer= */ true);
+        runTasks();
+    }
+
     private void runTasks() {
         while (!tasks.isEmpty()) {
             tasks.remove().run();
@@ -77,7 +152,7 @@ class StateHolderTests {
                 new DirectoryIdentity(new UUID(1, 2), 1, 1),
                 InventoryStateMachine::create,
                 fileSystem,
-                null,
+                this,
                 new ReplicaExecutors(executor, executor, executor, executor, List.of(executor), executor),
                 () -> 0,
                 () -> 0,
