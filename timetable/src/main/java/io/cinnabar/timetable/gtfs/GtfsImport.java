@@ -83,7 +83,15 @@ public final class GtfsImport {
         Set<LocalDate> coveredDates = new HashSet<>(comparedDates.listDates());
         coveredDates.removeIf(date -> !validity.contains(date));
         trains.forEach(train -> coveredDates.add(train.getDate()));
-        return new Timetable(settings, comparedDates, trains, names, coveredDates, summarize(importedTrains, zone));
+        CompositionNames compositionNames = new CompositionNames(trains);
+        return new Timetable(
+                settings,
+                comparedDates,
+                trains,
+                names,
+                coveredDates,
+                compositionNames,
+                summarize(importedTrains, compositionNames, zone));
     }
 
     private static ZoneId readTimeZone(Feed feed) {
@@ -150,14 +158,15 @@ public final class GtfsImport {
     }
 
     /** Builds every definition once, so that none can fail its constructor after the load has begun. */
-    private Timetable.Summary summarize(List<Train> trains, ZoneId zone) {
+    private Timetable.Summary summarize(List<Train> trains, CompositionNames compositionNames, ZoneId zone) {
         IntSummaryStatistics stopCounts = new IntSummaryStatistics();
         Set<String> tripIds = new HashSet<>();
         long seatCount = 0;
         for (Train train : trains) {
             DepartureDefinition definition;
             try {
-                definition = settings.createDefinition(train, new DepartureId(train.getName(), train.getDate()));
+                definition = settings.createDefinition(
+                        train, new DepartureId(train.getName(), train.getDate()), compositionNames);
             } catch (IllegalArgumentException e) {
                 throw train.getRun()
                         .location()

@@ -51,16 +51,12 @@ public record ImportSettings(
     }
 
     /** Returns the definition of {@code train} as the departure {@code id}, whose name an earlier edition may have set. */
-    public DepartureDefinition createDefinition(Train train, DepartureId id) {
-        // A suffix identifies a departure, so the one in the cluster precedes the one that this edition would give.
-        List<String> names = id.getTrain().startsWith(train.getBaseName() + "-")
-                ? List.of(id.getTrain(), train.getName(), train.getBaseName())
-                : List.of(train.getName(), train.getBaseName(), id.getTrain());
+    DepartureDefinition createDefinition(Train train, DepartureId id, CompositionNames names) {
         Itinerary itinerary = train.getItinerary();
         return new DepartureDefinition(
                 id,
                 itinerary.toStops(),
-                rollingStock.getCoaches(names, train.getDate()),
+                rollingStock.getCoaches(names.listNames(train, id), train.getDate()),
                 closeBefore == null
                         ? null
                         : itinerary

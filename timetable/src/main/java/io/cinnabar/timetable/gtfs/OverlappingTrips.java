@@ -108,13 +108,22 @@ final class OverlappingTrips {
     }
 
     private static boolean mayBeOneTrain(Train first, Train second, boolean hasOneTrainNumber) {
-        if (first.getTripId().equals(second.getTripId()) || areDistinguished(first, second)) {
+        if (areSeparateRuns(first, second) || areDistinguished(first, second)) {
             return false;
         }
         Alignment alignment = new Alignment(first.getItinerary(), second.getItinerary());
         return alignment.isSimultaneous()
                 || PossibleDuplicates.areTooClose(alignment, hasOneTrainNumber)
                 || (hasOneTrainNumber && alignment.overlapsInTime());
+    }
+
+    /** The times of two service dates can coincide: above 24:00:00, and when daylight saving time starts. */
+    private static boolean areSeparateRuns(Train first, Train second) {
+        return first.getTripId().equals(second.getTripId())
+                && (first.getDate().equals(second.getDate())
+                        || Math.abs(first.getItinerary().getStartSeconds()
+                                        - second.getItinerary().getStartSeconds())
+                                >= MIN_HEADWAY_SECONDS);
     }
 
     /** Trains of different numbers that run coupled have coaches of their own. */

@@ -21,6 +21,7 @@ public record Timetable(
         List<Train> trains,
         Set<String> trainNames,
         Set<LocalDate> coveredDates,
+        CompositionNames compositionNames,
         Summary summary) {
     public static final int MAX_DEPARTURE_COUNT = 1_000_000;
 
@@ -47,12 +48,17 @@ public record Timetable(
         settings.rollingStock().requireKnownTrains(names, settings.dates().listDates());
     }
 
+    /** Returns the definition of {@code train} as the departure {@code id}, whose name an earlier edition may have set. */
+    public DepartureDefinition createDefinition(Train train, DepartureId id) {
+        return settings.createDefinition(train, id, compositionNames);
+    }
+
     /** Returns the departures that an import into an empty cluster creates. */
     public List<DepartureDefinition> listDepartures() {
         requireKnownCompositions(Set.of());
         return trains.stream()
                 .filter(train -> settings.dates().contains(train.getDate()))
-                .map(train -> settings.createDefinition(train, new DepartureId(train.getName(), train.getDate())))
+                .map(train -> createDefinition(train, new DepartureId(train.getName(), train.getDate())))
                 .toList();
     }
 }

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -47,7 +48,7 @@ final class TripReader {
     private final SimilarIds similarTrips = new SimilarIds("trips.txt", trips.keySet());
     private final Map<String, List<StopTime>> stopTimesByTrip = new HashMap<>();
     /** Only for trips in {@code frequencies.txt}. */
-    private final Map<String, Set<Integer>> startTimesByTrip = new HashMap<>();
+    private final Map<String, NavigableSet<Integer>> startTimesByTrip = new HashMap<>();
 
     private final Set<String> trainNumbers = new TreeSet<>();
     private boolean hasRouteNumbers;
@@ -205,7 +206,7 @@ final class TripReader {
         if (!isImported(row, tripId)) {
             return;
         }
-        Set<Integer> startTimes = startTimesByTrip.computeIfAbsent(tripId, _ -> new TreeSet<>());
+        NavigableSet<Integer> startTimes = startTimesByTrip.computeIfAbsent(tripId, _ -> new TreeSet<>());
         if (row.getEnumeration("exact_times", 1) == 0) {
             warnings.add(
                     row.getLocation(),
@@ -232,7 +233,17 @@ final class TripReader {
             throw row.createError(
                     "headway_secs", "takes the feed beyond %d departures".formatted(Timetable.MAX_DEPARTURE_COUNT));
         }
+        int minHeadway = Math.min(headway, PossibleDuplicates.MIN_HEADWAY_SECONDS);
         for (int time = start; time < end; time += headway) {
+            if (!startTimes.contains(time)
+                    && !startTimes
+                            .subSet(time - minHeadway, false, time + minHeadway, false)
+                            .isEmpty()) {
+                throw row.createError(
+                        "start_time",
+                        "gives a start less than %d seconds from one of an earlier row, which may be the same train; correct the intervals"
+                                .formatted(minHeadway));
+            }
             startTimes.add(time);
         }
     }

@@ -120,7 +120,7 @@ final class ImportPlan {
     }
 
     private DepartureDefinition createDefinition(Match match) {
-        return timetable.settings().createDefinition(match.train(), match.id());
+        return timetable.createDefinition(match.train(), match.id());
     }
 
     /** Returns the other unconfirmed departures on whose adjacent dates a train gains a section, and drops their loads. */

@@ -295,7 +295,6 @@ public final class TrainMatcher {
                 .filter(_ -> sections.stream()
                                 .filter(train -> timetable.settings().dates().contains(train.getDate()))
                                 .map(train -> timetable
-                                        .settings()
                                         .createDefinition(train, departure.getId())
                                         .coaches())
                                 .distinct()
