@@ -70,7 +70,7 @@ groups:
         annotations: {summary: 'The leader changed {{ $value | humanize }} times in 15 minutes.'}
 
       - alert: CinnabarDiskAlmostFull
-        expr: cinnabar_disk_free_bytes < 2 * cinnabar_state_bytes + 4e9
+        expr: cinnabar_disk_free_bytes < cinnabar_state_allocated_bytes + cinnabar_state_bytes / 8 + 2e9
         for: 5m
         labels: {severity: page}
         annotations: {summary: '{{ $labels.instance }} has {{ $value | humanize }}B free.'}

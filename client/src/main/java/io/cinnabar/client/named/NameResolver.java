@@ -326,10 +326,12 @@ final class NameResolver {
     private List<Integer> findInheritedStops(CompletedLine.Call inherited) {
         List<Integer> calls = findCorrespondingCalls(inherited);
         String inheritedName = foldText(inherited.name());
+        // HTTP gives a stop without a name its code as the name.
+        List<String> missingNames = List.of("", foldText(inherited.code()));
         for (int index : calls) {
             // Feeds give a station's code to another station, in another edition or another feed.
             String name = getFoldedStops().get(index).name();
-            if (!name.isEmpty() && !inheritedName.isEmpty() && !name.equals(inheritedName)) {
+            if (!missingNames.contains(name) && !missingNames.contains(inheritedName) && !name.equals(inheritedName)) {
                 throw new UnresolvedNameException(
                         Rejection.Cause.STOP_NOT_FOUND,
                         "stop=%s has name=%s on departure=%s, but name=%s on the replaced one; give the line's from and to"

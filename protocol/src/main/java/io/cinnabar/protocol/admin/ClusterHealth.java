@@ -44,8 +44,9 @@ public record ClusterHealth(
                 .toList();
         if (replicaCount - staleIds.size() < majorityCount && !sales.isOperational()) {
             warnings.add(
-                    ("Replicas %s have lost data, and the others are no majority. If this persists, an operator must"
-                                    + " act: see \"After losing a majority of the disks\" in docs/operations.md.")
+                    ("Replicas %s have lost data or run on copied directories, and the others are no majority. Start or"
+                                    + " replace each replica that is down, since copies wait for all. If this then"
+                                    + " persists, an operator must act: see \"After losing a majority of the disks\" in docs/operations.md.")
                             .formatted(staleIds));
         }
         ComparableDigests digests = ComparableDigests.selectFromStatuses(statuses);

@@ -118,7 +118,7 @@ class NamedExchangeTests extends NamedInventoryTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"Airport, false", "BRAVO, true", "'', true"})
+    @CsvSource({"Airport, false", "BRAVO, true", "'', true", "2, true"})
     void anInheritedStopKeepsItsName(String newName, boolean isAccepted) {
         load("old", List.of(new Stop("1", "Alpha"), new Stop("2", "Bravo"), new Stop("3", "Charlie")), COACHES);
         load("new", List.of(new Stop("1", "Alpha"), new Stop("2", newName), new Stop("3", "Charlie")), COACHES);

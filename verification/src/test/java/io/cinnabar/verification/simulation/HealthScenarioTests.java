@@ -91,7 +91,10 @@ class HealthScenarioTests {
             assertThat(evaluateCluster(scenario).warnings())
                     .singleElement()
                     .asString()
-                    .contains("Replicas [1, 2, 3] have lost data", "an operator must act");
+                    .contains(
+                            "Replicas [1, 2, 3] have lost data or run on copied directories",
+                            "replace each replica that is down",
+                            "an operator must act");
 
             scenario.getMachines().getFirst().kill();
             scenario.getMachines().getFirst().forceVoting();

@@ -671,7 +671,7 @@ components:
       required: [code]
       properties:
         code: {$ref: '#/components/schemas/Label'}
-        name: {type: string, maxLength: 255, description: 'Default: the code.'}
+        name: {type: string, maxLength: 255, description: 'At most 255 bytes of UTF-8. Default: the code.'}
         arrival_time: {$ref: '#/components/schemas/Time'}
         departure_time: {$ref: '#/components/schemas/Time'}
         pickup_allowed: {type: boolean, default: true}
