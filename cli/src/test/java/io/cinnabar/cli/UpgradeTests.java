@@ -21,12 +21,10 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Starts five replicas of release 0.1.2 that were killed. Replicas 1 to 3 have a checkpoint of 40 bookings and a log of
@@ -103,18 +101,16 @@ class UpgradeTests {
     }
 
     @Test
-    @Tag("full")
-    @ExpectedToFail("a converting replica sends no state; see journal/bugs/operator-upgrade-deadlock.md")
     void aMajorityServesAlthoughOneOfItNeedsATransfer() throws IOException, InterruptedException {
         for (int replicaId = 3; replicaId <= REPLICA_COUNT; replicaId++) {
             Directories.clear(directory.resolve("replica-%d/data".formatted(replicaId)));
         }
-        Invocation.run("force-vote", directory.resolve("replica-3").toString(), "--accept-data-loss")
-                .assertExitCode(0);
         // With the log from its first entry, replica 3 would replay instead.
         for (Path file : findFiles("log-000000000[12]")) {
             Files.delete(file);
         }
+        Invocation.run("force-vote", directory.resolve("replica-3").toString(), "--accept-data-loss")
+                .assertExitCode(0);
 
         assertUpgrades();
     }

@@ -68,6 +68,9 @@ final class LogTail {
         state.tail().forEach(this::append);
         writtenIndex = lastIndex;
         syncedIndex = lastIndex;
+        if (holdsPoint(state.oldCheckpoint())) {
+            acceptSkipPoint(state.oldCheckpoint());
+        }
     }
 
     long getBaseIndex() {

@@ -254,8 +254,8 @@ public final class Raft {
     }
 
     /**
-     * Returns whether this follower is behind the leader's tail, lacks its skip point, and is neither a copy, forced nor
-     * awaiting a repair.
+     * Returns whether this follower is behind the leader's tail, lacks its skip point, and is neither a copy, nor awaiting
+     * a repair, nor forced outside an upgrade.
      */
     public boolean canSkip() {
         return context.getRole() instanceof Follower follower && follower.canSkip();

@@ -104,8 +104,13 @@ public sealed interface RaftMessage {
     /** Asks for the highest rollback counter that the receiver has seen from the sender. */
     record ProbeRequest(long term, long nonce, ForceRecords forceRecords) implements RaftMessage {}
 
-    /** Answers the {@link ProbeRequest} with the same {@code nonce}. */
-    record ProbeResponse(long term, long nonce, long witnessedCounter, ForceRecords forceRecords)
+    /**
+     * Answers the {@link ProbeRequest} with the same {@code nonce}.
+     *
+     * @param hasOldCheckpoint whether the sender started with a {@link RestartState#oldCheckpoint}
+     */
+    record ProbeResponse(
+            long term, long nonce, long witnessedCounter, boolean hasOldCheckpoint, ForceRecords forceRecords)
             implements RaftMessage {}
 
     /** Announces the sender's durable rollback counter. */

@@ -128,7 +128,8 @@ public final class RaftMessageCodec {
                 response.forceRecords()
                         .encode(writeHeader(writer, Type.PROBE_RESPONSE, message)
                                 .writeLong(response.nonce())
-                                .writeLong(response.witnessedCounter()));
+                                .writeLong(response.witnessedCounter())
+                                .writeBoolean(response.hasOldCheckpoint()));
             case CounterUpdate update ->
                 update.forceRecords()
                         .encode(writeHeader(writer, Type.COUNTER_UPDATE, message)
@@ -193,7 +194,8 @@ public final class RaftMessageCodec {
                 new ReadIndexResponse(term, reader.readLong(), reader.readLong(), reader.readLong());
             case PROBE_REQUEST -> new ProbeRequest(term, reader.readLong(), ForceRecords.decode(reader));
             case PROBE_RESPONSE ->
-                new ProbeResponse(term, reader.readLong(), reader.readLong(), ForceRecords.decode(reader));
+                new ProbeResponse(
+                        term, reader.readLong(), reader.readLong(), reader.readBoolean(), ForceRecords.decode(reader));
             case COUNTER_UPDATE -> new CounterUpdate(term, reader.readLong(), ForceRecords.decode(reader));
         };
         reader.requireEnd();

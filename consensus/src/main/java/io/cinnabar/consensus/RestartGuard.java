@@ -32,6 +32,9 @@ final class RestartGuard {
     /** The id of this disk's last force. The replica id stands in for that of an earlier release, which stored none. */
     private final long forceId;
 
+    private final boolean hasOldCheckpoint;
+    private boolean hasPeerWithOldCheckpoint;
+
     private long nonce;
     private long incarnation;
     private long restartEpoch;
@@ -61,6 +64,7 @@ final class RestartGuard {
         hasAnswered = new boolean[context.replicaCount + 1];
         peerNonces = new long[context.replicaCount + 1];
 
+        hasOldCheckpoint = restartState.oldCheckpoint().index() > 0;
         forceId = metadata.getForceId() != 0 ? metadata.getForceId() : context.replicaId;
 
         DiskState diskState = metadata.getDiskState();
@@ -161,10 +165,15 @@ final class RestartGuard {
 
     /**
      * A stale replica may skip, since it counts nowhere before its gap has closed. A copy may not: it could vote with its
-     * gap although it has lost a prefix. A repair replaces the log anyway, and a forced disk must not lose more.
+     * gap although it has lost a prefix. A repair replaces the log anyway, and a forced disk must not lose more. It
+     * skips only in an upgrade, where no peer can send it a state before a commit that may need it.
      */
     boolean maySkip() {
-        return metadata.getDiskState() == DiskState.INTACT || metadata.getDiskState() == DiskState.STALE;
+        return switch (metadata.getDiskState()) {
+            case INTACT, STALE -> true;
+            case FORCED -> hasPeerWithOldCheckpoint;
+            case COPY, DAMAGED -> false;
+        };
     }
 
     void tick() {
@@ -205,6 +214,7 @@ final class RestartGuard {
                         metadata.getTerm(),
                         request.nonce(),
                         metadata.getWitnessedCounter(from),
+                        hasOldCheckpoint,
                         metadata.getForceRecords()));
     }
 
@@ -215,6 +225,7 @@ final class RestartGuard {
         }
         hasAnswered[from] = true;
         answerCount++;
+        hasPeerWithOldCheckpoint |= response.hasOldCheckpoint();
         long witnessedCounter = response.witnessedCounter();
         highestWitnessedCounter = Math.max(highestWitnessedCounter, witnessedCounter);
         if (witnessedCounter > expectedCounters[from]) {

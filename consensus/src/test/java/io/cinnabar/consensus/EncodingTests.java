@@ -29,7 +29,7 @@ class EncodingTests {
                 new RaftMessage.ReadIndexRequest(1, 2, 3),
                 new RaftMessage.ReadIndexResponse(1, 2, 3, 4),
                 new RaftMessage.ProbeRequest(1, 2, ForceRecords.NONE),
-                new RaftMessage.ProbeResponse(1, 2, 3, ForceRecords.create(4, 5)),
+                new RaftMessage.ProbeResponse(1, 2, 3, true, ForceRecords.create(4, 5)),
                 new RaftMessage.CounterUpdate(1, 2, ForceRecords.create(3, 4).merge(ForceRecords.create(5, 6))));
     }
 

@@ -143,7 +143,10 @@ public final class ImportCommand extends ClientCommand {
             return ExitCode.OK;
         }
         OperationSubmitter submitter = OperationSubmitter.forClient(getClient(), Duration.ZERO);
-        int reopenedCount = isDiff ? 0 : TimetableLoader.reopenSuspendedDepartures(submitter, timetable).size();
+        int reopenedCount = isDiff
+                ? 0
+                : TimetableLoader.reopenSuspendedDepartures(submitter, timetable)
+                        .size();
         if (reopenedCount > 0) {
             printWarning("reopened %d departures whose sales an unfinished import had closed".formatted(reopenedCount));
         }

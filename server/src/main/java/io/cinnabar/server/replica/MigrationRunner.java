@@ -81,9 +81,7 @@ final class MigrationRunner implements AutoCloseable {
         } else if (next == null && !isWaitLogged) {
             isWaitLogged = true;
             LOGGER.info(
-                    "the conversion has reached index={}, and waits for a majority to commit an entry of this release. A replica"
-                            + " that needs a state transfer cannot join before that: start the other replicas, or"
-                            + " restore the cluster from `cinnabar backup --stored`",
+                    "the conversion has reached index={}, and waits for a majority to commit an entry of this release",
                     feed.getLastPolledIndex());
         }
     }

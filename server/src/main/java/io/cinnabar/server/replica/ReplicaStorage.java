@@ -4,6 +4,7 @@ import io.cinnabar.consensus.RaftMetadata;
 import io.cinnabar.consensus.RestartState;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.SkipPoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.StoreSettings;
 import io.cinnabar.storage.file.DamagedFileException;
@@ -138,7 +139,11 @@ public record ReplicaStorage(
             DamagedFileException damage =
                     hasCheckpoint || checkpoints.getDamage() != null ? checkpoints.getDamage() : migration.getDamage();
             return new ReplicaStorage(
-                    directory, checkpoints, migration, log.log(), examineFiles(directory, point, damage, log));
+                    directory,
+                    checkpoints,
+                    migration,
+                    log.log(),
+                    examineFiles(directory, point, !hasCheckpoint, damage, log));
         } catch (RuntimeException e) {
             directory.close();
             throw e;
@@ -184,6 +189,7 @@ public record ReplicaStorage(
     private static RestartState examineFiles(
             DataDirectory directory,
             LogPoint checkpoint,
+            boolean isOldCheckpoint,
             @Nullable DamagedFileException checkpointDamage,
             OpenedLog log) {
         List<String> damages = Stream.of(
@@ -212,7 +218,10 @@ public record ReplicaStorage(
                 log.committedTerm(),
                 log.committedLogTime(),
                 log.tail(),
-                log.gapEnd());
+                log.gapEnd(),
+                isOldCheckpoint
+                        ? new SkipPoint(checkpoint.index(), checkpoint.term(), checkpoint.logTime())
+                        : SkipPoint.NONE);
     }
 
     @Override
