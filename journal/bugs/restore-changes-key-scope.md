@@ -11,12 +11,15 @@ key is also [looked up without a scope](operator-enable-tls-retry.md). A restore
 **Fix:** Every restore with TLS marks its tokens. A flag in the backup would save the lookup where it is not needed, but existing
 backups lack it, and a replica's directory does not record whether its cluster ever ran without TLS.
 
-**Open:** `restore --no-tls` from a cluster with tokens. Two applications may both have used `order-1` for equal requests, and
-a request without a token does not say whose key it repeats. Trying each former name would return one application's booking to
-the other, and a backup holds neither the names nor the keys, only hashes of both together. Random UUID keys are not affected.
+**Fix for `--no-tls`:** Two applications may both have used `order-1` for equal requests, and a request without a token does not say
+whose key it repeats. Trying each former name would return one application's booking to the other, and a backup holds only hashes
+of a name and a key together. So the request must say it. `restore --no-tls` leaves a file `had-tokens`, unless the backup records
+that its cluster had none. With it, a replica takes the scope from the bearer token without checking its secret, and refuses a key that is not
+a random UUID if there is no token. `replace` copies the file, and a backup of such a cluster is not marked as one without tokens.
+Refusing `--no-tls` itself was rejected: it is the only way to drop TLS, and most requests are not affected.
 
-**Test:** `IdempotencyKeyTests.aRetrySurvivesARestoreThatAddsTls` and `retriesFromBeforeAndAfterEnablingTlsSurviveARestore`.
-`aRetrySurvivesARestoreThatRemovesTls` is expected to fail.
+**Test:** `IdempotencyKeyTests.aRetrySurvivesARestoreThatAddsTls`, `retriesFromBeforeAndAfterEnablingTlsSurviveARestore` and
+`aRetrySurvivesARestoreThatRemovesTlsOrIsRefused`; `DisasterRecoveryTests.restoreOmitsTlsOnlyOnRequestOrIfTheSourceHadNone`.
 
-**Cost:** On a restored cluster with TLS, one more small log entry and round trip for each key that is not a random UUID. Not
-measured.
+**Cost:** On a restored cluster with TLS or `had-tokens`, one more small log entry and round trip for each key that is not a random
+UUID. Not measured. After `--no-tls`, such a key without a token gets 400 until the operator deletes the file.

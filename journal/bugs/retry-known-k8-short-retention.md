@@ -11,7 +11,9 @@ the others have none.
 **Fix:** From state-machine version 4 the retention of a rejection halves half as often as that of a sale, and that of a
 command on a departure a quarter as often (`KeyRetention`). At that load they are kept for 5.6 hours and 3.75 days. **No fix
 gives 30 days at any rate:** a rejection changes nothing, so only its stored result can refuse its retry, and 10,000 a second
-would take over 1 TB.
+would take over 1 TB. A [used id](retry-optional-version.md) now refuses the late retry of an accepted command on a departure. It
+cannot do so for rejections: no capacity limits their number, and a departure may not exist. Any record that refuses `n` arbitrary keys but
+hardly any new one needs several bits for each, so it cannot be bounded. The retry of a rejected request still takes effect at most once.
 
 **Test:** `KeyRetentionTests.rejectionsAndCommandsOnDeparturesOutliveSalesUnderLoad`;
 `aRejectionIsKeptForThirtyDaysUnderLoad` is expected to fail.

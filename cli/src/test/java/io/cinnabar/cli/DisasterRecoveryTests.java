@@ -12,8 +12,11 @@ import io.cinnabar.localcluster.EmbeddedCluster;
 import io.cinnabar.protocol.SoftwareVersion;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.server.backup.BackupReader;
+import io.cinnabar.server.config.ClusterFile;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.ReplicaAddress;
+import io.cinnabar.server.config.ReplicaReplacer;
+import io.cinnabar.server.security.FormerTokensMarker;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.SkipPoint;
 import io.cinnabar.storage.file.DamagedFileException;
@@ -96,15 +99,25 @@ class DisasterRecoveryTests {
         Path plain = root.resolve("plain");
         assertThat(execute("restore", plain, "--from", takeBackup(), "--no-tls"))
                 .isZero();
-        assertThat(plain.resolve("replica-1/security")).doesNotExist();
-        Path plainBackup = root.resolve("plain.backup");
-        assertThat(execute("backup", plain.resolve("replica-1"), plainBackup, "--stored"))
-                .isZero();
+        assertThat(plain.resolve("replica-1/security").toFile().list()).containsExactly("had-tokens");
+        Path successor = root.resolve("successor");
+        ReplicaReplacer.replace(plain, 1, ClusterFile.read(plain).getAddress(1), successor);
+        assertThat(FormerTokensMarker.isPresent(successor.resolve("security"))).isTrue();
+        // Its keys still belong to tokens, until the operator declares that their retries have ended.
+        assertThat(restoreStoredState(plain, "second").resolve("replica-1/security/tokens"))
+                .exists();
 
-        assertThat(execute("restore", root.resolve("second"), "--from", plainBackup))
-                .isZero();
+        Files.delete(plain.resolve("replica-1/security/had-tokens"));
+        assertThat(restoreStoredState(plain, "third").resolve("replica-1/security"))
+                .doesNotExist();
+    }
 
-        assertThat(root.resolve("second/replica-1/security")).doesNotExist();
+    private Path restoreStoredState(Path source, String name) {
+        Path backup = root.resolve(name + ".backup");
+        assertThat(execute("backup", source.resolve("replica-1"), backup, "--stored"))
+                .isZero();
+        assertThat(execute("restore", root.resolve(name), "--from", backup)).isZero();
+        return root.resolve(name);
     }
 
     @Test

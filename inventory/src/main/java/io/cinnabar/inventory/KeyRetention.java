@@ -47,6 +47,11 @@ enum KeyRetention {
         return update.expectedVersion == Command.ANY_VERSION ? withoutVersion : GUARDED;
     }
 
+    /** Returns whether an accepted command with this retention would be accepted again. */
+    boolean isUnguarded() {
+        return this == REPEATABLE || this == DESTRUCTIVE;
+    }
+
     long computeMillis(int longLivedBytes) {
         return maxMillis >> Math.min(longLivedBytes / halvingBytes, Long.SIZE - 1);
     }

@@ -9,13 +9,16 @@ import io.cinnabar.engine.deduplication.ResultPolicy;
 import io.cinnabar.engine.deduplication.StoredResult;
 import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.Segment;
+import io.cinnabar.inventory.state.AppliedRequests;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.Hashes;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.inventory.KeyedCommand;
+import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Rejection;
 
 /** Unwraps a {@link KeyedCommand}, and decides how long its result is kept. Other requests pass through. */
@@ -70,6 +73,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
 
     private final ReceiptDescriber describer = new ReceiptDescriber();
     private final FormerResults formerResults = new FormerResults(describer);
+    private final AppliedRequests appliedRequests = new AppliedRequests();
     private final ByteWriter commandResult = new ByteWriter();
 
     /** Of the keyed command that was executed last. */
@@ -143,7 +147,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         int contentOffset = getContentOffset(array, offset);
         isIdReused = false;
         if (hasCommand(array, offset)) {
-            executeWrappedCommand(getMarker(array, offset), array, contentOffset, new CommandContext(context), result);
+            executeWrappedCommand(array, offset, new CommandContext(context), result);
         } else {
             result.writeBytes(array, contentOffset, offset + Envelope.getLength(array, offset) - contentOffset);
             shouldStoreResult = true;
@@ -212,25 +216,48 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     }
 
     /** Fills {@link #commandResult} and returns true, unless the attempt has no result. */
-    private boolean resolveCommand(byte marker, byte[] array, int offset, ExecutionContext context) {
+    private boolean resolveCommand(byte[] array, int keyedOffset, ExecutionContext context) {
         commandResult.truncate(0);
+        byte marker = getMarker(array, keyedOffset);
+        int offset = getContentOffset(array, keyedOffset);
         StoredResult former = marker == KeyedCommand.MARKER ? null : formerResults.findResult(array, offset, context);
         if (marker == KeyedCommand.PROBE_MARKER) {
             // Only the command with its details has the fingerprint of a former result.
             return former == null && delegate.answerWithoutGrowth(array, offset, context, commandResult);
         }
-        if (former == null) {
+        if (former != null) {
+            isIdReused = !formerResults.canAnswer(array, offset, context, former);
+            commandResult.writeBytes(former.result());
+        } else if (context.getFormatVersion() >= FormatVersion.FIFTH
+                && getFlag(array, keyedOffset, KeyedCommand.LONG_LIVED_OFFSET)
+                && KeyRetention.select(describer.getRequest(), true).isUnguarded()) {
+            isIdReused = !executeUnlessApplied(array, keyedOffset, context);
+        } else {
             delegate.executeCommand(array, offset, context, commandResult);
-            return true;
         }
-        isIdReused = !formerResults.canAnswer(array, offset, context, former);
-        commandResult.writeBytes(former.result());
         return !isIdReused;
     }
 
-    private void executeWrappedCommand(
-            byte marker, byte[] array, int offset, ExecutionContext context, ByteWriter result) {
-        if (!resolveCommand(marker, array, offset, context)) {
+    /** Returns false if the request was accepted before, and its result is gone. */
+    private boolean executeUnlessApplied(byte[] array, int keyedOffset, ExecutionContext context) {
+        int keyCount = describer.getRequest().keyCount;
+        long hashHigh =
+                Hashes.hashId(Envelope.getRequestIdHigh(array, keyedOffset), getFingerprint(array, keyedOffset));
+        long hashLow = Envelope.getRequestIdLow(array, keyedOffset);
+        if (appliedRequests.contains(context, keyCount, hashHigh, hashLow)) {
+            return false;
+        }
+        delegate.executeCommand(array, getContentOffset(array, keyedOffset), context, commandResult);
+        if (new ByteReader(commandResult.getArray()).readBoolean()) {
+            appliedRequests.add(context, keyCount, hashHigh, hashLow, describer.getRequest().opcode == Opcode.EXTEND);
+        }
+        return true;
+    }
+
+    private void executeWrappedCommand(byte[] array, int keyedOffset, ExecutionContext context, ByteWriter result) {
+        int offset = getContentOffset(array, keyedOffset);
+        boolean hasReceipt = describer.wrap(array, offset);
+        if (!resolveCommand(array, keyedOffset, context)) {
             shouldStoreResult = false;
             return;
         }
@@ -239,7 +266,6 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         int resultOffset = result.getLength();
         result.writeString("");
         boolean isFourthVersion = context.getFormatVersion() >= FormatVersion.FOURTH;
-        boolean hasReceipt = describer.wrap(array, offset);
         retention = KeyRetention.select(describer.getRequest(), isAccepted);
         if (isAccepted && hasReceipt) {
             describer.describeReceipt(reader, context).write(result.writeBoolean(true));

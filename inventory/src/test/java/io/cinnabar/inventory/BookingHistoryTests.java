@@ -149,6 +149,28 @@ class BookingHistoryTests extends InventoryTestBase {
     }
 
     @Test
+    void holdsDoNotOverwriteTheIdOfAPurchaseThatWasCancelledUnderTheThirdVersion() {
+        inventory.engine.setFormatVersion(FormatVersion.THIRD);
+        Command.Buy bought = createBuy(TRAIN_A);
+        accept(new Command.Cancel(accept(bought).reference()));
+        inventory.engine.setFormatVersion(FormatVersion.CURRENT);
+
+        LongFunction<Command.Hold> holds =
+                low -> new Command.Hold(new BookingId(1, low), List.of(requestBest(TRAIN_A, 1)), 1);
+        for (int index = 0; index < 2 * Limits.MAX_USED_IDS; index++) {
+            inventory.now++;
+            accept(holds.apply(index));
+        }
+        advanceAndSweep(Duration.ofMinutes(11));
+
+        assertRejected(bought, Cause.BOOKING_ENDED);
+        inventory.reloadImages();
+        assertRejected(bought, Cause.BOOKING_ENDED);
+        assertRejected(holds.apply(Limits.MAX_USED_IDS), Cause.BOOKING_ENDED);
+        accept(holds.apply(Limits.MAX_USED_IDS - 1));
+    }
+
+    @Test
     void erasureByAReferenceWhoseForwardHasExpiredPromisesNothing() {
         BookingReference first = hold(requestBest(TRAIN_A, 1)).reference();
         exchange(accept(new Command.Purchase(first, 1, DETAILS)).reference(), TRAIN_B);

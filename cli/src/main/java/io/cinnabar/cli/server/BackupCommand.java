@@ -6,6 +6,7 @@ import io.cinnabar.server.backup.BackupHeader;
 import io.cinnabar.server.backup.OnlineBackup;
 import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.config.ReplicaAddress;
+import io.cinnabar.server.security.FormerTokensMarker;
 import io.cinnabar.server.security.SecurityFiles;
 import io.cinnabar.server.security.ServerSecurity;
 import io.cinnabar.server.security.TlsMarker;
@@ -41,6 +42,7 @@ public final class BackupCommand extends ClientCommand {
     protected int run() throws IOException, InterruptedException {
         ClusterConfiguration cluster = replica.getCluster();
         boolean isUnauthenticated = !SecurityFiles.hasCredentials(replica.resolveSecurityDirectory())
+                && !FormerTokensMarker.isPresent(replica.resolveSecurityDirectory())
                 && !TlsMarker.isPresent(replica.resolveDataDirectory())
                 && cluster.addresses().stream().map(ReplicaAddress::host).allMatch(ServerSecurity::isLoopback);
         OnlineBackup backup = new OnlineBackup(

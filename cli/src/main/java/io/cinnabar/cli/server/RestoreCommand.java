@@ -3,6 +3,7 @@ package io.cinnabar.cli.server;
 import io.cinnabar.server.backup.BackupReader;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.ReplicaAddress;
+import io.cinnabar.server.security.FormerTokensMarker;
 import io.cinnabar.server.security.ServerSecurity;
 import io.cinnabar.storage.file.FileSystem;
 import java.io.IOException;
@@ -22,6 +23,8 @@ public final class RestoreCommand extends FormatCommand {
             description = "On loopback, use neither TLS nor tokens, even if the backup's cluster may have used them.")
     boolean allowsUnauthenticated;
 
+    private boolean dropsTokens;
+
     @Override
     public Integer call() throws IOException {
         if (allowsUnauthenticated
@@ -37,6 +40,12 @@ public final class RestoreCommand extends FormatCommand {
             isTlsForced = true;
             spec.commandLine().getOut().println("The new cluster uses TLS and new tokens.");
         }
+        dropsTokens = !backup.unauthenticated() && allowsUnauthenticated;
+        if (dropsTokens) {
+            spec.commandLine()
+                    .getOut()
+                    .println("Over HTTP, a key that is not a random UUID still needs its application's former token.");
+        }
         return super.call();
     }
 
@@ -46,6 +55,9 @@ public final class RestoreCommand extends FormatCommand {
     }
 
     private void writeInitialState(int replicaId, FileSystem dataDirectory) throws IOException {
+        if (dropsTokens) {
+            FormerTokensMarker.markRestoredReplica(directory, replicaId);
+        }
         try (ByteProgressBar progress = new ByteProgressBar("Replica " + replicaId)) {
             BackupReader.restore(file, dataDirectory, progress);
         }

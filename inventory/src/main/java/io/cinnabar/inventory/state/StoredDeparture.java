@@ -104,6 +104,10 @@ public final class StoredDeparture {
         return formatVersion >= FormatVersion.FOURTH;
     }
 
+    boolean hasFifthRules() {
+        return formatVersion >= FormatVersion.FIFTH;
+    }
+
     /**
      * Creates the departure, or replaces its definition. All seats are then free and not blocked, and the bookings stay
      * as they are.

@@ -14,12 +14,20 @@ import io.cinnabar.protocol.inventory.Limits;
  *
  * <p>From {@link FormatVersion#FOURTH}, purchases have a second ring, so that abandoned holds cannot overwrite them. A
  * ring is an offset, from which its fields are as far as the first ring's are from the {@link RootLayout root}.
+ *
+ * <p>From {@link FormatVersion#FIFTH}, a first ring that an earlier version began is not overwritten, because it may have
+ * purchases. When it is full it becomes a third, frozen ring, and holds start a new one.
  */
 final class UsedIds {
     static final int NOT_FOUND = -1;
 
     /** In the block of the {@link ForwardTable}. */
     private static final int PURCHASE_RING_OFFSET = 12;
+
+    private static final int FROZEN_RING_OFFSET = 16;
+
+    /** In the stored count of a first ring that has never had a purchase. */
+    private static final int HOLDS_ONLY_FLAG = 1 << 30;
 
     private static final int CAPACITY = Limits.MAX_USED_IDS;
     private static final int ENTRIES_PER_PAGE = PageList.PAGE_BYTES / Long.BYTES;
@@ -44,7 +52,7 @@ final class UsedIds {
     }
 
     int getCount() {
-        return getRingCount(departure.root) + getPurchaseCount();
+        return getRingCount(departure.root) + getPurchaseCount() + getFrozenCount();
     }
 
     /** Returns the highest number of other departures in an entry for the id, or {@link #NOT_FOUND}. */
@@ -69,6 +77,9 @@ final class UsedIds {
 
     /** Adds the id of a hold. */
     void add(long idHigh, long idLow, int otherKeyCount) {
+        if (departure.hasFifthRules() && getFlags(departure.root) == 0) {
+            separateHolds();
+        }
         addToRing(departure.root, idHigh, idLow, otherKeyCount);
     }
 
@@ -87,6 +98,9 @@ final class UsedIds {
         if (getPurchaseCount() > 0) {
             clearRing(getPurchaseRing());
         }
+        if (getFrozenCount() > 0) {
+            clearRing(getFrozenRing());
+        }
         historyIndex.drop();
     }
 
@@ -95,6 +109,25 @@ final class UsedIds {
         if (getPurchaseCount() > 0) {
             indexRing(getPurchaseRing(), index);
         }
+        if (getFrozenCount() > 0) {
+            indexRing(getFrozenRing(), index);
+        }
+    }
+
+    /** Freezes the first ring if it is full, and flags it if it is then empty. No entry moves, so the index stays valid. */
+    private void separateHolds() {
+        Image image = departure.image;
+        int ring = departure.root;
+        if (getStoredCount(ring) >= CAPACITY) {
+            departure.forwards.createBlock();
+            int pagesField = ring + RootLayout.USED_ID_PAGES_OFFSET;
+            image.putInt(getFrozenRing() + RootLayout.USED_ID_PAGES_OFFSET, image.getInt(pagesField));
+            image.putInt(pagesField, Image.NULL);
+            setCountField(getFrozenRing(), CAPACITY);
+        } else if (getStoredCount(ring) > 0) {
+            return;
+        }
+        setCountField(ring, HOLDS_ONLY_FLAG);
     }
 
     private void addToRing(int ring, long idHigh, long idLow, int otherKeyCount) {
@@ -113,13 +146,13 @@ final class UsedIds {
         long entry = computeFingerprint(idHigh, idLow) | otherKeyCount;
         image.putLong(offset, entry);
         image.putInt(ring + RootLayout.NEXT_USED_ID_OFFSET, offset + Long.BYTES);
-        setStoredCount(ring, storedCount + 1 == 2 * CAPACITY ? CAPACITY : storedCount + 1);
+        setCountField(ring, getFlags(ring) | (storedCount + 1 == 2 * CAPACITY ? CAPACITY : storedCount + 1));
         historyIndex.add(hashEntry(entry), offset);
     }
 
     private void clearRing(int ring) {
         PageList.clear(departure.image, ring + RootLayout.USED_ID_PAGES_OFFSET);
-        setStoredCount(ring, 0);
+        setCountField(ring, 0);
     }
 
     private void indexRing(int ring, HashIndex.Builder index) {
@@ -143,15 +176,27 @@ final class UsedIds {
         return departure.forwards.isEmpty() ? 0 : getRingCount(getPurchaseRing());
     }
 
+    private int getFrozenRing() {
+        return departure.forwards.getBlock() + FROZEN_RING_OFFSET;
+    }
+
+    private int getFrozenCount() {
+        return departure.forwards.isEmpty() ? 0 : getRingCount(getFrozenRing());
+    }
+
     private int getRingCount(int ring) {
         return Math.min(getStoredCount(ring), CAPACITY);
     }
 
     private int getStoredCount(int ring) {
-        return departure.image.getInt(ring + RootLayout.USED_ID_COUNT_OFFSET);
+        return departure.image.getInt(ring + RootLayout.USED_ID_COUNT_OFFSET) & ~HOLDS_ONLY_FLAG;
     }
 
-    private void setStoredCount(int ring, int storedCount) {
-        departure.image.putInt(ring + RootLayout.USED_ID_COUNT_OFFSET, storedCount);
+    private int getFlags(int ring) {
+        return departure.image.getInt(ring + RootLayout.USED_ID_COUNT_OFFSET) & HOLDS_ONLY_FLAG;
+    }
+
+    private void setCountField(int ring, int field) {
+        departure.image.putInt(ring + RootLayout.USED_ID_COUNT_OFFSET, field);
     }
 }

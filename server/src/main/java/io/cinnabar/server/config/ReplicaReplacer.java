@@ -2,6 +2,7 @@ package io.cinnabar.server.config;
 
 import io.cinnabar.client.SettingsFiles;
 import io.cinnabar.server.security.CredentialIssuer;
+import io.cinnabar.server.security.FormerTokensMarker;
 import io.cinnabar.server.security.SecurityFiles;
 import io.cinnabar.server.security.ServerSecurity;
 import java.io.IOException;
@@ -44,6 +45,9 @@ public final class ReplicaReplacer {
             for (Path file : findFiles(issuer.issueCertificate(replicaId), ".*")) {
                 PrivateFiles.writeFile(securityDirectory.resolve(file.getFileName()), Files.readString(file));
             }
+        }
+        if (FormerTokensMarker.isPresent(clusterDirectory)) {
+            FormerTokensMarker.create(outputDirectory.resolve(ClusterFormatter.SECURITY_DIRECTORY));
         }
         ClusterFormatter.writeConfiguration(outputDirectory, cluster, replicaId, generationLine);
         ClusterFile.write(clusterDirectory, cluster);

@@ -34,10 +34,8 @@ final class AccessPolicy {
 
     /** Returns the request's caller, or throws {@link ProblemException}. */
     Caller authorize(Route route, HttpHeaders headers) {
-        String token = "";
-        if (security.isTlsEnabled()) {
-            token = parseToken(headers);
-        } else {
+        String token = security.isTlsEnabled() || security.hasFormerTokens() ? parseToken(headers) : "";
+        if (!security.isTlsEnabled()) {
             checkOrigin(headers);
         }
         Caller caller = Caller.ANONYMOUS;

@@ -5,7 +5,7 @@ import io.cinnabar.protocol.wire.Role;
 /**
  * The sender of a request. Its string form omits the token.
  *
- * @param token empty on a cluster without tokens, and on a route that needs none
+ * @param token empty on a cluster that never had tokens, and on a route that needs none
  */
 public record Caller(String token, Role role) {
     static final Caller ANONYMOUS = new Caller("", Role.READ);

@@ -77,10 +77,7 @@ public final class CredentialIssuer {
         ClusterFile.write(clusterDirectory, configuration);
         if (forceTls
                 || !configuration.addresses().stream().map(ReplicaAddress::host).allMatch(ServerSecurity::isLoopback)) {
-            if (isRestored) {
-                issuer.markPlainCluster();
-            }
-            issuer.enableTls();
+            issuer.createAuthority(/* mayFollowPlainCluster= */ isRestored);
         } else {
             PrivateFiles.writeFile(clusterDirectory.resolve(CLIENT_PROPERTIES), issuer.formatClientProperties());
         }
@@ -102,14 +99,18 @@ public final class CredentialIssuer {
         return clusterDirectory.resolve("replica-" + replicaId).resolve("security");
     }
 
-    /** Generates the CA, a certificate for each replica, and a token for each role, named after it. */
+    /** Gives an existing cluster a new CA. Whether it ever ran without TLS is unknown once the former CA is deleted. */
     public void enableTls() throws IOException {
+        createAuthority(/* mayFollowPlainCluster= */ true);
+    }
+
+    /** Generates the CA, a certificate for each replica, and a token for each role, named after it. */
+    private void createAuthority(boolean mayFollowPlainCluster) throws IOException {
         Path authorityFile = authorityDirectory.resolve(SecurityFiles.AUTHORITY_CREDENTIAL);
         if (Files.exists(authorityFile)) {
             throw new FileAlreadyExistsException(authorityFile.toString(), null, "the cluster already has a CA");
         }
-        if (Files.exists(clusterDirectory.resolve(CLIENT_PROPERTIES))
-                && !Files.exists(clusterDirectory.resolve(SecurityFiles.CA_CERTIFICATE))) {
+        if (mayFollowPlainCluster) {
             markPlainCluster();
         }
         try {

@@ -7,9 +7,16 @@ import io.netty.channel.Channel;
 /** Trusts every process on this machine. It refers to no TLS class, which keeps them out of the start-up time. */
 final class LoopbackSecurity implements ServerSecurity, Authenticator {
     private final long generation;
+    private final boolean hasFormerTokens;
 
-    LoopbackSecurity(long generation) {
+    LoopbackSecurity(long generation, boolean hasFormerTokens) {
         this.generation = generation;
+        this.hasFormerTokens = hasFormerTokens;
+    }
+
+    @Override
+    public boolean hasFormerTokens() {
+        return hasFormerTokens;
     }
 
     @Override

@@ -29,7 +29,7 @@ public sealed interface ServerSecurity extends AutoCloseable permits LoopbackSec
                         .formatted(address, credential));
             }
         }
-        return new LoopbackSecurity(generation);
+        return new LoopbackSecurity(generation, FormerTokensMarker.isPresent(directory));
     }
 
     /**
@@ -52,6 +52,11 @@ public sealed interface ServerSecurity extends AutoCloseable permits LoopbackSec
     }
 
     boolean isTlsEnabled();
+
+    /** Returns whether this replica checks no token, but has a {@link FormerTokensMarker}. */
+    default boolean hasFormerTokens() {
+        return false;
+    }
 
     /** Returns this machine's generation. Its certificate may name a later one. */
     long getGeneration();

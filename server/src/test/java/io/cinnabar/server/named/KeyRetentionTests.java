@@ -76,13 +76,68 @@ class KeyRetentionTests extends NamedInventoryTestBase {
 
     @Test
     void aLateRetryWithoutAVersionDeletesNothing() {
-        assertLateRetriesDeleteNothing(Duration.ofDays(399));
+        BookingReference reference = parseReference(buy(createLine("1"), createLine("1")));
+        Command.Cancel cancellation = new Command.Cancel(reference, Command.ANY_VERSION, Set.of(0));
+        Command.EraseDetails erasure = new Command.EraseDetails(reference, Command.ANY_VERSION);
+        UUID erasureKey = UUID.randomUUID();
+        NamedResult<NamedReceipt> cancelled = first.update(cancellation, key).join();
+        NamedResult<NamedReceipt> erased = first.update(erasure, erasureKey).join();
+        // The new line takes the free number 0.
+        first.exchange(reference, 3, Set.of(1), List.of(createLine("1")), DETAILS, null)
+                .join()
+                .requireValue();
+
+        advanceTime(Duration.ofDays(399));
+        assertThat(second.update(erasure, erasureKey).join()).isEqualTo(erased);
+        assertThat(second.update(cancellation, key).join()).isEqualTo(cancelled);
+        assertThat(second.getBooking(reference).join().requireValue().details()).isEqualTo(DETAILS);
     }
 
     @Test
-    @ExpectedToFail("a command without a version has no guard once its result is gone")
     void aRetryWithoutAVersionDeletesNothingHoweverLate() {
-        assertLateRetriesDeleteNothing(Duration.ofDays(401));
+        load("2");
+        BookingReference reference = parseReference(buy(createLine("1"), createLine("1")));
+        Command.Cancel cancellation = new Command.Cancel(reference, Command.ANY_VERSION, Set.of(0));
+        Command.EraseDetails erasure = new Command.EraseDetails(reference, Command.ANY_VERSION);
+        UUID erasureKey = UUID.randomUUID();
+        first.update(cancellation, key).join().requireValue();
+        first.update(erasure, erasureKey).join().requireValue();
+        // The new line takes the free number 0, on another departure.
+        first.exchange(reference, 3, Set.of(1), List.of(createLine("2")), DETAILS, null)
+                .join()
+                .requireValue();
+
+        advanceTime(Duration.ofDays(401));
+        assertThatThrownBy(() -> second.update(erasure, erasureKey).join()).hasMessageContaining("REQUEST_ID_REUSED");
+        assertThatThrownBy(() -> second.update(cancellation, key).join()).hasMessageContaining("REQUEST_ID_REUSED");
+        assertThat(second.getBooking(reference).join().requireValue().details()).isEqualTo(DETAILS);
+    }
+
+    @Test
+    void anExtensionWithoutAVersionIsNotRepeatedAfterItsResultIsGone() {
+        int holdMillis = (int) Duration.ofDays(1).toMillis();
+        BookingReference reference = parseReference(first.hold(List.of(createLine("1")), holdMillis, UUID.randomUUID())
+                .join()
+                .requireValue());
+        Command.Extend extension = new Command.Extend(reference, Command.ANY_VERSION, holdMillis);
+        first.update(extension, key).join().requireValue();
+        for (int count = 0; count < 32; count++) {
+            advanceTime(Duration.ofHours(23));
+            first.update(extension, null).join().requireValue();
+        }
+        assertThatThrownBy(() -> second.update(extension, key).join()).hasMessageContaining("REQUEST_ID_REUSED");
+    }
+
+    @Test
+    void aCommandOnADepartureIsNotRepeatedAfterItsResultIsGone() {
+        Command.SetSalesOpen closing = new Command.SetSalesOpen(DEPARTURE, false);
+        first.operate(closing, key).join().requireValue();
+        operate(new Command.SetSalesOpen(DEPARTURE, true));
+
+        advanceTime(Duration.ofDays(31));
+        assertThatThrownBy(() -> second.operate(closing, key).join()).hasMessageContaining("REQUEST_ID_REUSED");
+        // The key is free for another request, and as a booking id.
+        assertThat(buy(second, key, createLine("1")).rejection()).isNull();
     }
 
     @Test
@@ -150,23 +205,5 @@ class KeyRetentionTests extends NamedInventoryTestBase {
         assertThat(buy(second, key, createLine("1"))).isEqualTo(rejected);
         assertThat(second.operate(closing, closingKey).join().value()).isEqualTo(Change.UPDATED);
         assertThat(buy(second, UUID.randomUUID(), createLine("1")).rejection()).isNull();
-    }
-
-    private void assertLateRetriesDeleteNothing(Duration delay) {
-        BookingReference reference = parseReference(buy(createLine("1"), createLine("1")));
-        Command.Cancel cancellation = new Command.Cancel(reference, Command.ANY_VERSION, Set.of(0));
-        Command.EraseDetails erasure = new Command.EraseDetails(reference, Command.ANY_VERSION);
-        UUID erasureKey = UUID.randomUUID();
-        NamedResult<NamedReceipt> cancelled = first.update(cancellation, key).join();
-        NamedResult<NamedReceipt> erased = first.update(erasure, erasureKey).join();
-        // The new line takes the free number 0.
-        first.exchange(reference, 3, Set.of(1), List.of(createLine("1")), DETAILS, null)
-                .join()
-                .requireValue();
-
-        advanceTime(delay);
-        assertThat(second.update(erasure, erasureKey).join()).isEqualTo(erased);
-        assertThat(second.update(cancellation, key).join()).isEqualTo(cancelled);
-        assertThat(second.getBooking(reference).join().requireValue().details()).isEqualTo(DETAILS);
     }
 }

@@ -56,7 +56,7 @@ public final class HttpApi implements AutoCloseable {
             NamedInventory inventory =
                     new NamedInventory(submitter, cacheBytes, moveToDefinitionLoops(scheduler, server));
             NamedInventory readInventory = new NamedInventory(submitter, cacheBytes, scheduler);
-            IdempotencyKeys keys = new IdempotencyKeys(submitter, formerIds);
+            IdempotencyKeys keys = new IdempotencyKeys(submitter, formerIds, security.hasFormerTokens());
             ReplicaMetrics metrics = new ReplicaMetrics(monitor, cluster.getReplicaCount());
             metrics.registerGauge("http_connections", "Open HTTP connections.", server::getConnectionCount);
             metrics.registerGauge(

@@ -43,8 +43,11 @@ final class IdempotencyKeys {
 
     private final StoredKeys storedKeys;
     private final FormerRequestIds formerIds;
+    private final boolean hasFormerTokens;
 
-    IdempotencyKeys(OperationSubmitter submitter, FormerRequestIds formerIds) {
+    /** If {@code hasFormerTokens}, stored keys may belong to tokens that the cluster no longer checks. */
+    IdempotencyKeys(OperationSubmitter submitter, FormerRequestIds formerIds, boolean hasFormerTokens) {
+        this.hasFormerTokens = hasFormerTokens;
         this.storedKeys = new StoredKeys(submitter);
         this.formerIds = formerIds;
     }
@@ -69,11 +72,16 @@ final class IdempotencyKeys {
             throw new ProblemException(ProblemType.IDEMPOTENCY_KEY_MISSING);
         }
         String token = request.caller().token();
+        if (hasFormerTokens && token.isEmpty() && !RANDOM_UUID.matcher(key).matches()) {
+            throw new IllegalArgumentException(
+                    "this cluster was restored with --no-tls, so an %s that is not a random UUID must name its application: send 'Authorization: Bearer' with the former token, or with 'v2.NAME.'"
+                            .formatted(HEADER));
+        }
         String scope = getScope(token, key);
         String canonicalKey = ANY_UUID.matcher(key).matches() ? key.toLowerCase(Locale.ROOT) : key;
         UUID requestId = computeRequestId(scope, canonicalKey);
         Supplier<CompletableFuture<Response>> call = () -> command.apply(requestId);
-        if (!scope.isEmpty() && CredentialIssuer.followsPlainCluster(token)) {
+        if (!scope.isEmpty() && (hasFormerTokens || CredentialIssuer.followsPlainCluster(token))) {
             // Keys had no scope before TLS, and may then have been hashed in either case.
             for (String formerKey : new LinkedHashSet<>(List.of(canonicalKey, key))) {
                 Supplier<CompletableFuture<Response>> laterCall = call;

@@ -19,6 +19,7 @@ import io.cinnabar.server.http.Route;
 import io.cinnabar.server.replica.MaintenanceSettings;
 import io.cinnabar.server.replica.ReplicaSettings;
 import io.cinnabar.server.security.CredentialIssuer;
+import io.cinnabar.server.security.FormerTokensMarker;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -140,12 +141,12 @@ final class ApiCluster implements AutoCloseable {
         new OnlineBackup(configuration.clusterId(), !useTls, 1, dataDirectory)
                 .copyStoredCheckpoint(backup, (_, _) -> {});
         return new ApiCluster(
-                directory.resolve("restored"),
-                1,
-                restoreWithTls,
-                Set.of(),
-                httpSettings,
-                (_, target) -> BackupReader.restore(backup, target, (_, _) -> {}));
+                directory.resolve("restored"), 1, restoreWithTls, Set.of(), httpSettings, (replicaId, target) -> {
+                    if (useTls && !restoreWithTls) {
+                        FormerTokensMarker.markRestoredReplica(directory.resolve("restored"), replicaId);
+                    }
+                    BackupReader.restore(backup, target, (_, _) -> {});
+                });
     }
 
     Server getServer(int replicaId) {

@@ -16,6 +16,7 @@ import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Query;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -154,12 +155,41 @@ class IdempotencyKeyTests {
     }
 
     @Test
-    @ExpectedToFail("a request without a token does not say which application's key it repeats")
-    void aRetrySurvivesARestoreThatRemovesTls() throws Exception {
+    void aRetrySurvivesARestoreThatRemovesTlsOrIsRefused() throws Exception {
+        JsonNode unscopedReceipt = sell(client, "order-0");
         cluster.enableTls();
+        String formerToken = cluster.readToken("client-sell.properties");
         JsonNode receipt = sell(connectSeller(), "order-1");
+        JsonNode randomReceipt = sell(connectSeller(), UPPER_CASE_KEY);
         cluster = cluster.restore(false);
-        assertThat(sell(cluster.connect(1, null), "order-1")).isEqualTo(receipt);
+        ApiClient anonymous = cluster.connect(1, null);
+
+        anonymous.send("POST", "/v1/bookings", SALE, "order-1").expectProblem(400, "invalid-request");
+        assertThat(sell(anonymous, UPPER_CASE_KEY)).isEqualTo(randomReceipt);
+        for (String token : List.of(formerToken, "v2.sell.")) {
+            assertThat(sell(cluster.connect(1, token), "order-0")).isEqualTo(unscopedReceipt);
+            assertThat(sell(cluster.connect(1, token), "order-1")).isEqualTo(receipt);
+        }
+        assertThat(countBookings(anonymous)).isEqualTo(3);
+    }
+
+    @Test
+    void aRetryFromBeforeTlsSurvivesANewAuthority() throws Exception {
+        JsonNode receipt = sell(client, "order-1");
+        cluster.enableTls();
+        Files.move(directory.resolve("authority"), directory.resolve("leaked"));
+        cluster.enableTls();
+        assertThat(sell(connectSeller(), "order-1")).isEqualTo(receipt);
+    }
+
+    @Test
+    @ExpectedToFail("any seller can compute the booking id of a key that it can predict")
+    void aSellerCannotMakeThePredictableKeyOfAnotherFail() throws Exception {
+        cluster.enableTls();
+        String sale =
+                "{'id': '%s', 'lines': [%s]}".formatted(hashWithScope("v2.admin", "order-1"), formatLine("IC1", ""));
+        connectSeller().send("POST", "/v1/bookings", sale, "any").expectStatus(201);
+        sell(cluster.connect(1, cluster.readToken("client.properties")), "order-1");
     }
 
     @Test
@@ -197,7 +227,12 @@ class IdempotencyKeyTests {
     }
 
     private static UUID hashAsSent(String key) throws GeneralSecurityException {
-        ByteBuffer hash = ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(("\n" + key).getBytes(UTF_8)));
+        return hashWithScope("", key);
+    }
+
+    private static UUID hashWithScope(String scope, String key) throws GeneralSecurityException {
+        ByteBuffer hash =
+                ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest((scope + "\n" + key).getBytes(UTF_8)));
         return new UUID(hash.getLong(), hash.getLong());
     }
 }
