@@ -2,6 +2,9 @@
 
 **Found by** a model's reading of the code, and then shown by a test.
 
+On three replicas, an import of 20,000 departures was paused while another edition loaded; 39,741 were then on sale, and 20,000
+with the fix.
+
 **Cause.** Each import checked that the departures were unchanged before it loaded, but a creation could only be conditional
 on its own name. Two editions may give one train different names.
 
