@@ -1,4 +1,4 @@
-# A page of the list of departures is not read at one log position (open)
+# A page of the list of departures was not read at one log position
 
 **Found by:** a model-run test of retries.
 
@@ -8,11 +8,13 @@ showed two.
 **Cause:** One read covers at most 32 partitions and 1,024 departures, and `DepartureLister` joins reads until a page is
 full.
 
-**Fix:** None; two designs were considered and not built. A filtered page can span the whole state, so one read would hold up
-every partition for an unbounded time, unless the engine kept a snapshot for the reader. Reading twice and comparing proves
-nothing, because rows have no version and a departure can open and close in between. Each row is linearizable, and an
-import's commands check the state that it listed. The manual now says so.
+**Fix:** The joined reads now only find a page's departures. The endpoint reads those again with `GetSummaries`, all in one batch, which the
+engine executes at one position. One read over the whole state was rejected, since any reader could hold up every partition with it. Reading
+twice and comparing proves nothing, because a departure can open and close in between.
 
-**Test:** `ConcurrentChangeTests.aPageOfDeparturesIsReadAtOneLogPosition`, which is expected to fail.
+A departure that is loaded during the call can still be missing, as it can between two pages. The Java client and the command line
+still join several replies, as they do for a manifest.
 
-**Cost:** None.
+**Test:** `DepartureListTests.theRowsOfAPageAreFromOneLogPosition` fails without the fix, and `ModelAgreementTests` covers the new read.
+
+**Cost:** One more round of reads for each page; not measured.

@@ -186,6 +186,7 @@ public final class InventoryStateMachine implements StateMachine {
             case GET_MANIFEST -> queries.readManifest(result);
             case LIST_DEPARTURES -> queries.readSummary(result);
             case GET_DEPARTURE -> queries.readDeparture(result);
+            case GET_SUMMARIES -> queries.readSummaries(result);
             case GET_IMPORT_FENCE -> queries.readImportFence(result);
         };
     }

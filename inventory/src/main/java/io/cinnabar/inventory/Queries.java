@@ -126,20 +126,36 @@ final class Queries {
         DepartureHeader header = departures.getHeader(0);
         boolean hasRow = header.isListed() && request.filter.matches(header.decodeId());
         result.writeBoolean(hasRow);
-        if (!hasRow) {
-            return null;
+        if (hasRow) {
+            writeSummary(result, 0, true);
         }
+        return null;
+    }
+
+    @Nullable
+    Cause readSummaries(ByteWriter result) {
+        for (int keyIndex = 0; keyIndex < request.keyCount; keyIndex++) {
+            if (departures.getHeader(keyIndex).isListed()) {
+                writeSummary(result, keyIndex, false);
+            }
+        }
+        return null;
+    }
+
+    private void writeSummary(ByteWriter result, int keyIndex, boolean hasDefinition) {
+        DepartureHeader header = departures.getHeader(keyIndex);
         header.decodeState().write(result);
         if (header.exists()) {
             header.writeId(result);
             result.writeBoolean(header.isSalesOpen())
-                    .writeBoolean(departures.get(0).getBookings().hasLiveShare())
+                    .writeBoolean(departures.get(keyIndex).getBookings().hasLiveShare())
                     .writeBoolean(header.hasBlockedSeats())
                     .writeLong(header.getArrivalTime());
-        } else {
+        } else if (hasDefinition) {
             header.writeDefinition(result);
+        } else {
+            header.writeId(result);
         }
-        return null;
     }
 
     private void writeFreeSeatCounts(ByteWriter result, StoredDeparture departure, int fromStop, int toStop) {

@@ -157,7 +157,7 @@ final class Request {
             case RETIRE_WITH_BOOKINGS ->
                 confirmedBookingCount = Varints.readInRange(reader, "confirmedBookingCount", 0, Integer.MAX_VALUE);
             case LIST_DEPARTURES -> filter = DepartureFilter.read(reader);
-            case GET_DEPARTURE, GET_IMPORT_FENCE -> {}
+            case GET_DEPARTURE, GET_IMPORT_FENCE, GET_SUMMARIES -> {}
         }
     }
 

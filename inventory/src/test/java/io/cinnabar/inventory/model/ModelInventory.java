@@ -14,6 +14,7 @@ import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DefinitionCodec;
 import io.cinnabar.protocol.inventory.Departure;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureFilter;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DeparturePage;
 import io.cinnabar.protocol.inventory.DepartureState;
@@ -132,6 +133,7 @@ final class ModelInventory {
             case Query.GetImportFence _ -> fence;
             case Query.GetSeatMap get -> readSeatMap(get.range());
             case Query.GetManifest get -> readManifest(get);
+            case Query.GetSummaries get -> listSummaries(get.departures());
             case Query.ListDepartures list -> listDepartures(list);
             case Query.GetDeparture get -> readDeparture(getDeparture(get.departure()));
         });
@@ -518,6 +520,22 @@ final class ModelInventory {
                         .map(this::summarizeDeparture)
                         .toList(),
                 null);
+    }
+
+    private List<DepartureSummary> listSummaries(List<DepartureId> ids) {
+        List<DepartureSummary> rows =
+                listDepartures(new Query.ListDepartures(DepartureFilter.ALL, 0)).departures();
+        return ids.stream()
+                .flatMap(id -> rows.stream().filter(row -> row.id().equals(id)))
+                .map(row -> new DepartureSummary(
+                        row.id(),
+                        row.state(),
+                        row.salesOpen(),
+                        row.hasBookings(),
+                        row.hasBlockedSeats(),
+                        row.arrivalTime(),
+                        null))
+                .toList();
     }
 
     private DepartureSummary summarizeDeparture(ModelDeparture departure) {

@@ -104,7 +104,12 @@ final class OperationGenerator {
     }
 
     Query<?> createQuery() {
-        return switch (random.nextInt(8)) {
+        return switch (random.nextInt(9)) {
+            case 8 ->
+                new Query.GetSummaries(departures.stream()
+                        .distinct()
+                        .limit(1 + random.nextInt(8))
+                        .toList());
             case 7 -> new Query.GetImportFence();
             case 6 ->
                 new Query.ListDepartures(

@@ -26,7 +26,7 @@ public record DeparturePage(
             ByteReader row = new ByteReader(reader.getArray(), reader.skip(length), length);
             ResultCode.read(row);
             if (row.readBoolean()) {
-                departures.add(DepartureSummary.read(row));
+                departures.add(DepartureSummary.read(row, true));
             }
         }
         return new DeparturePage(List.copyOf(departures), hasNextPage ? nextKey : null);

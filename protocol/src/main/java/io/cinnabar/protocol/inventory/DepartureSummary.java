@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param salesOpen as in {@link Departure}
  * @param hasBookings whether it has a purchased booking or an unexpired hold
  * @param arrivalTime when the train has passed all its stops, including its delay; null for a retired departure
- * @param encodedDefinition for a retired departure, its last definition; otherwise null. A page of decoded definitions
+ * @param encodedDefinition for a retired departure in a {@link DeparturePage}, its last definition; otherwise null. A page of decoded definitions
  *     could take hundreds of megabytes.
  */
 public record DepartureSummary(
@@ -30,10 +30,13 @@ public record DepartureSummary(
                         encodedDefinition.array(), encodedDefinition.arrayOffset(), encodedDefinition.limit()));
     }
 
-    /** {@code reader} must end with the row. */
-    static DepartureSummary read(ByteReader reader) {
+    /** If {@code hasDefinition}, {@code reader} must end with the row. */
+    static DepartureSummary read(ByteReader reader, boolean hasDefinition) {
         DepartureState state = DepartureState.read(reader);
         if (state.status() == DepartureState.Status.RETIRED) {
+            if (!hasDefinition) {
+                return new DepartureSummary(DepartureId.read(reader), state, false, false, false, null, null);
+            }
             byte[] encoded = reader.readBytes(reader.getRemaining());
             return new DepartureSummary(
                     DepartureId.read(new ByteReader(encoded)),

@@ -169,6 +169,31 @@ public sealed interface Query<T> extends Operation<Result<T>> {
         }
     }
 
+    /** Reads the list's rows of distinct departures, without the definitions of retired ones. An absent one has no row. */
+    record GetSummaries(List<DepartureId> departures) implements Query<List<DepartureSummary>> {
+        public GetSummaries {
+            Limits.checkRange("departure count", departures.size(), 1, Envelope.MAX_KEY_COUNT);
+            departures = List.copyOf(departures);
+        }
+
+        @Override
+        public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
+            DeclaredKeys keys = new DeclaredKeys(departures.size());
+            departures.forEach(departure -> keys.add(departure.getSegmentKey(), Parts.BOOKING_PARTS_MASK));
+            int offset = keys.beginEnvelope(writer);
+            Envelope.end(writer.writeEnum(Opcode.GET_SUMMARIES), offset);
+        }
+
+        @Override
+        public Result<List<DepartureSummary>> decodeResult(ByteReader reader) {
+            List<DepartureSummary> rows = new ArrayList<>();
+            while (reader.getRemaining() > 0) {
+                rows.add(DepartureSummary.read(reader, false));
+            }
+            return new Result.Accepted<>(List.copyOf(rows));
+        }
+    }
+
     private static int beginEnvelope(ByteWriter writer, DepartureId departure, long partMask, Opcode opcode) {
         int offset = Envelope.begin(writer, 1);
         Envelope.writeKey(writer, departure.getSegmentKey(), partMask);

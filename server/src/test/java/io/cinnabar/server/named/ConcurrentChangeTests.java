@@ -3,7 +3,6 @@ package io.cinnabar.server.named;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cinnabar.client.named.DepartureLister;
 import io.cinnabar.client.named.NamedInventory;
 import io.cinnabar.client.named.NamedLineRequest;
 import io.cinnabar.client.named.NamedRange;
@@ -15,7 +14,6 @@ import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.inventory.Command;
-import io.cinnabar.protocol.inventory.DepartureFilter;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.KeyedCommand;
 import io.cinnabar.protocol.inventory.Query;
@@ -35,7 +33,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The state, or the caller's arguments, change between the operations of one request by names. */
 class ConcurrentChangeTests extends NamedInventoryTestBase {
@@ -189,26 +186,6 @@ class ConcurrentChangeTests extends NamedInventoryTestBase {
         });
         assertThat(buy(inventory, key, createLine("1")).rejection().cause()).isEqualTo(Cause.DEFINITION_CHANGED);
         assertThat(countBookings("1")).isZero();
-    }
-
-    @Test
-    @ExpectedToFail("a page joins several reads, each of at most 32 partitions")
-    void aPageOfDeparturesIsReadAtOneLogPosition() {
-        AtomicInteger readCount = new AtomicInteger();
-        List<DepartureId> departures = IntStream.range(0, 16)
-                .mapToObj(index -> new DepartureId("T" + index, DATE))
-                .toList();
-        departures.forEach(departure -> load(departure.getTrain()));
-        // Whenever a read executes, all these departures have the same delay.
-        DepartureLister lister = new DepartureLister(createSubmitter(_ -> {
-            int delayMinutes = readCount.incrementAndGet();
-            departures.forEach(departure -> operate(new Command.SetDelay(departure, delayMinutes)));
-        }));
-        assertThat(lister.listPage(DepartureFilter.ALL, 0, 100).join().departures().stream()
-                        .filter(row -> row.train().startsWith("T"))
-                        .map(row -> row.delayMinutes())
-                        .distinct())
-                .hasSize(1);
     }
 
     private void replaceDefinition(String train) {

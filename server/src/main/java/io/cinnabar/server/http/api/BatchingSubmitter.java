@@ -19,6 +19,7 @@ import io.cinnabar.server.replica.RequestBatch;
 import io.cinnabar.server.replica.RequestHandler;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
@@ -95,6 +96,27 @@ final class BatchingSubmitter {
                         : CompletableFuture.failedFuture(failure));
     }
 
+    /** Executes valid reads with small results as one batch, and so at one log position. */
+    <R> CompletableFuture<List<R>> submitTogether(List<? extends Operation<R>> operations) {
+        Batch batch = new Batch(false);
+        batch.isIndivisible = true;
+        List<CompletableFuture<R>> futures = new ArrayList<>();
+        for (Operation<R> operation : operations) {
+            Call<R> call = new Call<>(operation, new CompletableFuture<>(), false);
+            batch.add(call, encodeEnvelope(operation, NO_REQUEST_ID, 0));
+            futures.add(call.future());
+        }
+        batch.submit();
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+    }
+
+    private byte[] encodeEnvelope(Operation<?> operation, UUID requestId, long deadline) {
+        encoder.truncate(0);
+        operation.encode(encoder, requestId.getMostSignificantBits(), requestId.getLeastSignificantBits(), deadline);
+        return encoder.toByteArray();
+    }
+
     private <R> CompletableFuture<R> submitCommand(Operation<R> command, @Nullable UUID requestId, long deadline) {
         return requestId == null
                 ? submitAttempt(command, UUID.randomUUID(), deadline)
@@ -109,10 +131,7 @@ final class BatchingSubmitter {
 
     private <R> void enqueue(Call<R> call, UUID requestId, long deadline) {
         boolean isCommand = call.operation().isCommand();
-        encoder.truncate(0);
-        call.operation()
-                .encode(encoder, requestId.getMostSignificantBits(), requestId.getLeastSignificantBits(), deadline);
-        byte[] envelope = encoder.toByteArray();
+        byte[] envelope = encodeEnvelope(call.operation(), requestId, deadline);
         List<InvalidRequest> invalidRequests = validator.findInvalidRequests(envelope, isCommand, Role.ADMIN);
         boolean isMemoryFull =
                 !invalidRequests.isEmpty() && invalidRequests.getFirst().refusal() == Refusal.MEMORY_FULL;
@@ -172,6 +191,9 @@ final class BatchingSubmitter {
         /** A call leaves when it completes: its future holds the decoded result, which can be 1,000 times its bytes. */
         private final Queue<Call<?>> calls = new ArrayDeque<>();
 
+        /** Whether a skipped read repeats the whole batch. */
+        private boolean isIndivisible;
+
         Batch(boolean isCommand) {
             this.isCommand = isCommand;
         }
@@ -191,7 +213,8 @@ final class BatchingSubmitter {
             if (calls.isEmpty()) {
                 return this;
             }
-            handler.submit(new RequestBatch(isCommand, envelopes.finish(), calls.size(), this));
+            handler.submit(new RequestBatch(
+                    isCommand, isIndivisible ? envelopes.toByteArray() : envelopes.finish(), calls.size(), this));
             return new Batch(isCommand);
         }
 
@@ -213,7 +236,23 @@ final class BatchingSubmitter {
             });
         }
 
+        private static boolean hasSkippedRead(ByteReader results) {
+            ByteReader reader = new ByteReader(results.getArray(), results.getOffset(), results.getRemaining());
+            while (reader.getRemaining() > 0) {
+                int length = reader.readInt();
+                if (length == 0) {
+                    return true;
+                }
+                reader.skip(length);
+            }
+            return false;
+        }
+
         private void completeCalls(ByteReader results) {
+            if (isIndivisible && hasSkippedRead(results)) {
+                submit();
+                return;
+            }
             while (!calls.isEmpty()) {
                 Call<?> call = calls.remove();
                 int length = results.readInt();

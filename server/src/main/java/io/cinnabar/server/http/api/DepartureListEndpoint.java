@@ -2,8 +2,13 @@ package io.cinnabar.server.http.api;
 
 import io.cinnabar.client.named.DepartureLister;
 import io.cinnabar.client.named.NamedDepartureSummary;
+import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.inventory.DepartureFilter;
+import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DeparturePage;
+import io.cinnabar.protocol.inventory.DepartureSummary;
+import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.server.http.Request;
 import io.cinnabar.server.http.Response;
@@ -12,6 +17,7 @@ import java.time.LocalDate;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the cluster's departures. */
@@ -23,10 +29,17 @@ final class DepartureListEndpoint {
             List<NamedDepartureSummary> departures,
             @Nullable String nextCursor) {}
 
-    private final DepartureLister lister;
+    /** Executes its reads at one log position. */
+    interface SummaryReader {
+        CompletableFuture<List<Result<List<DepartureSummary>>>> readTogether(List<Query.GetSummaries> reads);
+    }
 
-    DepartureListEndpoint(DepartureLister lister) {
+    private final DepartureLister lister;
+    private final SummaryReader summaryReader;
+
+    DepartureListEndpoint(DepartureLister lister, SummaryReader summaryReader) {
         this.lister = lister;
+        this.summaryReader = summaryReader;
     }
 
     Route createRoute() {
@@ -40,11 +53,30 @@ final class DepartureListEndpoint {
         int limit = DepartureEndpoints.parseLimit(request);
         request.memory().reserve(limit * MAX_ROW_BYTES);
         return lister.listPage(filter, parseCursor(request), limit)
+                .thenCompose(this::rereadRows)
                 .thenApply(page -> Response.createJson(new PageBody(
                         page.departures(),
                         page.nextCursor() == null
                                 ? null
                                 : HexFormat.of().toHexDigits(page.nextCursor().longValue()))));
+    }
+
+    /** Finding the rows takes many reads, because one that searched the whole state would delay every sale. */
+    private CompletableFuture<DepartureLister.Page> rereadRows(DepartureLister.Page page) {
+        List<Query.GetSummaries> reads = page.departures().stream()
+                .map(row -> new DepartureId(row.train(), row.date()))
+                .gather(Gatherers.windowFixed(Envelope.MAX_KEY_COUNT))
+                .map(Query.GetSummaries::new)
+                .toList();
+        Long nextCursor = page.nextCursor();
+        return summaryReader
+                .readTogether(reads)
+                .thenApply(results -> new DepartureLister.Page(
+                        results.stream()
+                                .flatMap(result -> result.getValue().stream())
+                                .map(NamedDepartureSummary::from)
+                                .toList(),
+                        nextCursor));
     }
 
     private static @Nullable LocalDate findDate(Request request, String name) {

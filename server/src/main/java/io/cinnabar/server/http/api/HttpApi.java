@@ -49,7 +49,8 @@ public final class HttpApi implements AutoCloseable {
         server = new HttpServer(listenAddress, security, settings);
         try {
             FormerRequestIds formerIds = new FormerRequestIds();
-            OperationSubmitter submitter = createSubmitter(monitor.getHandler(), server, formerIds);
+            Supplier<BatchingSubmitter> submitters = createLoopSubmitters(monitor.getHandler(), server);
+            OperationSubmitter submitter = createSubmitter(submitters, formerIds);
             // Two caches, so that reads neither evict the definitions of commands nor use up their memory.
             long cacheBytes = Runtime.getRuntime().maxMemory() / 16;
             DefinitionReadScheduler scheduler = createScheduler();
@@ -62,7 +63,10 @@ public final class HttpApi implements AutoCloseable {
             metrics.registerGauge(
                     "http_buffered_bytes", "Memory of large HTTP bodies.", () -> (double) server.getBufferedBytes());
             routes.addAll(new DepartureEndpoints(inventory, readInventory, keys).listRoutes());
-            routes.add(new DepartureListEndpoint(new DepartureLister(submitter)).createRoute());
+            routes.add(new DepartureListEndpoint(
+                            new DepartureLister(submitter),
+                            reads -> submitters.get().submitTogether(reads))
+                    .createRoute());
             routes.addAll(new BookingEndpoints(inventory, readInventory, keys).listRoutes());
             routes.addAll(new OperatorEndpoints(monitor, metrics, cluster.getReplicaCount()).listRoutes());
             routes.add(new ClusterEndpoint(cluster, replicaId, addresses, monitor, submitter).createRoute());
@@ -108,12 +112,16 @@ public final class HttpApi implements AutoCloseable {
                 .whenCompleteAsync((unused, failure) -> {}, server.getCurrentEventLoop());
     }
 
-    /** Returns a submitter for use on the event loops, each of which has its own batches and validator. */
-    private static OperationSubmitter createSubmitter(
-            RequestHandler handler, HttpServer server, FormerRequestIds formerIds) {
+    /** Supplies the calling event loop's submitter, which has its own batches and validator. */
+    private static Supplier<BatchingSubmitter> createLoopSubmitters(RequestHandler handler, HttpServer server) {
         @SuppressWarnings("ThreadLocalUsage") // The threads end with this object.
         ThreadLocal<BatchingSubmitter> submitters = ThreadLocal.withInitial(() -> new BatchingSubmitter(
                 handler, new RequestValidator(InventoryStateMachine.create(), handler), server.getCurrentEventLoop()));
+        return submitters::get;
+    }
+
+    private static OperationSubmitter createSubmitter(
+            Supplier<BatchingSubmitter> submitters, FormerRequestIds formerIds) {
         return new OperationSubmitter() {
             @Override
             public <R> CompletableFuture<R> submit(Operation<R> operation, @Nullable UUID requestId) {

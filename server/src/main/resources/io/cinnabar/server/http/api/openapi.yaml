@@ -158,7 +158,7 @@ paths:
     get:
       operationId: listDepartures
       summary: List the departures
-      description: The order is arbitrary but fixed, so a departure that exists throughout is on exactly one page. Each row is current, but the rows of a page may be from different log positions.
+      description: The order is arbitrary but fixed, so a departure that exists throughout is on exactly one page. The rows of a page are from one log position.
       security: [{token: [read]}]
       parameters:
         - {name: first_date, in: query, schema: {$ref: '#/components/schemas/Date'}}

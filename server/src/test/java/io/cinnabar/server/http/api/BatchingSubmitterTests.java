@@ -53,6 +53,22 @@ class BatchingSubmitterTests {
         assertThat(reachableCount).isCompletedWithValueMatching(count -> count <= 1);
     }
 
+    @Test
+    void aSkippedReadRepeatsAllThatWereSubmittedTogether() {
+        ImmediateHandler handler = new ImmediateHandler();
+        handler.skipsNextLastRead = true;
+        BatchingSubmitter submitter = new BatchingSubmitter(
+                handler, new RequestValidator(InventoryStateMachine.create(), handler), tasks::add);
+        CompletableFuture<List<Object>> results =
+                submitter.submitTogether(List.of(new TrackedRead(), new TrackedRead(), new TrackedRead()));
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+        }
+        assertThat(handler.batchSizes).containsExactly(3, 3);
+        assertThat(results).isCompletedWithValueMatching(values -> values.size() == 3);
+        assertThat(decodedResults).hasSize(3);
+    }
+
     private final class TrackedRead implements Operation<Object> {
         @Override
         public boolean isCommand() {
@@ -73,11 +89,20 @@ class BatchingSubmitterTests {
     }
 
     private static final class ImmediateHandler implements RequestHandler {
+        final List<Integer> batchSizes = new ArrayList<>();
+        boolean skipsNextLastRead;
+
         @Override
         public void submit(RequestBatch batch) {
+            batchSizes.add(batch.count());
             batch.callback().onResults(target -> {
                 for (int index = 0; index < batch.count(); index++) {
-                    target.writeInt(1).writeEnum(ResultCode.EXECUTED);
+                    if (skipsNextLastRead && index == batch.count() - 1) {
+                        skipsNextLastRead = false;
+                        target.writeInt(0);
+                    } else {
+                        target.writeInt(1).writeEnum(ResultCode.EXECUTED);
+                    }
                 }
             });
         }

@@ -106,6 +106,37 @@ class DepartureListTests {
     }
 
     @Test
+    void theRowsOfAPageAreFromOneLogPosition() {
+        List<DepartureId> departures = IntStream.range(0, 200)
+                .mapToObj(index -> new DepartureId("delayed" + index, FIRST_DATE.plusYears(4)))
+                .toList();
+        loadAll(departures.stream());
+        // In any state, the delays fall along this list, and differ by at most 1.
+        CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> {
+            for (int delayMinutes = 1; delayMinutes <= 2; delayMinutes++) {
+                for (DepartureId departure : departures) {
+                    client.submit(new Command.SetDelay(departure, delayMinutes))
+                            .join()
+                            .getValue();
+                }
+            }
+        });
+        do {
+            int[] delays = new int[departures.size()];
+            JsonNode rows = cluster.connect(2, null)
+                    .get("/v1/departures?limit=1000&first_date=2094-01-01&last_date=2094-01-01")
+                    .expectStatus(200)
+                    .get("departures");
+            assertThat(rows.size()).isEqualTo(departures.size());
+            rows.forEach(
+                    row -> delays[Integer.parseInt(row.get("train").asString().substring("delayed".length()))] =
+                            -row.get("delay_minutes").asInt());
+            assertThat(delays).isSorted();
+        } while (!writer.isDone());
+        writer.join();
+    }
+
+    @Test
     void listIncludesADepartureThatWasJustAcknowledged() {
         for (int index = 0; index < 9; index++) {
             loadAll(Stream.of(new DepartureId("fresh" + index, FIRST_DATE.plusYears(2))));
