@@ -77,3 +77,92 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, instance: a}
             exp_annotations: {summary: 'A certificate of a expires in 1d 0h 0m 0s.'}
+
+  - name: partitions that refused sales within the last ten minutes
+    interval: 1m
+    input_series:
+      - {series: 'cinnabar_memory_full_partitions{instance="a"}', values: 0 3 0x15}
+      - {series: 'cinnabar_memory_full_partitions{instance="b"}', values: 0x17}
+    alert_rule_test:
+      - {alertname: CinnabarMemoryInFreeBlocks, eval_time: 0m, exp_alerts: []}
+      - alertname: CinnabarMemoryInFreeBlocks
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: 'a refuses sales on 3 partitions, as free blocks take its memory.'}
+      - {alertname: CinnabarMemoryInFreeBlocks, eval_time: 12m, exp_alerts: []}
+
+  - name: one of three replicas goes down, and one runs out of disk and memory
+    interval: 1m
+    input_series:
+      - {series: 'cinnabar_replicas{instance="a"}', values: 3x20}
+      - {series: 'cinnabar_is_voting{instance="a"}', values: 1x20}
+      - {series: 'cinnabar_is_voting{instance="b"}', values: 1x20}
+      - {series: 'cinnabar_is_voting{instance="c"}', values: 1x9 stale}
+      - {series: 'up{job="cinnabar", instance="c"}', values: 1x9 0x10}
+      - {series: 'cinnabar_state_bytes{instance="a"}', values: 1e9x20}
+      - {series: 'cinnabar_disk_free_bytes{instance="a"}', values: 7e9x9 5e9x10}
+      - {series: 'cinnabar_memory_utilization_ratio{instance="a"}', values: 0.8x9 0.9x10}
+    alert_rule_test:
+      - {alertname: CinnabarNoFailureTolerance, eval_time: 9m, exp_alerts: []}
+      - {alertname: CinnabarReplicaNotServing, eval_time: 9m, exp_alerts: []}
+      - {alertname: CinnabarDiskAlmostFull, eval_time: 9m, exp_alerts: []}
+      - {alertname: CinnabarMemoryAlmostFull, eval_time: 9m, exp_alerts: []}
+      - alertname: CinnabarNoFailureTolerance
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: 'Only 2 replicas vote. One more failure stops all sales.'}
+      - alertname: CinnabarReplicaNotServing
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: cinnabar, instance: c}
+            exp_annotations: {summary: 'c is down, does not serve or is no complete copy.'}
+      - alertname: CinnabarDiskAlmostFull
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations: {summary: 'a has 5GB free.'}
+      - alertname: CinnabarMemoryAlmostFull
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: 'a uses 90% of its memory limit.'}
+
+  - name: failing commands, slow requests and syncs, elections and dropped log events
+    interval: 1m
+    input_series:
+      - {series: 'cinnabar_proposals_failed_total{instance="a"}', values: 0+2x20}
+      - {series: 'cinnabar_request_duration_seconds_count{instance="a", kind="command"}', values: 0+100x20}
+      - {series: 'cinnabar_request_duration_seconds_bucket{instance="a", kind="command", le="1"}', values: 0+100x20}
+      - {series: 'cinnabar_request_duration_seconds_bucket{instance="a", kind="command", le="+Inf"}', values: 0+100x20}
+      - {series: 'cinnabar_wal_fsync_duration_seconds_bucket{instance="a", le="1"}', values: 0+100x20}
+      - {series: 'cinnabar_wal_fsync_duration_seconds_bucket{instance="a", le="+Inf"}', values: 0+100x20}
+      - {series: 'cinnabar_leader_changes_seen_total{instance="a"}', values: 0+1x20}
+      - {series: 'cinnabar_log_events_dropped_total{instance="a"}', values: 0+1x20}
+    alert_rule_test:
+      - alertname: CinnabarCommandsFailing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: 'Over 1% of commands get no result.'}
+      - alertname: CinnabarHighLatency
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket, kind: command}
+            exp_annotations: {summary: 'The command p99 is 990ms.'}
+      - alertname: CinnabarSlowDisk
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: 'The p99 of a log sync on a is 990ms.'}
+      - alertname: CinnabarFrequentElections
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: 'The leader changed 15 times in 15 minutes.'}
+      - alertname: CinnabarLogEventsDropped
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: 'Nothing reads the standard error of a.'}

@@ -1,5 +1,11 @@
 package io.cinnabar.recovery;
 
+
+
+
+
+
+
 import static io.cinnabar.recovery.RecoverySettings.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -441,13 +447,22 @@ class RecoveryTests {
         assertThat(subject.isMarkedForRepair).isFalse();
     }
 
-    @Test
-    void damagedCheckpointIsRepairedFromPeers() {
+    /** Loading finds damaged lines, and a read finds damaged details. */
+    @ParameterizedTest
+    @ValueSource(strings = {"lines", "details", "lines|details"})
+    void damagedCheckpointIsRepairedFromPeers(String suffixPattern) {
         missEntries(15, RouteChoice.REPLAY, 0);
         subject.disk.listFiles().stream()
-                .filter(name -> name.endsWith(".lines"))
+                .filter(name -> name.matches(".*\\.(" + suffixPattern + ")"))
                 .forEach(name -> subject.disk.flipBit(name, 8 * 200));
         subject.start();
+        if (suffixPattern.equals("details")) {
+            cluster.runUntil(() -> !subject.isRecovering());
+            for (int rank = 0; rank < TestCluster.KEY_COUNT && subject.damageCount == 0; rank++) {
+                subject.dispatchRead(TestCluster.getKey(rank));
+                cluster.runFor(5);
+            }
+        }
         cluster.runUntil(() -> subject.damageCount > 0);
         cluster.verifyConvergence();
         assertThat(subject.installCount).isEqualTo(1);

@@ -1,9 +1,16 @@
 package io.cinnabar.recovery;
 
+
+
+
+
+
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.engine.SynchronousEngine;
+import io.cinnabar.engine.image.Image;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.EntryType;
@@ -120,7 +127,7 @@ final class TestCluster implements AutoCloseable {
         return lengthsById.values().stream().mapToLong(Integer::longValue).sum();
     }
 
-    private void commitCommand(long[] keys, int rootBytes, int detailsLength) {
+    void commitCommand(long[] keys, int rootBytes, int detailsLength) {
         byte[] command = AppendingStateMachine.encodeCommand(keys, random.nextInt(1 << 30), rootBytes, detailsLength);
         CommandBatch.Builder batch = new CommandBatch.Builder();
         batch.add(command, 0, command.length, 1);
@@ -193,6 +200,13 @@ final class TestCluster implements AutoCloseable {
         ByteWriter result = new ByteWriter();
         oracle.executeRead(AppendingStateMachine.encodeRead(key), 0, nowMillis, result);
         return result.toByteArray();
+    }
+
+    byte[] readExpectedImage(int partitionNumber) {
+        Image image = oracle.getState().getPartition(partitionNumber).getImage();
+        byte[] content = new byte[image.getLength()];
+        image.getBytes(0, content, 0, content.length);
+        return content;
     }
 
     private long[] chooseKeys() {

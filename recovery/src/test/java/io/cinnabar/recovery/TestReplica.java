@@ -1,5 +1,11 @@
 package io.cinnabar.recovery;
 
+
+
+
+
+
+
 import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.EngineExecutors;
 import io.cinnabar.engine.EngineSettings;
@@ -57,6 +63,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
 
     double latencyRatio = 1;
     double linkBytesPerMillisecond = Double.POSITIVE_INFINITY;
+    long gapIndex;
     int installCount;
     int damageCount;
     boolean isMarkedForRepair;
@@ -235,7 +242,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
                 commitIndex,
                 syncedIndex,
                 commitIndex,
-                0,
+                gapIndex,
                 isBehindLeaderTail(),
                 !isBehindLeaderTail(),
                 isMarkedForRepair,

@@ -1,5 +1,11 @@
 package io.cinnabar.cli.faults;
 
+
+
+
+
+
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.client.CinnabarClient;
@@ -7,6 +13,8 @@ import io.cinnabar.client.ClientSettings;
 import io.cinnabar.client.admin.ClusterAdministrator;
 import io.cinnabar.localcluster.LocalCluster;
 import io.cinnabar.localcluster.LocalClusterOptions;
+import io.cinnabar.protocol.admin.AdminRequest;
+import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.server.backup.BackupHeader;
 import io.cinnabar.server.backup.OnlineBackup;
 import java.io.IOException;
@@ -19,6 +27,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -75,6 +84,31 @@ class BackupIT {
 
             assertThat(threads.invokeAll(tasks))
                     .allSatisfy(task -> assertThat(task).succeedsWithin(Duration.ZERO));
+        }
+    }
+
+    /** Replica 1 starts each checkpoint first, so its peers are still busy when the second marker arrives, and skip it. */
+    @Test
+    void backupSucceedsAlthoughOnlyItsReplicaTakesALaterCheckpoint(@TempDir Path directory) throws Exception {
+        Installation.installLauncher();
+        try (LocalCluster cluster = LocalCluster.start(LocalClusterOptions.ofReplicaCount(3));
+                CinnabarClient client = CinnabarClient.connect(ClientSettings.load(cluster.getClientPropertiesFile()));
+                ExecutorService threads = Executors.newCachedThreadPool()) {
+            ClusterAdministrator administrator = new ClusterAdministrator(client, Duration.ofMinutes(2));
+            administrator.waitUntilHealthy();
+            long commitIndex = administrator.transferLeadership(1).commitIndex();
+            OnlineBackup backup = new OnlineBackup(
+                    new UUID(1, 2), true, 1, cluster.getDirectory().resolve("replica-1/data"));
+
+            Future<BackupHeader> header = threads.submit(
+                    () -> backup.copyNewCheckpoint(administrator, directory.resolve("backup"), (_, _) -> {}));
+            ReplicaStatus status;
+            do {
+                status = client.administer(1, AdminRequest.GET_STATUS).join();
+            } while (!header.isDone() && (status.checkpointIndex() <= commitIndex || status.isCheckpointing()));
+            client.administer(1, AdminRequest.CHECKPOINT).join();
+
+            assertThat(header.get().point().index()).isGreaterThan(commitIndex);
         }
     }
 }

@@ -1,10 +1,11 @@
 package io.cinnabar.server.config;
 
+
+
 import io.cinnabar.server.replica.ReplicaStorage;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.server.security.SecurityFiles;
 import io.cinnabar.server.security.TlsMarker;
-import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.FileSystem;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,7 +47,7 @@ public final class ClusterFormatter {
 
         CredentialIssuer.format(directory, cluster, forceTls, /* isRestored= */ initialState != null);
         for (int replicaId = 1; replicaId <= cluster.getReplicaCount(); replicaId++) {
-            FileSystem dataDirectory = new DiskFileSystem(
+            FileSystem dataDirectory = PrivateFiles.openDirectory(
                     resolveReplicaDirectory(directory, replicaId).resolve(DATA_DIRECTORY));
             ReplicaStorage.format(dataDirectory, cluster.getIdentity(replicaId));
             if (SecurityFiles.hasCredentials(CredentialIssuer.resolveSecurityDirectory(directory, replicaId))) {

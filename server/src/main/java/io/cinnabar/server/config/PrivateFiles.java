@@ -1,6 +1,9 @@
 package io.cinnabar.server.config;
 
+
+
 import io.cinnabar.storage.file.DiskFileSystem;
+import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.StorageException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -10,12 +13,21 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileOwnerAttributeView;
 import java.nio.file.attribute.UserPrincipal;
 import java.util.Objects;
+import java.util.function.Function;
 
 /** Writes settings and credentials. */
 public final class PrivateFiles {
+    /** Is bound only to simulate the directories, and a power loss in them. */
+    static final ScopedValue<Function<Path, FileSystem>> DIRECTORY_OPENER = ScopedValue.newInstance();
+
     private static final int ROOT_USER_ID = 0;
 
     private PrivateFiles() {}
+
+    /** Durably creates {@code directory} and its parents if they are absent. */
+    static FileSystem openDirectory(Path directory) {
+        return DIRECTORY_OPENER.orElse(DiskFileSystem::new).apply(directory);
+    }
 
     /**
      * Replaces {@code file} atomically and durably, with any missing directories, readable by its owner alone. A file
@@ -23,7 +35,7 @@ public final class PrivateFiles {
     public static void writeFile(Path file, String content) throws IOException {
         UserPrincipal owner = Files.exists(file) ? Files.getOwner(file) : null;
         try {
-            new DiskFileSystem(Objects.requireNonNull(file.toAbsolutePath().getParent()))
+            openDirectory(Objects.requireNonNull(file.toAbsolutePath().getParent()))
                     .replaceFile(file.getFileName().toString(), content.getBytes(StandardCharsets.UTF_8));
         } catch (StorageException e) {
             throw new IOException(e.getMessage(), e);

@@ -2,20 +2,28 @@ package io.cinnabar.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.protocol.admin.SalesState;
 import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.Stop;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.verification.simulation.check.Counter;
+import io.cinnabar.verification.simulation.client.Workload;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** A replica whose disk holds its state, and little more, needs no operator. */
 class DiskSpaceScenarioTests {
+    private static final int MIN_FREE_KIB = 128;
     private static final int BOOKING_COUNT = 8;
     private static final int DETAILS_BYTES = 60_000;
     private static final long STATE_BYTES = BOOKING_COUNT * DETAILS_BYTES;
@@ -25,7 +33,7 @@ class DiskSpaceScenarioTests {
             new TestProfile()
                     .setRoute(RouteChoice.TRANSFER)
                     .setCheckpointLogKib(128)
-                    .setMinFreeKib(128));
+                    .setMinFreeKib(MIN_FREE_KIB));
     private final SimulatedMachine subject = scenario.listFollowers().getFirst();
     private final MemoryFileSystem disk = subject.getDisk();
     private final List<Command.Buy> purchases = new ArrayList<>();
@@ -101,6 +109,43 @@ class DiskSpaceScenarioTests {
         subject.start();
 
         checkRecovery();
+    }
+
+    /** An image never shrinks, so a checkpoint needs room for its free blocks too. */
+    @Test
+    void reserveForACheckpointIncludesTheFreeBlocks() {
+        List<Stop> stops =
+                Workload.createLoadCommand(Scenario.DEPARTURE).definition().stops();
+        List<Coach> coaches = IntStream.range(0, 16)
+                .mapToObj(number -> Coach.createNumbered("c" + number, "second", 250))
+                .toList();
+        List<DepartureId> departures = IntStream.range(0, 10)
+                .mapToObj(number -> Workload.createDepartureId("retired" + number))
+                .toList();
+        for (DepartureId departure : departures) {
+            scenario.execute(subject, new Command.LoadDeparture(new DepartureDefinition(departure, stops, coaches)))
+                    .getValue();
+        }
+        long loadedBytes = subject.getStatus().stateBytes();
+        for (DepartureId departure : departures) {
+            scenario.execute(subject, new Command.SetSalesOpen(departure, false))
+                    .getValue();
+            scenario.execute(subject, new Command.RetireDeparture(departure, 0)).getValue();
+        }
+        long usedBytes = subject.getStatus().stateBytes();
+        assertThat(loadedBytes - usedBytes).isGreaterThan(20_000);
+
+        assertThat(getSalesStateWith((usedBytes + loadedBytes) / 2)).isEqualTo(SalesState.DISK_FULL);
+        assertThat(getSalesStateWith(2 * loadedBytes)).isEqualTo(SalesState.RUNNING);
+    }
+
+    /** Keeps {@code spareBytes} free beyond the minimum for a second, whatever the replica deletes or writes. */
+    private SalesState getSalesStateWith(long spareBytes) {
+        for (int millis = 0; millis < 1000; millis++) {
+            disk.setCapacityBytes(disk.getUsedBytes() + MIN_FREE_KIB * 1024 + spareBytes);
+            scenario.runMillis(1);
+        }
+        return subject.getStatus().health().sales();
     }
 
     /** Leaves all earlier details as garbage. */
