@@ -1,11 +1,5 @@
 package io.cinnabar.recovery;
 
-
-
-
-
-
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;

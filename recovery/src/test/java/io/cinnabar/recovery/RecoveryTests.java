@@ -1,11 +1,5 @@
 package io.cinnabar.recovery;
 
-
-
-
-
-
-
 import static io.cinnabar.recovery.RecoverySettings.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 

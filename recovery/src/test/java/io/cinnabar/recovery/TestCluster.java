@@ -1,11 +1,5 @@
 package io.cinnabar.recovery;
 
-
-
-
-
-
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.engine.CommandBatch;

@@ -1,11 +1,5 @@
 package io.cinnabar.recovery;
 
-
-
-
-
-
-
 import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.EngineExecutors;
 import io.cinnabar.engine.EngineSettings;

@@ -1,11 +1,5 @@
 package io.cinnabar.cli.faults;
 
-
-
-
-
-
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.client.CinnabarClient;

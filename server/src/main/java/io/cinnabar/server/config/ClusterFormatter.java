@@ -1,7 +1,5 @@
 package io.cinnabar.server.config;
 
-
-
 import io.cinnabar.server.replica.ReplicaStorage;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.server.security.SecurityFiles;

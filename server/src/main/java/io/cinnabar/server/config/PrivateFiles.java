@@ -1,7 +1,5 @@
 package io.cinnabar.server.config;
 
-
-
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.StorageException;

@@ -1,7 +1,5 @@
 package io.cinnabar.server.config;
 
-
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.storage.file.FileSystem;
