@@ -120,6 +120,23 @@ stops at 100 failures.
 - Serving state with a gap seems to be no safety rule: such a state is correct for its index, and an index below the
   receiver's gap closes nothing.
 
+### Planted again
+
+The bugs that the simulator had missed were planted again after the later fixes. A scripted test caught each.
+
+| Bug | Caught by, in `SkipTests` unless named |
+|---|---|
+| An entry of an earlier term becomes a point | `entryOfAnEarlierTermBecomesNoSkipPointByCounting` |
+| A restarted leader does not offer its own gap | `restartedLeaderOffersTheEndOfItsOwnGap` |
+| A follower does not commit through a point that it holds | `followerThatHoldsThePointCommitsThroughItAndDiscardsNothing` |
+| It acknowledges before the marker is synced | `powerLossAtEveryStepOfASkipLosesNoAcknowledgedEntry` |
+| A copy skips | `copyThatNoPeerContradictsDoesNotSkip` |
+| A replica that awaits a repair skips | `replicaThatAwaitsARepairDoesNotSkipAndTheRepairRemovesItsGap` |
+| A replica with a gap serves its state | `FetchServerTests`; the invariant `GAP_SERVES_NO_STATE`, in `GapScenarioTests` and the simulator's fixed seeds |
+| A follower is released with a gap | `replicaThatLostDataCountsOnlyOnceItsGapCloses` |
+| A leader is released with a gap | `electionDoesNotConfirmACopyWithAGap` |
+| A leader is released before its sync | `leaderIsConfirmedOnlyOnceTheLogThatElectedItIsSynced` |
+
 ## The simulator
 
 With faults at random times, gaps are too short to meet one. Half of the seeds now aim faults at each gap, and often drop
