@@ -25,17 +25,4 @@ public record RestartState(
         long baseLogTime,
         List<LogEntry> tail,
         SkipPoint gapEnd,
-        SkipPoint oldCheckpoint) {
-    /** Creates the state of a disk that needs no conversion. */
-    public RestartState(
-            byte[] metadata,
-            boolean isCopy,
-            boolean isDamaged,
-            long baseIndex,
-            long baseTerm,
-            long baseLogTime,
-            List<LogEntry> tail,
-            SkipPoint gapEnd) {
-        this(metadata, isCopy, isDamaged, baseIndex, baseTerm, baseLogTime, tail, gapEnd, SkipPoint.NONE);
-    }
-}
+        SkipPoint oldCheckpoint) {}
