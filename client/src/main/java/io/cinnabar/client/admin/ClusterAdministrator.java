@@ -46,25 +46,16 @@ public final class ClusterAdministrator {
     }
 
     /** The leader's status from before a request for a checkpoint, and later statuses. */
-    private record CheckpointRound(ReplicaStatus leader, List<MemberStatus> members) {
-        Optional<ReplicaStatus> findStatus(int replicaId) {
+    public record CheckpointRound(ReplicaStatus leader, List<MemberStatus> members) {
+        public Optional<ReplicaStatus> findStatus(int replicaId) {
             return streamAnswers(members)
                     .filter(status -> status.replicaId() == replicaId)
                     .findAny();
         }
 
-        boolean isStored(ReplicaStatus status) {
+        /** Such a checkpoint, if of at least the leader's term, has every command that was acknowledged before. */
+        public boolean isStored(ReplicaStatus status) {
             return status.checkpointIndex() > leader.commitIndex();
-        }
-
-        boolean isAgreed(int replicaId) {
-            return findStatus(replicaId)
-                    .filter(this::isStored)
-                    .filter(own -> isMajority(
-                            members,
-                            status -> status.digests().stream()
-                                    .anyMatch(digest -> digest.index() == own.checkpointIndex())))
-                    .isPresent();
         }
     }
 
@@ -139,22 +130,18 @@ public final class ClusterAdministrator {
                 .toList();
     }
 
-    /**
-     * Waits until one replica has stored a new checkpoint whose index a majority has a digest for. Returns the leader's
-     * status from before: a checkpoint above its commit index, of at least its term, has every command that was
-     * acknowledged before this call.
-     */
-    public ReplicaStatus storeAgreedCheckpoint(int replicaId) throws InterruptedException {
+    /** Requests a checkpoint, and returns the first result of {@code finder}, which is called at each poll. */
+    public <T> T waitForAgreedCheckpoint(int replicaId, Function<CheckpointRound, Optional<T>> finder)
+            throws InterruptedException {
         CheckpointRound round = requestCheckpoint(
-                current -> current.isAgreed(replicaId),
+                current -> finder.apply(current).isPresent(),
                 current -> current.findStatus(replicaId)
                                 .filter(status -> !status.isCheckpointing())
                                 .isPresent()
                         && isMajority(current.members(), status -> !status.isCheckpointing() && status.isVoting()));
-        if (!round.isAgreed(replicaId)) {
-            throw createTimeoutError("replicaId=%d and a majority did not store a new checkpoint".formatted(replicaId));
-        }
-        return round.leader();
+        return finder.apply(round)
+                .orElseThrow(() -> createTimeoutError(
+                        "replicaId=%d and a majority did not store a new checkpoint".formatted(replicaId)));
     }
 
     /** A replica skips the marker while its previous checkpoint runs, so it is sent again once {@code needsResend}. */

@@ -1,41 +1,35 @@
 package io.cinnabar.server.backup;
 
 import io.cinnabar.client.admin.ClusterAdministrator;
+import io.cinnabar.client.admin.ClusterAdministrator.CheckpointRound;
 import io.cinnabar.client.admin.MemberStatus;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.admin.StateDigest;
 import io.cinnabar.storage.LogPoint;
-import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.log.Log;
 import io.cinnabar.storage.log.OpenedLog;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 
 /** Takes a backup from the data directory of a replica, which may be running. */
 public record OnlineBackup(UUID clusterId, boolean isUnauthenticated, int replicaId, Path dataDirectory) {
-    /** A later checkpoint, which the peers have not finished, can replace the agreed one before that is pinned. */
-    private static final int MAX_ATTEMPT_COUNT = 5;
-
     /** Backs up every command that was acknowledged before this call, in a state that a majority agrees on. */
     public BackupHeader copyNewCheckpoint(ClusterAdministrator administrator, Path file, BackupProgress progress)
             throws IOException, InterruptedException {
-        for (int attempt = 1; ; attempt++) {
-            ReplicaStatus leader = administrator.storeAgreedCheckpoint(replicaId);
-            try (PinnedCheckpoint pinned = new PinnedCheckpoint(dataDirectory);
-                    BackupSource source = pinned.createSource()) {
-                requireNewCheckpoint(source.getPoint(), leader);
-                if (isAgreed(pinned.getCheckpoint(), administrator.getStatuses())) {
-                    return BackupWriter.write(source, clusterId, isUnauthenticated, file, progress);
-                }
-                if (attempt == MAX_ATTEMPT_COUNT) {
-                    throw new IOException(
-                            "no majority of the replicas reports the digest of the checkpoint at index=%d in %s"
-                                    .formatted(source.getPoint().index(), dataDirectory));
-                }
+        try (CheckpointCandidates<PinnedCheckpoint> candidates = new CheckpointCandidates<>()) {
+            PinnedCheckpoint agreed =
+                    administrator.waitForAgreedCheckpoint(replicaId, round -> findAgreed(round, candidates));
+            candidates.closeOthers(agreed);
+            try (BackupSource source = agreed.createSource()) {
+                return BackupWriter.write(source, clusterId, isUnauthenticated, file, progress);
             }
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
         }
     }
 
@@ -76,13 +70,23 @@ public record OnlineBackup(UUID clusterId, boolean isUnauthenticated, int replic
         }
     }
 
-    private static boolean isAgreed(Checkpoint checkpoint, List<MemberStatus> members) {
-        StateDigest digest = new StateDigest(
-                checkpoint.getPoint().index(), checkpoint.getPoint().position(), checkpoint.getDigest());
-        long agreeingCount = members.stream()
+    /** Pins the replica's checkpoint if that is new. */
+    private Optional<PinnedCheckpoint> findAgreed(
+            CheckpointRound round, CheckpointCandidates<PinnedCheckpoint> candidates) {
+        if (round.findStatus(replicaId)
+                .filter(status -> round.isStored(status) && status.checkpointIndex() > candidates.getLastIndex())
+                .isPresent()) {
+            try {
+                PinnedCheckpoint pinned = new PinnedCheckpoint(dataDirectory);
+                candidates.add(pinned);
+                requireNewCheckpoint(pinned.getPoint(), round.leader());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        return Optional.ofNullable(candidates.findAgreed(round.members().stream()
                 .map(MemberStatus::status)
-                .filter(status -> status != null && status.digests().contains(digest))
-                .count();
-        return agreeingCount > members.size() / 2;
+                .map(status -> status == null ? List.<StateDigest>of() : status.digests())
+                .toList()));
     }
 }

@@ -1,6 +1,8 @@
 package io.cinnabar.server.backup;
 
+import io.cinnabar.protocol.admin.StateDigest;
 import io.cinnabar.server.migration.InventoryMigration;
+import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.StoreSettings;
@@ -18,7 +20,7 @@ import java.nio.file.Path;
  * The stored checkpoint of a replica that may be running. The bytes that it lists never change, so holding its files open keeps them for
  * as long as a backup takes, at no cost to the replica's memory or latency. It is empty before the replica's first checkpoint.
  */
-final class PinnedCheckpoint implements AutoCloseable {
+final class PinnedCheckpoint implements CheckpointCandidates.Candidate {
     private static final int MAX_ATTEMPT_COUNT = 3;
 
     private final PinnedFileSystem files;
@@ -52,8 +54,13 @@ final class PinnedCheckpoint implements AutoCloseable {
         return Log.open(files, LogSettings.DEFAULT, checkpoint.getPoint());
     }
 
-    Checkpoint getCheckpoint() {
-        return checkpoint;
+    LogPoint getPoint() {
+        return checkpoint.getPoint();
+    }
+
+    @Override
+    public StateDigest getDigest() {
+        return new StateDigest(getPoint().index(), getPoint().position(), checkpoint.getDigest());
     }
 
     @Override

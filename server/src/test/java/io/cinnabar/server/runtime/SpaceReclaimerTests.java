@@ -40,6 +40,10 @@ class SpaceReclaimerTests {
         try (PinnedFileSystem pinned = new PinnedFileSystem(directory)) {
             assertThat(pinned.tryPinFile("data")).isTrue();
             assertThat(pinned.tryPinFile("absent")).isFalse();
+            try (PinnedFileSystem second = new PinnedFileSystem(directory)) {
+                assertThat(second.tryPinFile("data")).isTrue();
+                second.open("data").close();
+            }
 
             fileSystem.deleteUnused("data");
 

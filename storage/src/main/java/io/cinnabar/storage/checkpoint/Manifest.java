@@ -27,7 +27,10 @@ record Manifest(
         long completePosition,
         List<StoredImage> images,
         List<DetailsRun> runs) {
-    static final int VERSION = 2;
+    /** Equals version 2, but the backup command of an earlier release refuses it, and cannot mislabel a later state. */
+    static final int VERSION = 3;
+
+    private static final int MIN_VERSION = 2;
     static final Manifest EMPTY = new Manifest(
             LogPoint.ORIGIN, 0, 0, 0, Collections.nCopies(Checkpoint.PARTITION_COUNT, StoredImage.NONE), List.of());
 
@@ -93,7 +96,7 @@ record Manifest(
             ByteReader reader = new ByteReader(content, 0, checksumOffset);
             int version = decodeVersion(reader);
             require(version != 0, "the header");
-            if (version != VERSION) {
+            if (version < MIN_VERSION || version > VERSION) {
                 throw new StorageException("file=%s has an unknown format: expected version=%d, actual version=%d"
                         .formatted(file.getPath(), VERSION, version));
             }

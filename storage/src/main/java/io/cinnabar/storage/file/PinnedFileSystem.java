@@ -1,7 +1,5 @@
 package io.cinnabar.storage.file;
 
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +12,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
  */
 public final class PinnedFileSystem implements FileSystem, AutoCloseable {
     private final Path directory;
-    private final Map<String, DiskFileHandle> handles = new ConcurrentSkipListMap<>();
+    private final Map<String, FileHandle> handles = new ConcurrentSkipListMap<>();
 
     public PinnedFileSystem(Path directory) {
         this.directory = directory.toAbsolutePath().normalize();
@@ -22,20 +20,10 @@ public final class PinnedFileSystem implements FileSystem, AutoCloseable {
 
     /** Adds the file to this view, unless it has been deleted, and returns whether it was added. */
     public boolean tryPinFile(String name) {
-        Path path = directory.resolve(name);
-        DiskFileHandle handle;
-        try {
-            handle = new DiskFileHandle(path, DiskFileHandle.Mode.READ_ONLY);
-        } catch (StorageException e) {
-            if (e.getCause() instanceof NoSuchFileException) {
-                return false;
-            }
-            throw e;
-        }
-        handles.put(name, handle);
-        // A file loses its name before it is truncated, so one that has its name under the lock is whole.
-        if (!handle.tryLockShared() || !Files.exists(path)) {
-            delete(name);
+        PinnedFile file = PinnedFile.tryPin(directory.resolve(name));
+        delete(name);
+        if (file != null) {
+            handles.put(name, file);
         }
         return exists(name);
     }
