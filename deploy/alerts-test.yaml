@@ -100,8 +100,9 @@ tests:
       - {series: 'cinnabar_is_voting{instance="b"}', values: 1x20}
       - {series: 'cinnabar_is_voting{instance="c"}', values: 1x9 stale}
       - {series: 'up{job="cinnabar", instance="c"}', values: 1x9 0x10}
-      - {series: 'cinnabar_state_bytes{instance="a"}', values: 1e9x20}
-      - {series: 'cinnabar_disk_free_bytes{instance="a"}', values: 7e9x9 5e9x10}
+      - {series: 'cinnabar_state_bytes{instance="a"}', values: 20e9x20}
+      - {series: 'cinnabar_state_allocated_bytes{instance="a"}', values: 1e9x20}
+      - {series: 'cinnabar_disk_free_bytes{instance="a"}', values: 30e9x9 5e9x10}
       - {series: 'cinnabar_memory_utilization_ratio{instance="a"}', values: 0.8x9 0.9x10}
     alert_rule_test:
       - {alertname: CinnabarNoFailureTolerance, eval_time: 9m, exp_alerts: []}
