@@ -6,7 +6,7 @@
 |---|---|---|
 | Three changed `trip_id`s switch off matching by trip id, so bookings may move to another train | The switch exists, but no longer moves a booking. The matcher then proposes the nearest train, which lacks the departure's `trip_id`, so the import asks. | `ReusedIdentifierTests.asksAboutABookedTrainThatMovesWhileThreeOtherTripIdsChange` |
 | The repeat of a killed import ends with other departures than an uninterrupted one | Reproduced, and not changed; see below. | `InterruptedImportTests` |
-| Two feeds with the same stop ids, under `--overwrite-manual` | Not reproduced for a booked departure: it kept its stops for four listings by the other feed, with and without a `separate` row. A code identifies a renamed station only within one feed. | `ReusedIdentifierTests.keepsTheStationsOfABooking...` |
+| Two feeds with the same stop ids, under `--overwrite-manual` | Not reproduced for a booked departure: it kept its stops for four listings by the other feed, with and without a `separate` row. [Reproduced and fixed](clients2-other-feed-taken-over.md) for an unbooked one. | `ReusedIdentifierTests.keepsTheStationsOfABooking...` |
 | Joined sections with different compositions | [Reproduced and fixed](import-joined-compositions.md). | `ConfirmationTests` |
 | Concurrent imports of different editions | [Reproduced and fixed](import-concurrent-editions.md). | `LoadOrderTests` |
 

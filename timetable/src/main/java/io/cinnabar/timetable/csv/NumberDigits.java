@@ -28,9 +28,11 @@ public final class NumberDigits {
     private final List<String> lineNumbers;
     private final String allDigits;
     private final boolean hasTrainNumber;
+    private final boolean isPlain;
 
     public NumberDigits(String name) {
-        String text = TrainNumbers.normalize(name);
+        String text = TrainNumbers.normalizeSpelling(name);
+        isPlain = TrainNumbers.isPlain(text);
         List<String> runs = RUN.matcher(text).results().map(MatchResult::group).toList();
         allDigits = stripZeros(String.join("", runs));
         hasTrainNumber = runs.stream().anyMatch(run -> stripZeros(run).length() >= MIN_TRAIN_DIGIT_COUNT);
@@ -62,6 +64,11 @@ public final class NumberDigits {
                 .anyMatch(number -> number.length() >= MIN_TRAIN_DIGIT_COUNT
                         || number.equals(allDigits)
                         || number.equals(other.allDigits));
+    }
+
+    /** See {@link TrainNumbers#isPlain}. */
+    public boolean isPlain() {
+        return isPlain;
     }
 
     /** Returns the numbers that may be the train's own, which excludes a line that accompanies one. */

@@ -13,6 +13,7 @@ public final class TrainNumbers {
     private static final Pattern PLAIN_NUMBER = Pattern.compile("[1-9][0-9]*");
     private static final Pattern ZERO_FRACTION = Pattern.compile("^([0-9]+)[.,]00?$");
     private static final Pattern THOUSANDS_GROUPS = Pattern.compile("[1-9][0-9]{0,2}(?:[,.' ][0-9]{3})+");
+    private static final Pattern THREE_DIGIT_GROUPS = Pattern.compile("[1-9][0-9]{2}(?:[,.' ][0-9]{3})+");
     private static final Pattern SPREADSHEET_ERROR = Pattern.compile("#(?:N/A|[A-Z/0]+[!?]|#+)");
     private static final Pattern NON_ASCII_DIGIT = Pattern.compile("[\\p{Nd}&&[^0-9]]");
     private static final Pattern IGNORED_IN_KEY = Pattern.compile("^0+(?=.)|\\h");
@@ -21,9 +22,9 @@ public final class TrainNumbers {
 
     private TrainNumbers() {}
 
-    /** Returns the normalized value of {@code column}, which may be empty. */
-    public static String readNumber(CsvRow row, String column) {
-        String number = normalize(row.getText(column));
+    /** Returns the value of {@code column}, which may be empty, normalized except for {@link #joinGroups}. */
+    public static String readSpelling(CsvRow row, String column) {
+        String number = normalizeSpelling(row.getText(column));
         if (EXPONENT_FORM.matcher(number).matches()) {
             throw row.createError(column, "may be a number that a spreadsheet has rounded; format the column as text");
         }
@@ -35,7 +36,7 @@ public final class TrainNumbers {
 
     /** Returns a required label, such as a coach's, which is normalized only if it is a number. */
     public static String requireLabel(CsvRow row, String column) {
-        String number = readNumber(row, column);
+        String number = joinGroups(readSpelling(row, column));
         return number.matches("[0-9]+") ? number : row.requireText(column);
     }
 
@@ -64,7 +65,16 @@ public final class TrainNumbers {
         return PLAIN_NUMBER.matcher(key).find();
     }
 
+    /** Reads {@code 412,413} as one number. It may also be two, so {@link NumberDigits} needs the separator. */
+    public static String joinGroups(String spelling) {
+        return THREE_DIGIT_GROUPS.matcher(spelling).matches() ? spelling.replaceAll("[^0-9]", "") : spelling;
+    }
+
     static String normalize(String text) {
+        return joinGroups(normalizeSpelling(text));
+    }
+
+    static String normalizeSpelling(String text) {
         String number = NON_ASCII_DIGIT
                 .matcher(Normalizer.normalize(text, Normalizer.Form.NFKC))
                 .replaceAll(
@@ -76,7 +86,7 @@ public final class TrainNumbers {
             return hasEveryDigit ? value.toBigInteger().toString() : number;
         }
         if (THOUSANDS_GROUPS.matcher(number).matches()) {
-            return number.replaceAll("[^0-9]", "");
+            return THREE_DIGIT_GROUPS.matcher(number).matches() ? number : number.replaceAll("[^0-9]", "");
         }
         return ZERO_FRACTION.matcher(number).replaceFirst("$1");
     }

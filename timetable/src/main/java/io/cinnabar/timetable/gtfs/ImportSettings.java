@@ -6,7 +6,9 @@ import io.cinnabar.timetable.itinerary.Call;
 import io.cinnabar.timetable.itinerary.Itinerary;
 import io.cinnabar.timetable.rollingstock.RollingStock;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -62,11 +64,15 @@ public record ImportSettings(
                         : itinerary
                                 .toInstant(findLastPickupSeconds(itinerary.calls()))
                                 .minus(closeBefore),
-                retireAfter == null
-                        ? null
-                        : itinerary
-                                .toInstant(itinerary.calls().getLast().arrivalSeconds())
-                                .plus(retireAfter));
+                retireAfter == null ? null : computeRetireTime(itinerary, retireAfter));
+    }
+
+    /** The cluster rejects a retire time before any stop time, and the last stop may have a later departure. */
+    private static Instant computeRetireTime(Itinerary itinerary, Duration retireAfter) {
+        Call last = itinerary.calls().getLast();
+        return Collections.max(List.of(
+                itinerary.toInstant(last.arrivalSeconds()).plus(retireAfter),
+                itinerary.toInstant(last.departureSeconds())));
     }
 
     /** Returns the departure time of the last stop with pickup and a time; the terminus has no pickup. */

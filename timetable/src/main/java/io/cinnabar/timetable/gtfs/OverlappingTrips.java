@@ -1,6 +1,8 @@
 package io.cinnabar.timetable.gtfs;
 
 import static io.cinnabar.timetable.gtfs.PossibleDuplicates.MIN_HEADWAY_SECONDS;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.timetable.csv.InputException;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +47,7 @@ final class OverlappingTrips {
         ItineraryIndex<Train> index = new ItineraryIndex<>(trips, Train::getItinerary);
         Map<Assignment, List<Train>> tripsByAssignedName = trips.stream()
                 .filter(trip -> trip.getAssignedName() != null && !trip.getRun().isRepetition())
-                .collect(Collectors.groupingBy(OverlappingTrips::getAssignment));
+                .collect(Collectors.groupingBy(trip -> new Assignment(trip.getAssignedName(), trip.getDate())));
         Map<NumberOnDate, List<Train>> tripsByTrainNumber = groupByTrainNumber(trips);
         Set<Train> visited = new HashSet<>();
         List<Train> trains = new ArrayList<>();
@@ -55,14 +58,16 @@ final class OverlappingTrips {
             List<Train> group = new ArrayList<>(List.of(trip));
             for (int position = 0; position < group.size(); position++) {
                 Train member = group.get(position);
-                for (Train other : tripsByAssignedName.getOrDefault(getAssignment(member), List.of())) {
-                    if (visited.add(other)) {
-                        group.add(other);
-                    }
-                }
                 for (int dayCount = -marginDayCount; dayCount <= marginDayCount; dayCount++) {
-                    NumberOnDate key = new NumberOnDate(
-                            member.getNumberKey(), member.getDate().plusDays(dayCount));
+                    LocalDate date = member.getDate().plusDays(dayCount);
+                    for (Train other : tripsByAssignedName.getOrDefault(
+                            new Assignment(member.getAssignedName(), date), List.of())) {
+                        if (!visited.contains(other) && areOneAssignedRun(member, other)) {
+                            visited.add(other);
+                            group.add(other);
+                        }
+                    }
+                    NumberOnDate key = new NumberOnDate(member.getNumberKey(), date);
                     for (Train other : tripsByTrainNumber.getOrDefault(key, List.of())) {
                         if (!visited.contains(other) && mayBeOneTrain(member, other, true)) {
                             visited.add(other);
@@ -79,6 +84,7 @@ final class OverlappingTrips {
             }
             trains.addAll(group.size() == 1 ? group : merger.mergeGroup(group));
         }
+        removeEarlierSections(trains, dates.first().minusDays(marginDayCount));
         PossibleDuplicates.findPairs(
                 trains,
                 train -> tripsByTrainNumber.containsKey(new NumberOnDate(train.getNumberKey(), train.getDate())),
@@ -87,16 +93,52 @@ final class OverlappingTrips {
         return trains;
     }
 
+    /**
+     * Removes a named section from the first date that is read, if a later train of that date has its name. It belongs to
+     * the run of the previous date, which is not read.
+     */
+    private static void removeEarlierSections(List<Train> trains, LocalDate firstDate) {
+        Predicate<Train> isNamedOnFirstDate = train -> train.getAssignedName() != null
+                && !train.getRun().isRepetition()
+                && train.getDate().equals(firstDate);
+        Map<String, Long> latestStartsByName = trains.stream()
+                .filter(isNamedOnFirstDate)
+                .collect(Collectors.toMap(
+                        train -> requireNonNull(train.getAssignedName()),
+                        train -> train.getItinerary().getStartSeconds(),
+                        Math::max));
+        trains.removeIf(isNamedOnFirstDate.and(train -> train.getItinerary().getStartSeconds()
+                < requireNonNull(latestStartsByName.get(train.getAssignedName()))));
+    }
+
     private void reportAmbiguity(Train first, Train second) {
-        if (dates.contains(first.getDate()) || dates.contains(second.getDate())) {
+        reportAmbiguity(first, second, List.of(first, second));
+    }
+
+    /** Reports the pair that prevents the merge of {@code group}, unless none of that is imported. */
+    private void reportAmbiguity(Train first, Train second, List<Train> group) {
+        if (group.stream().map(Train::getDate).anyMatch(dates::contains)) {
             ambiguities.putIfAbsent(
                     Stream.of(first.getTripId(), second.getTripId()).sorted().toList(),
                     "%s and %s on %s".formatted(first, second, second.getDate()));
         }
     }
 
-    private static Assignment getAssignment(Train trip) {
-        return new Assignment(trip.getAssignedName(), trip.getDate());
+    /** Compares two trips of one assigned name. A listing that starts after midnight may have the next service date. */
+    private static boolean areOneAssignedRun(Train first, Train second) {
+        if (first.getTripId().equals(second.getTripId()) || first.isAssignedApartFrom(second)) {
+            return false;
+        }
+        Alignment alignment = new Alignment(first.getItinerary(), second.getItinerary());
+        return requireNonNullElse(first.getAssignedDate(), first.getDate())
+                        .equals(requireNonNullElse(second.getAssignedDate(), second.getDate()))
+                ? !areDifferentDaysRuns(alignment)
+                : PossibleDuplicates.areTooClose(alignment, true) || alignment.overlapsInTime();
+    }
+
+    private static boolean areDifferentDaysRuns(Alignment alignment) {
+        return alignment.hasCommonSection()
+                && alignment.getMinCallShiftSeconds() >= Alignment.MAX_OVERLAP_SHIFT_SECONDS;
     }
 
     /** Omits the trips that have no number, or that of a line. */
@@ -129,7 +171,7 @@ final class OverlappingTrips {
     /** Trains of different numbers that run coupled have coaches of their own. */
     private static boolean areDistinguished(Train first, Train second) {
         if (first.getAssignedName() != null && second.getAssignedName() != null) {
-            return !first.getAssignedName().equals(second.getAssignedName());
+            return first.isAssignedApartFrom(second);
         }
         return !first.getNumberKey().isEmpty()
                 && !second.getNumberKey().isEmpty()
@@ -146,7 +188,7 @@ final class OverlappingTrips {
             boolean isDeclared = trip.getAssignedName() != null && leading.getAssignedName() != null;
             Optional<Itinerary> merged = mergeItineraries(itinerary, trip.getItinerary(), isDeclared);
             if (merged.isEmpty() || merged.get().calls().size() > Limits.MAX_STOPS || areDistinguished(leading, trip)) {
-                reportAmbiguity(leading, trip);
+                reportAmbiguity(leading, trip, group);
                 return group;
             }
             itinerary = merged.get();
@@ -173,7 +215,10 @@ final class OverlappingTrips {
             return Optional.of(first.append(second));
         }
         Alignment alignment = new Alignment(first, second);
-        return isDeclared || alignment.getShiftSeconds() == 0 ? alignment.merge() : Optional.empty();
+        if (isDeclared) {
+            return alignment.merge().filter(merged -> !areDifferentDaysRuns(alignment) && !merged.hasDecreasingTimes());
+        }
+        return alignment.getShiftSeconds() == 0 ? alignment.merge() : Optional.empty();
     }
 
     private void requireNoAmbiguity() {

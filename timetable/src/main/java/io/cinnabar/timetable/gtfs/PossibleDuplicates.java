@@ -32,8 +32,8 @@ final class PossibleDuplicates {
         boolean hasNumbers =
                 trains.stream().anyMatch(train -> !train.getNumberKey().isEmpty());
         List<Train> suspects = trains.stream()
-                .filter(train ->
-                        !train.getItinerary().hasAllTimes() || (hasNumbers && !TrainNumbers.isPlain(train.getNumber())))
+                .filter(train -> !train.getItinerary().hasAllTimes()
+                        || (hasNumbers && !train.getDigits().isPlain()))
                 .toList();
         if (suspects.isEmpty()) {
             return;
@@ -88,7 +88,7 @@ final class PossibleDuplicates {
 
     private static boolean areDistinguished(Train first, Train second) {
         return first.getTripId().equals(second.getTripId())
-                || (first.getAssignedName() != null && second.getAssignedName() != null)
+                || first.isAssignedApartFrom(second)
                 || first.getDigits().isEvidentlyDifferent(second.getDigits());
     }
 

@@ -81,6 +81,17 @@ public final class Train {
         return assignment == null ? null : assignment.departureDate();
     }
 
+    /** Returns whether rows name both trains, and as two departures: by two names, or by one with two dates. */
+    boolean isAssignedApartFrom(Train other) {
+        Assignment otherAssignment = other.assignment;
+        return assignment != null
+                && otherAssignment != null
+                && (!assignment.name().equals(otherAssignment.name())
+                        || (assignment.departureDate() != null
+                                && otherAssignment.departureDate() != null
+                                && !assignment.departureDate().equals(otherAssignment.departureDate())));
+    }
+
     public Merge getMerge() {
         return merge;
     }

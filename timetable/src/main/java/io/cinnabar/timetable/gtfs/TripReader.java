@@ -105,7 +105,7 @@ final class TripReader {
             hasRouteNumbers = trainColumn != null && row.hasColumn(trainColumn);
             Route route = new Route(
                     row.requireInteger("route_type", 0, 9999),
-                    trainColumn == null ? "" : TrainNumbers.readNumber(row, trainColumn));
+                    trainColumn == null ? "" : TrainNumbers.readSpelling(row, trainColumn));
             if (!routes.computeIfAbsent(row.requireText("route_id"), _ -> route).equals(route)) {
                 throw row.createError("route_id", "has an earlier row with other values");
             }
@@ -115,7 +115,7 @@ final class TripReader {
 
     private String readNumber(CsvRow row, Route route, @Nullable String trainColumn) {
         if (trainColumn == null || row.hasColumn(trainColumn)) {
-            return TrainNumbers.readNumber(row, requireNonNullElse(trainColumn, "trip_short_name"));
+            return TrainNumbers.readSpelling(row, requireNonNullElse(trainColumn, "trip_short_name"));
         }
         if (!hasRouteNumbers) {
             throw new InputException("--train-column=%s is a column of neither trips.txt nor routes.txt"
@@ -140,7 +140,7 @@ final class TripReader {
             boolean hasImportedType = settings.routeTypes().contains(route.type());
             if (hasImportedType) {
                 number = Labels.toLabel(readNumber(row, route, settings.trainColumn()));
-                trainNumbers.add(number.isEmpty() ? Labels.toLabel(tripId) : number);
+                trainNumbers.add(number.isEmpty() ? Labels.toLabel(tripId) : TrainNumbers.joinGroups(number));
                 days = services.getOrDefault(serviceId, noDays);
                 if (!services.containsKey(serviceId)) {
                     similarServices.requireNoSimilarId(row, "service_id");
@@ -277,7 +277,7 @@ final class TripReader {
                     trip.location(),
                     tripId,
                     trip.routeId(),
-                    trip.number(),
+                    TrainNumbers.joinGroups(trip.number()),
                     TrainNumbers.toKey(trip.number()),
                     new NumberDigits(trip.number()),
                     trip.days(),

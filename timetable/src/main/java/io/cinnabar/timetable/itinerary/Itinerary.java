@@ -137,6 +137,18 @@ public record Itinerary(long originSeconds, List<Call> calls) {
         return new Itinerary(originSeconds + seconds, calls);
     }
 
+    /** Returns whether it arrives at a call before either time of an earlier one. */
+    public boolean hasDecreasingTimes() {
+        int latestSeconds = Call.NO_TIME;
+        for (Call call : calls) {
+            if (call.hasTime() && call.arrivalSeconds() < latestSeconds) {
+                return true;
+            }
+            latestSeconds = Math.max(latestSeconds, Math.max(call.arrivalSeconds(), call.departureSeconds()));
+        }
+        return false;
+    }
+
     public boolean hasAllTimes() {
         return calls.stream().allMatch(Call::hasTime);
     }

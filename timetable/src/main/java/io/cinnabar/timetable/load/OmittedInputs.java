@@ -54,6 +54,16 @@ final class OmittedInputs {
         if (importedDepartures.isEmpty() && hasPartialMerge(timetable, ownDepartures)) {
             inputs.add(Input.TRAIN_NAMES);
         }
+        if (feedName.isEmpty() && ownDepartures.isEmpty()) {
+            trains.keySet().stream()
+                    .filter(departure -> departure.belongsToOtherFeed(feedName))
+                    .forEach(departure -> {
+                        inputs.add(Input.FEED_NAME);
+                        departure.getInputs().stream()
+                                .filter(input -> input != Input.ASSIGNED_NAME && input != Input.TRAIN_NAMES)
+                                .forEach(inputs::add);
+                    });
+        }
         inputs.removeAll(ImportRecord.listInputs(timetable.settings()));
         return inputs;
     }

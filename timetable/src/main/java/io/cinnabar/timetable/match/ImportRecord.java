@@ -41,7 +41,9 @@ public record ImportRecord(String feedName, String number, long tripHash, List<I
         /** Rows that make several trips one train. */
         TRAIN_NAMES,
         TRAIN_COLUMN,
-        ROUTE_TYPES
+        ROUTE_TYPES,
+        /** Only reported as omitted. A record stores the name itself. */
+        FEED_NAME
     }
 
     public static ImportRecord create(String feedName, ImportSettings settings, Train train, List<Integer> partHashes) {
@@ -65,7 +67,7 @@ public record ImportRecord(String feedName, String number, long tripHash, List<I
             case RETIRE_AFTER -> settings.retireAfter() == null;
             case TRAIN_COLUMN -> settings.trainColumn() == null;
             case ROUTE_TYPES -> settings.routeTypes().equals(ImportSettings.RAIL_ROUTE_TYPES);
-            case ASSIGNED_NAME, TRAIN_NAMES -> true;
+            case ASSIGNED_NAME, TRAIN_NAMES, FEED_NAME -> true;
         });
         return inputs;
     }

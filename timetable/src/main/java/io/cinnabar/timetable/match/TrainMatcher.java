@@ -178,6 +178,7 @@ public final class TrainMatcher {
                                                 == train.getItinerary().getStartSeconds()))
                         .map(departure -> Candidate.compare(train, departure)))
                 .filter(candidate -> candidate.hasCommonSection()
+                        && !hasCollidingCodes(candidate)
                         && (candidate.hasCompatibleNumber() || candidate.isIdentical())
                         && (candidate.isSimultaneous() || isInScope(candidate)));
     }
@@ -307,6 +308,7 @@ public final class TrainMatcher {
         Candidate candidate = Candidate.compare(match.train(), departure);
         return hasShiftOf(match, candidate)
                 && isInScope(candidate)
+                && !hasCollidingCodes(candidate)
                 && (candidate.hasCompatibleNumber()
                         || departure.getNumberKeys().stream()
                                 .anyMatch(requireNonNull(match.loaded()).getNumberKeys()::contains)
@@ -381,6 +383,22 @@ public final class TrainMatcher {
                         || (candidate.hasSameNumber() && candidate.hasCommonSection()));
     }
 
+    /** Two feeds may use one code for unrelated stations, so they need two common names if they have any names. */
+    private boolean hasCollidingCodes(Candidate candidate) {
+        if (!candidate.departure().belongsToOtherFeed(feedName)) {
+            return false;
+        }
+        Set<String> trainNames = collectStationNames(candidate.train().getItinerary());
+        Set<String> departureNames = collectStationNames(candidate.departure().getItinerary());
+        return !trainNames.contains("")
+                && !departureNames.contains("")
+                && trainNames.stream().filter(departureNames::contains).count() < 2;
+    }
+
+    private static Set<String> collectStationNames(Itinerary itinerary) {
+        return itinerary.calls().stream().map(call -> call.station().name()).collect(Collectors.toSet());
+    }
+
     private boolean isReplaceable(LoadedDeparture departure) {
         return !departure.isProtected()
                 && !departure.belongsToOtherFeed(feedName)
@@ -404,7 +422,9 @@ public final class TrainMatcher {
     }
 
     private boolean isOpen(Candidate candidate) {
-        return remainingTrains.contains(candidate.train()) && remainingDepartures.contains(candidate.departure());
+        return remainingTrains.contains(candidate.train())
+                && remainingDepartures.contains(candidate.departure())
+                && !hasCollidingCodes(candidate);
     }
 
     private void accept(Candidate candidate) {

@@ -198,6 +198,15 @@ class GtfsImportTests {
     }
 
     @Test
+    void schedulesNoRetirementBeforeTheDepartureTimeOfTheLastStop() throws IOException {
+        feed.putStopTimes("t1,8:00:00,8:00:00,a,1", "t1,9:00:00,10:30:00,b,2");
+        DepartureDefinition definition = read(feed.writeDirectory(directory), MONDAY, MONDAY, Duration.ofHours(1))
+                .listDepartures()
+                .getFirst();
+        assertThat(definition.retireTime()).isEqualTo("2026-02-16T15:30:00Z");
+    }
+
+    @Test
     void warnsOfWhatMayHideOrInventADeparture() throws IOException {
         feed.put("calendar_dates.txt", "service_id,date,exception_type\nformer,20260216,2")
                 .putTrips("rail,daily,t1,10", "rail,dayly,t2,11");

@@ -59,6 +59,10 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
     String trainNames = "trip_id,train,date";
     String trainColumn;
     String secondRouteTripId = "";
+
+    /** The trip of the service {@code n}, which only {@link #calendarDateRows} defines. */
+    String secondServiceTripId = "";
+
     String stopIdPrefix = "";
     String timeZone = "UTC";
     String stopNamePrefix = "Station";
@@ -161,9 +165,10 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
         StringBuilder stopTimes = new StringBuilder("trip_id,stop_sequence,stop_id,arrival_time\n");
         for (String trip : trips) {
             String[] fields = trip.split(" ", -1);
-            tripRows.append("%s,s,%s,%s,X%s\n"
+            tripRows.append("%s,%s,%s,%s,X%s\n"
                     .formatted(
                             fields[0].equals(secondRouteTripId) ? "q" : "r",
+                            fields[0].equals(secondServiceTripId) ? "n" : "s",
                             fields[0],
                             fields[1].equals("-") ? "" : fields[1].replace('~', ' '),
                             fields[0]));

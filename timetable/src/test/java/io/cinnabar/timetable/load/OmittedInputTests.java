@@ -51,6 +51,16 @@ class OmittedInputTests extends ImportTestBase {
         assertThat(listOmittedInputs(trips)).isEmpty();
     }
 
+    @Test
+    void findsAnOmittedFeedNameWithTheInputsOfThatFeed() {
+        load(new LoadOptions("north", LoadOptions.Policy.STOP, LoadOptions.Policy.STOP, false), LISTINGS[0]);
+        harness.dates = new DateRange(DATE.plusDays(1), DATE.plusDays(1));
+        assertThat(listOmittedInputs(LISTINGS[0])).containsExactly("FEED_NAME");
+        harness.compositions = null;
+        assertThat(listOmittedInputs(LISTINGS[0])).containsExactly("COMPOSITIONS", "FEED_NAME");
+        assertThat(listOmittedInputs("x 7 E=8:00 F=9:00")).isEmpty();
+    }
+
     private List<String> listOmittedInputs(String... trips) {
         return harness.compare(DEFAULTS, trips).findOmittedInputs().stream()
                 .map(Enum::name)

@@ -2,6 +2,7 @@ package io.cinnabar.timetable.load;
 
 import static io.cinnabar.timetable.load.ImportHarness.CLOSE_WITHDRAWN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.protocol.inventory.Stop;
 import io.cinnabar.timetable.load.Difference.Kind;
@@ -11,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A booking keeps its train and stations if trip ids change, or if two feeds use the same ids. */
+/** Trains keep their identity if trip ids change, or if two feeds or listings use the same ids or numbers. */
 class ReusedIdentifierTests extends ImportTestBase {
     @Test
     void asksAboutABookedTrainThatMovesWhileThreeOtherTripIdsChange() {
@@ -31,6 +32,23 @@ class ReusedIdentifierTests extends ImportTestBase {
                 "e - E=12:00 F=13:00",
                 "f - E=16:00 F=17:00");
         assertThat(listRows(message)).contains("t,t,2030-03-04,,");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {",*,,separate,", ""})
+    void keepsAnUnrelatedTrainOfAnotherFeedWithTheSameNumberAndStopIds(String row) {
+        harness.setDecisions(row);
+        load(new LoadOptions("north", Policy.STOP, Policy.STOP, false), "t 100 A=8:00 B=9:00");
+        harness.stopNamePrefix = "South";
+        load(new LoadOptions("south", Policy.STOP, Policy.APPLY_FEED, false), "u 100 A=17:00 B=19:30");
+        assertOnSale("100 AB 08:00", "100-1700 AB 17:00");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"412,413\"", "412~413", "412.413"})
+    void refusesAListingWithTwoNumbersThatResembleThousandsGroups(String numbers) {
+        assertThatThrownBy(() -> load("t 412 A=8:00 B=9:00 C=10:00", "u %s A=8:00 B=9:00".formatted(numbers)))
+                .hasMessageContaining("one train or two");
     }
 
     @ParameterizedTest
