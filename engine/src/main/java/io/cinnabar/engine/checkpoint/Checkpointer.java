@@ -16,6 +16,7 @@ import io.cinnabar.storage.checkpoint.CheckpointWriter;
 import io.cinnabar.storage.checkpoint.DetailsRun;
 import io.cinnabar.storage.checkpoint.DiskFullException;
 import io.cinnabar.storage.file.StorageException;
+import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -192,6 +193,10 @@ public final class Checkpointer {
         private final long spareBytes = spareGarbageBytes;
         private final boolean isRecountDue;
         private final TokenBucket bucket = new TokenBucket();
+
+        /** The written partitions that wait for the scan. Used by one step at a time. */
+        private final ArrayDeque<Integer> unscannedPartitions = new ArrayDeque<>();
+
         private @Nullable Job job;
         private long preparedNanos;
         private boolean isStepRunning;
@@ -252,10 +257,11 @@ public final class Checkpointer {
                         store.createBackgroundWriter(base, point, snapshot.getFormatVersion(), purgeEpoch);
                 ImageWriter images = new ImageWriter(
                         snapshot, base, writer, store.getSettings().chunkBytes(), number -> {
-                            if (!isMinimal) {
-                                scan.scanPartition(number);
+                            if (scan.isEmpty()) {
+                                snapshot.getVersion(number).close();
+                            } else {
+                                unscannedPartitions.add(number);
                             }
-                            snapshot.getVersion(number).close();
                         });
                 return () -> onPrepared(new Job(writer, images, scan));
             }
@@ -304,23 +310,46 @@ public final class Checkpointer {
                 }
                 return () -> {
                     if (run == this) {
-                        isStepRunning = false;
-                        bucket.charge(
-                                isUrgent ? 0 : byteCount + computeBackoffBytes(currentJob, nowNanos - startNanos));
-                        startStep(currentJob);
+                        bucket.charge(isUrgent ? 0 : byteCount + computeBackoffBytes(nowNanos - startNanos));
+                        finishStep(currentJob);
                     }
                 };
             });
         }
 
-        /** The steps of a scan are long because they compute. */
-        private long computeBackoffBytes(Job currentJob, long stepNanos) {
+        /** Scans in a task of its own, so that the time of a step measures the disk and not the scan. */
+        private void finishStep(Job currentJob) {
+            if (run != this) {
+                return;
+            }
+            if (unscannedPartitions.isEmpty()) {
+                isStepRunning = false;
+                startStep(currentJob);
+            } else {
+                submit(() -> {
+                    scanWrittenPartitions(currentJob.scan);
+                    return () -> finishStep(currentJob);
+                });
+            }
+        }
+
+        private void scanWrittenPartitions(DetailsScan scan) {
+            for (Integer number; (number = unscannedPartitions.poll()) != null; ) {
+                if (!isMinimal) {
+                    scan.scanPartition(number);
+                }
+                snapshot.getVersion(number).close();
+            }
+        }
+
+        private long computeBackoffBytes(long stepNanos) {
             double stepBytes = stepNanos / NANOS_PER_SECOND * settings.writeBytesPerSecond();
             long excessBytes = (long) stepBytes - store.getSettings().chunkBytes();
-            return currentJob.scan.isEmpty() && !isDiskShort ? BACKOFF_FACTOR * Math.max(0, excessBytes) : 0;
+            return isDiskShort ? 0 : BACKOFF_FACTOR * Math.max(0, excessBytes);
         }
 
         private Runnable commit(Job currentJob) {
+            scanWrittenPartitions(currentJob.scan);
             if (!isMinimal) {
                 currentJob.scan.finish();
             }

@@ -292,14 +292,18 @@ class CheckpointerTests {
                 .isBetween(100 + 2000L, 100 + 2400L);
     }
 
-    @Test
-    void slowStepPausesTheCheckpoint() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void slowStepPausesTheCheckpoint(boolean isScanning) {
         CheckpointSettings settings =
                 new CheckpointSettings(1_000_000, Duration.ZERO, Duration.ofMinutes(1), 1, 1, Duration.ZERO);
         try (SimulatedReplica replica = new SimulatedReplica(disk, history, settings, 1).load()) {
             replica.storeCheckpointAt(20);
             replica.executeThrough(40);
             replica.runTicks(20);
+            if (isScanning) {
+                replica.checkpointer.cancel(); // Makes a recount due.
+            }
             long initialBytes = disk.getUsedBytes();
             replica.startCheckpoint();
             replica.runUntil(() -> disk.getUsedBytes() > initialBytes);
