@@ -4,10 +4,11 @@
 - **Symptom.** At the limit, retiring departures whose bookings had two departures each raised the utilization from 0.97 to 1.13. Cancellations were then refused too.
 - **Cause.** Each share of 64 bytes became a forward of 64 bytes and a used id of 8.
 - **Fix.** From state version 4, a retirement's forward omits the departure's own key and has coach indexes for masks (`ForwardCodec`). For two departures it takes 32
-  bytes, and for three to five it is one slot smaller than the share. Replies are unchanged.
+  bytes, and for three to five it is one slot smaller than the share. From version 5 that holds for six to eight too, whose further coach indexes take one more word. Replies are unchanged.
 - **Rejected.** Discarding a forward once the other departures are retired: a departure cannot see them, as they are in other partitions. Storing it once for each set of
   departures: with the coach masks, the sets of real bookings are nearly all different.
-- **Still open.** A booking with over five departures, or with several coaches on one, keeps the unpacked forward, and can take 8 bytes more after a retirement than before.
+- **Still open.** A booking with several departures and several coaches on one keeps the unpacked forward, and can take 8 bytes more after a retirement than before.
+  Two keys and two masks do not fit into one slot, and a shortened mask would change the reference in a reply.
   A state that consists mostly of such bookings is not relieved for 90 days. A `Cancel` that drops a departure also writes forwards; the 3% above the limit bound that.
-- **Tests.** `BookingHistoryTests.retiringConnectingBookingsFreesMemoryAndKeepsTheirForwards`; `retiringBookingsOfEightDeparturesFreesMemory` is expected to fail.
-- **Cost.** State version 4. Speed not measured.
+- **Tests.** `BookingHistoryTests.retiringConnectingBookingsFreesMemoryAndKeepsTheirForwards`; `retiringBookingsOfSeveralCoachesFreesMemory` is expected to fail.
+- **Cost.** State versions 4 and 5. Speed not measured.

@@ -22,6 +22,7 @@ import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Result;
+import io.cinnabar.protocol.inventory.Seat;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -350,19 +351,18 @@ class BookingHistoryTests extends InventoryTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3, 4, 5})
+    @ValueSource(ints = {2, 3, 4, 5, 6, 7, 8})
     void retiringConnectingBookingsFreesMemoryAndKeepsTheirForwards(int departureCount) {
-        assertRetirementFreesMemory(departureCount);
+        assertRetirementFreesMemory(departureCount, 1);
     }
 
     @Test
-    @ExpectedToFail(
-            "a forward with over five departures is not packed; see journal/bugs/engine-retirement-raises-memory.md")
-    void retiringBookingsOfEightDeparturesFreesMemory() {
-        assertRetirementFreesMemory(Limits.MAX_DEPARTURES_PER_BOOKING);
+    @ExpectedToFail("a forward with several coaches is not packed; see journal/bugs/engine-retirement-raises-memory.md")
+    void retiringBookingsOfSeveralCoachesFreesMemory() {
+        assertRetirementFreesMemory(2, 2);
     }
 
-    private void assertRetirementFreesMemory(int departureCount) {
+    private void assertRetirementFreesMemory(int departureCount, int coachCount) {
         List<DepartureId> trains = IntStream.range(0, departureCount)
                 .mapToObj(index -> createDepartureId("L" + index))
                 .toList();
@@ -370,10 +370,9 @@ class BookingHistoryTests extends InventoryTestBase {
                 .mapToObj(index -> Coach.createNumbered("C" + index, "standard", 64))
                 .toList();
         trains.forEach(train -> load(new DepartureDefinition(train, STOPS, coaches)));
-        List<LineRequest> lines =
-                trains.stream().map(train -> requestBest(train, 1)).toList();
-        List<BookingReference> references = IntStream.range(0, 32 * 64)
-                .mapToObj(_ -> accept(new Command.Buy(createBookingId(), lines, new byte[0]))
+        List<BookingReference> references = IntStream.range(0, 32 * 64 / coachCount)
+                .mapToObj(index -> requestSeatsInCoaches(trains, index, coachCount))
+                .map(lines -> accept(new Command.Buy(createBookingId(), lines, new byte[0]))
                         .reference())
                 .toList();
         advanceAndSweep(Duration.ofMinutes(11));
@@ -388,6 +387,19 @@ class BookingHistoryTests extends InventoryTestBase {
                     .isEqualTo(reference);
         }
         assertThat(inventory.engine.getMemoryUsage().getRequiredBytes()).isLessThan(requiredBytes);
+    }
+
+    /** Requests one seat in each of {@code coachCount} coaches, which differ between the trains. */
+    private static List<LineRequest> requestSeatsInCoaches(List<DepartureId> trains, int bookingIndex, int coachCount) {
+        return IntStream.range(0, trains.size())
+                .<LineRequest>mapToObj(trainIndex -> new LineRequest.NamedSeats(
+                        trains.get(trainIndex),
+                        0,
+                        1,
+                        IntStream.range(bookingIndex * coachCount, (bookingIndex + 1) * coachCount)
+                                .mapToObj(index -> new Seat((index + trainIndex) % 32, index / 32))
+                                .toList()))
+                .toList();
     }
 
     private Command.Buy createBuy(DepartureId departure) {

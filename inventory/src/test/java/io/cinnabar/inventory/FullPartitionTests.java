@@ -15,7 +15,6 @@ import io.cinnabar.protocol.inventory.Rejection.Cause;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fills the image of one partition to its real limit, with blocks that nothing refers to. */
 class FullPartitionTests extends InventoryTestBase {
@@ -71,7 +70,6 @@ class FullPartitionTests extends InventoryTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "a key selects the partition of its result", withExceptions = AssertionError.class)
     void partitionWithoutReserveRefusesNoKeyedCommandOnAnotherDeparture() {
         freeSmallBlocksOfImage(THIRD_MAX_LENGTH - MEBIBYTE);
         KeyedCommand<?> command =
@@ -81,6 +79,68 @@ class FullPartitionTests extends InventoryTestBase {
             assertThat(inventory.executeEncoded(inventory.encode(command), true))
                     .startsWith(ResultCode.EXECUTED.ordinal());
         }
+    }
+
+    @Test
+    void partitionThatOverflowedSellsUnderTheFifthVersionOnly() {
+        inventory.engine.setFormatVersion(FormatVersion.THIRD);
+        freeSmallBlocksOfImage(THIRD_MAX_LENGTH);
+        accept(createLargeLoad());
+        inventory.engine.setFormatVersion(FormatVersion.FOURTH);
+        inventory.engine.sweepAll(inventory.now);
+        assertRefused(createHold(requestBest(TRAIN_A, 1)));
+        int length = getImage().getLength();
+
+        inventory.engine.setFormatVersion(FormatVersion.FIFTH);
+
+        BookingReference reference = buy(requestBest(TRAIN_A, 1)).reference();
+        assertThat(readBooking(reference).lines()).hasSize(1);
+        assertThat(getImage().getLength()).isEqualTo(length);
+    }
+
+    @Test
+    void partitionWithoutReserveAdmitsARetirement() {
+        BookingReference reference = buy(requestBest(TRAIN_A, 1)).reference();
+        extendImage(THIRD_MAX_LENGTH - 20 * MEBIBYTE);
+        assertRefused(new Command.Cancel(reference));
+        assertRefused(createLargeLoad());
+
+        accept(new Command.SetSalesOpen(TRAIN_A, false));
+        accept(new Command.RetireDeparture(TRAIN_A, 1));
+    }
+
+    @Test
+    void scatteredFreeBlocksRestoreTheReserve() {
+        BookingReference reference = buy(requestBest(TRAIN_A, 1)).reference();
+        int[] offsets = allocateSmallBlocks(MEBIBYTE);
+        extendImage(THIRD_MAX_LENGTH - 31 * MEBIBYTE);
+        assertRefused(new Command.Cancel(reference));
+
+        for (int index = 0; index < offsets.length; index += 2) {
+            getImage().free(offsets[index], SMALL_BLOCK_BYTES);
+        }
+
+        accept(new Command.Cancel(reference));
+    }
+
+    @Test
+    void sweepRestoresTheReserveOnceTheBlocksBetweenFreeOnesAreFreed() {
+        BookingReference reference = buy(requestBest(TRAIN_A, 1)).reference();
+        int[] offsets = allocateSmallBlocks(40 * MEBIBYTE);
+        int separator = offsets[offsets.length / 2];
+        extendImage(THIRD_MAX_LENGTH - MEBIBYTE);
+        Image image = getImage();
+        IntStream.of(offsets)
+                .filter(offset -> offset != separator)
+                .forEach(offset -> image.free(offset, SMALL_BLOCK_BYTES));
+        int usedBytes = image.getUsedBytes();
+        assertRefused(new Command.Cancel(reference));
+
+        getImage().free(separator, SMALL_BLOCK_BYTES);
+        inventory.engine.sweepAll(inventory.now);
+
+        assertThat(image.getUsedBytes()).isEqualTo(usedBytes - SMALL_BLOCK_BYTES);
+        accept(new Command.Cancel(reference));
     }
 
     private void assertRefused(Command<?> command) {
@@ -104,11 +164,16 @@ class FullPartitionTests extends InventoryTestBase {
     /** Leaves an image of about {@code length} bytes, of which 300 MiB are free. */
     private void freeSmallBlocksOfImage(int length) {
         Image image = getImage();
-        int[] offsets = IntStream.range(0, 300 * MEBIBYTE / SMALL_BLOCK_BYTES)
-                .map(_ -> image.allocate(SMALL_BLOCK_BYTES))
-                .toArray();
+        int[] offsets = allocateSmallBlocks(300 * MEBIBYTE);
         extendImage(length);
         IntStream.of(offsets).forEach(offset -> image.free(offset, SMALL_BLOCK_BYTES));
+    }
+
+    private int[] allocateSmallBlocks(int byteCount) {
+        Image image = getImage();
+        return IntStream.range(0, byteCount / SMALL_BLOCK_BYTES)
+                .map(_ -> image.allocate(SMALL_BLOCK_BYTES))
+                .toArray();
     }
 
     private void extendImage(int length) {

@@ -108,7 +108,9 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
 
     @Override
     public void sweepShared(ExecutionContext context) {
-        results.sweep(context.getSharedSegment(), context.getLogTime());
+        Segment shared = context.getSharedSegment();
+        results.sweep(shared, context.getLogTime());
+        shared.getImage().mergeFreeBlocksIfExhausted(context.getFormatVersion(), /* isSweep= */ true);
     }
 
     @Override
@@ -121,7 +123,9 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     /** Keeps a share of the capacity for administrative commands, so that no load can prevent closing sales. */
     private boolean hasRoom(byte[] array, int offset, ExecutionContext context) {
         for (int keyIndex = 0; keyIndex < Envelope.getKeyCount(array, offset); keyIndex++) {
-            if (context.getSegment(keyIndex).getImage().isExhausted(context.getFormatVersion())) {
+            Image image = context.getSegment(keyIndex).getImage();
+            if (image.isExhausted(context.getFormatVersion())
+                    && !findRoomInExhaustedImage(image, array, offset, context.getFormatVersion())) {
                 return false;
             }
         }
@@ -134,6 +138,15 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
                 : capacityBytes;
         return chunkBytes < limitBytes - reserveBytes
                 || (chunkBytes < limitBytes && delegate.isAdministrative(array, offset));
+    }
+
+    /** Merges free blocks if that is due, and returns whether the command may then execute on {@code image}. */
+    private boolean findRoomInExhaustedImage(Image image, byte[] array, int offset, int formatVersion) {
+        image.mergeFreeBlocksIfExhausted(formatVersion, /* isSweep= */ false);
+        return !image.isExhausted(formatVersion)
+                || (image.hasRoomForRetirement(formatVersion)
+                        && delegate.isAdministrative(array, offset)
+                        && !delegate.canGrowState(array, offset));
     }
 
     private void executeAndStore(byte[] array, int offset, ExecutionContext context, ByteWriter result) {

@@ -1,5 +1,7 @@
 package io.cinnabar.engine.image;
 
+import java.util.BitSet;
+
 /**
  * The allocator of an image, whose state is in the image too. It keeps a free list for each size class, and splits a
  * larger free block before it extends the image. Its choices are part of the stored format.
@@ -7,6 +9,7 @@ package io.cinnabar.engine.image;
  * <pre>
  *  64  i32  bytes in free blocks
  *  68  i32  per size class: the first free block, which starts with the offset of the next
+ * 420  i32  bytes in free blocks at the last merge
  * </pre>
  */
 final class BlockAllocator {
@@ -20,6 +23,9 @@ final class BlockAllocator {
     private static final int CLASS_COUNT = getSizeClass(MAX_BLOCK_BYTES / Image.LINE_BYTES) + 1;
     private static final int FREE_BYTES_OFFSET = Image.HEADER_BYTES;
     private static final int FREE_LISTS_OFFSET = FREE_BYTES_OFFSET + Integer.BYTES;
+
+    /** In the padding before the first block, which is zero in an image that was never merged. */
+    private static final int MERGED_BYTES_OFFSET = getFreeListOffset(CLASS_COUNT);
 
     static final int FIRST_BLOCK_OFFSET = getBlockBytes(getFreeListOffset(CLASS_COUNT));
 
@@ -71,10 +77,34 @@ final class BlockAllocator {
         freeRange(image, offset, getBlockBytes(byteCount));
     }
 
+    /** Returns by how much the free bytes differ from those at the last {@link #mergeFreeBlocks}. */
+    static int countBytesChangedSinceMerge(Image image) {
+        return Math.abs(getFreeBytes(image) - image.getInt(MERGED_BYTES_OFFSET));
+    }
+
+    /** Rebuilds the free lists, with each run of adjacent free blocks as the fewest blocks. */
+    static void mergeFreeBlocks(Image image) {
+        BitSet freeLines = new BitSet(image.getLength() >>> Image.LINE_SHIFT);
+        for (int sizeClass = 0; sizeClass < CLASS_COUNT; sizeClass++) {
+            int list = getFreeListOffset(sizeClass);
+            for (int block = image.getInt(list); block != Image.NULL; block = image.getInt(block)) {
+                freeLines.set(block >>> Image.LINE_SHIFT, (block + getClassBytes(sizeClass)) >>> Image.LINE_SHIFT);
+            }
+            image.putInt(list, Image.NULL);
+        }
+        image.putInt(FREE_BYTES_OFFSET, 0);
+        for (int line = freeLines.nextSetBit(0); line >= 0; ) {
+            int endLine = freeLines.nextClearBit(line);
+            freeRange(image, line << Image.LINE_SHIFT, (endLine - line) << Image.LINE_SHIFT);
+            line = freeLines.nextSetBit(endLine);
+        }
+        image.putInt(MERGED_BYTES_OFFSET, getFreeBytes(image));
+    }
+
     /** Frees a range as the fewest blocks, largest first. */
     private static void freeRange(Image image, int firstOffset, int byteCount) {
         for (int offset = firstOffset, end = firstOffset + byteCount; offset < end; ) {
-            int sizeClass = getSizeClass((end - offset) / Image.LINE_BYTES);
+            int sizeClass = getSizeClass(Math.min(end - offset, MAX_BLOCK_BYTES) / Image.LINE_BYTES);
             sizeClass -= getClassBytes(sizeClass) > end - offset ? 1 : 0;
             image.putInt(offset, image.getInt(getFreeListOffset(sizeClass)));
             image.putInt(getFreeListOffset(sizeClass), offset);

@@ -29,7 +29,19 @@ public final class Image {
     private static final int THIRD_MAX_LENGTH = Integer.MAX_VALUE & -(1 << 22);
 
     private static final int FULL_LENGTH = THIRD_MAX_LENGTH - (256 << 20);
-    private static final int EXHAUSTED_LENGTH = THIRD_MAX_LENGTH - (32 << 20);
+
+    /** Room for all that one command and the following sweeps allocate. */
+    private static final int MARGIN_BYTES = 32 << 20;
+
+    private static final int EXHAUSTED_LENGTH = THIRD_MAX_LENGTH - MARGIN_BYTES;
+
+    /** Up to this length, a command is admitted if its small blocks fit into free ones. Larger ones extend the image. */
+    private static final int MAX_REUSE_LENGTH = EXHAUSTED_LENGTH + (8 << 20);
+
+    /** The room above it is twice the used ids that a retirement can add. */
+    private static final int MAX_RETIREMENT_LENGTH = EXHAUSTED_LENGTH + (16 << 20);
+
+    private static final int RESULT_CHUNK_BYTES = 1024;
 
     static {
         // Compiled code does not cover a class that is not initialized, so the first snapshot would discard all of it.
@@ -40,7 +52,7 @@ public final class Image {
 
     // For a page of records, and for a chunk of stored results: the blocks that make up most of an image.
     private final FragmentEstimate recordFragments = new FragmentEstimate(512);
-    private final FragmentEstimate resultFragments = new FragmentEstimate(1024);
+    private final FragmentEstimate resultFragments = new FragmentEstimate(RESULT_CHUNK_BYTES);
 
     // Copies of the fields of memory that every access needs.
     private long address;
@@ -80,17 +92,40 @@ public final class Image {
         return length >= FULL_LENGTH && BlockAllocator.getFreeBytes(this) < THIRD_MAX_LENGTH - FULL_LENGTH;
     }
 
-    /** Is {@link #isFull} for a block of {@code byteCount} bytes. Free blocks never merge, so smaller ones are no room. */
+    /** Is {@link #isFull} for a block of {@code byteCount} bytes. Smaller free blocks are no room. */
     public boolean isFullFor(int byteCount, int formatVersion) {
-        return isFull()
-                || (length >= FULL_LENGTH
-                        && formatVersion >= FormatVersion.FOURTH
-                        && BlockAllocator.findFreeClass(this, byteCount) == BlockAllocator.NO_CLASS);
+        return isFull() || (length >= FULL_LENGTH && formatVersion >= FormatVersion.FOURTH && !hasFreeBlock(byteCount));
     }
 
-    /** Returns whether the reserve of a full image is used up, so that no command may execute on it. */
+    /**
+     * Returns whether the reserve of a full image is used up, so that commands must be refused. The length never
+     * decreases, so from {@link FormatVersion#FIFTH} free blocks restore the reserve.
+     */
     public boolean isExhausted(int formatVersion) {
-        return length > (formatVersion >= FormatVersion.FOURTH ? EXHAUSTED_LENGTH : THIRD_MAX_LENGTH);
+        if (length <= (formatVersion >= FormatVersion.FOURTH ? EXHAUSTED_LENGTH : THIRD_MAX_LENGTH)) {
+            return false;
+        }
+        return formatVersion < FormatVersion.FIFTH
+                || !hasFreeBlock(length <= MAX_REUSE_LENGTH ? RESULT_CHUNK_BYTES : MARGIN_BYTES);
+    }
+
+    /** Returns whether an {@link #isExhausted exhausted} image still admits administrative commands that add no content. */
+    public boolean hasRoomForRetirement(int formatVersion) {
+        return formatVersion >= FormatVersion.FIFTH && length <= MAX_RETIREMENT_LENGTH;
+    }
+
+    /**
+     * Merges the adjacent free blocks of an {@link #isExhausted exhausted} image. That visits every free block, so only a
+     * sweep repeats it after a small change.
+     */
+    public void mergeFreeBlocksIfExhausted(int formatVersion, boolean isSweep) {
+        if (isExhausted(formatVersion)
+                && formatVersion >= FormatVersion.FIFTH
+                && BlockAllocator.countBytesChangedSinceMerge(this) >= (isSweep ? LINE_BYTES : MARGIN_BYTES)) {
+            BlockAllocator.mergeFreeBlocks(this);
+            recordFragments.clear();
+            resultFragments.clear();
+        }
     }
 
     /** Returns the offset of a zeroed block of at least {@code byteCount} bytes, which starts a line. */
@@ -343,6 +378,10 @@ public final class Image {
     void recordReuse(int sourceBytes) {
         recordFragments.recordReuse(sourceBytes);
         resultFragments.recordReuse(sourceBytes);
+    }
+
+    private boolean hasFreeBlock(int byteCount) {
+        return BlockAllocator.findFreeClass(this, byteCount) != BlockAllocator.NO_CLASS;
     }
 
     private void updateUsedBytes() {

@@ -11,7 +11,8 @@ import io.cinnabar.engine.image.Image;
  * state       42 bits of discard time; if INLINE, 2 x 5 of coach index and 10 of version
  * body        32 bits of version, 32 of the first extension; if INLINE, the other departure's segment key
  * extensions  the key count; per departure: the low and high half of its segment key, its coach mask
- *   packed    3 bits of key count, 5 for each coach index, and a set sign; per other departure: the halves of its key
+ *   packed    3 bits of key count modulo 8, 5 for each of the first five coach indexes, and a set sign; per other
+ *             departure: the halves of its key; with over five departures, the other coach indexes
  * </pre>
  */
 final class ForwardCodec {
@@ -25,7 +26,13 @@ final class ForwardCodec {
     private static final int COACH_BITS = 5;
     private static final int VERSION_SHIFT = TIME_BITS + 2 * COACH_BITS;
     private static final int COUNT_BITS = 3;
-    private static final int MAX_PACKED_KEY_COUNT = 5;
+    private static final int COUNT_MASK = (1 << COUNT_BITS) - 1;
+
+    /** The coach indexes in the first word. Before the fifth format version, also the most departures that are packed. */
+    private static final int FIRST_WORD_KEY_COUNT = 5;
+
+    private static final int FIRST_WORD_COACH_BITS = FIRST_WORD_KEY_COUNT * COACH_BITS;
+    private static final int FIRST_WORD_COACH_MASK = (1 << FIRST_WORD_COACH_BITS) - 1;
     private static final int NOT_PACKABLE = -1;
     private static final int MAX_WORD_COUNT = 28;
 
@@ -64,10 +71,15 @@ final class ForwardCodec {
         SlotPool.readExtensions(image, getExtension(forward), words);
         booking.version = image.getInt(forward + SlotPool.BODY_OFFSET);
         if (words[0] < 0) {
-            for (int index = 0; index < (words[0] & ((1 << COUNT_BITS) - 1)); index++) {
+            int keyCount = ((words[0] - 1) & COUNT_MASK) + 1;
+            long coaches = words[0] >>> COUNT_BITS & FIRST_WORD_COACH_MASK;
+            if (keyCount > FIRST_WORD_KEY_COUNT) {
+                coaches |= (long) words[2 * keyCount - 1] << FIRST_WORD_COACH_BITS;
+            }
+            for (int index = 0; index < keyCount; index++) {
                 booking.addReferenceKey(
                         index == 0 ? departure.key : BookingDraft.unpackSegmentKey(words, 2 * index - 1),
-                        unpackCoachMask(words[0] >>> COUNT_BITS, index));
+                        unpackCoachMask(coaches, index));
             }
             return;
         }
@@ -79,7 +91,7 @@ final class ForwardCodec {
     /** Stores the draft's id, version and reference in {@code pool}, and returns the forward. */
     int write(int pool, BookingDraft booking, boolean isByCommand, long discardTime) {
         Image image = departure.image;
-        int coaches = isByCommand || !departure.hasFourthRules() ? NOT_PACKABLE : packCoaches(booking);
+        long coaches = isByCommand || !departure.hasFourthRules() ? NOT_PACKABLE : packCoaches(booking);
         int forward = SlotPool.allocateHead(image, pool, booking.idHigh, booking.idLow);
         long state;
         if (coaches != NOT_PACKABLE
@@ -89,7 +101,7 @@ final class ForwardCodec {
             image.putLong(forward + SlotPool.BODY_OFFSET, booking.referenceSegmentKeys[1]);
             state = (long) INLINE << SlotPool.KIND_SHIFT
                     | (long) booking.version << VERSION_SHIFT
-                    | (long) coaches << TIME_BITS;
+                    | coaches << TIME_BITS;
         } else {
             int wordCount = coaches == NOT_PACKABLE ? fillWords(booking) : fillPackedWords(booking, coaches);
             image.putInt(forward + SlotPool.BODY_OFFSET, booking.version);
@@ -109,34 +121,40 @@ final class ForwardCodec {
         return wordCount;
     }
 
-    private int fillPackedWords(BookingDraft booking, int coaches) {
-        words[0] = Integer.MIN_VALUE | coaches << COUNT_BITS | booking.referenceKeyCount;
+    private int fillPackedWords(BookingDraft booking, long coaches) {
+        words[0] = Integer.MIN_VALUE
+                | ((int) coaches & FIRST_WORD_COACH_MASK) << COUNT_BITS
+                | (booking.referenceKeyCount & COUNT_MASK);
         int wordCount = 1;
         for (int index = 1; index < booking.referenceKeyCount; index++) {
             // The next key overwrites the mask.
             wordCount = booking.packReferenceKey(index, words, wordCount) - 1;
         }
+        if (booking.referenceKeyCount > FIRST_WORD_KEY_COUNT) {
+            words[wordCount++] = (int) (coaches >>> FIRST_WORD_COACH_BITS);
+        }
         return wordCount;
     }
 
     /** Returns the coach index of each departure, or {@link #NOT_PACKABLE}. */
-    private int packCoaches(BookingDraft booking) {
-        if (booking.referenceKeyCount > MAX_PACKED_KEY_COUNT || booking.referenceSegmentKeys[0] != departure.key) {
+    private long packCoaches(BookingDraft booking) {
+        if ((booking.referenceKeyCount > FIRST_WORD_KEY_COUNT && !departure.hasFifthRules())
+                || booking.referenceSegmentKeys[0] != departure.key) {
             return NOT_PACKABLE;
         }
-        int coaches = 0;
+        long coaches = 0;
         for (int index = 0; index < booking.referenceKeyCount; index++) {
             int mask = booking.referenceCoachMasks[index];
             if (Integer.bitCount(mask) != 1) {
                 return NOT_PACKABLE;
             }
-            coaches |= Integer.numberOfTrailingZeros(mask) << (COACH_BITS * index);
+            coaches |= (long) Integer.numberOfTrailingZeros(mask) << (COACH_BITS * index);
         }
         return coaches;
     }
 
-    private static int unpackCoachMask(int coaches, int index) {
-        return 1 << ((coaches >>> (COACH_BITS * index)) & ((1 << COACH_BITS) - 1));
+    private static int unpackCoachMask(long coaches, int index) {
+        return 1 << ((int) (coaches >>> (COACH_BITS * index)) & ((1 << COACH_BITS) - 1));
     }
 
     private boolean isInline(int forward) {
