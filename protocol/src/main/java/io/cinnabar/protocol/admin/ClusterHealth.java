@@ -49,6 +49,16 @@ public record ClusterHealth(
                                     + " persists, an operator must act: see \"After losing a majority of the disks\" in docs/operations.md.")
                             .formatted(staleIds));
         }
+        int fullPartitionCount = statuses.stream()
+                .mapToInt(status -> status.health().fullPartitionCount())
+                .max()
+                .orElse(0);
+        if (fullPartitionCount > 0) {
+            warnings.add(
+                    ("Free blocks take the remaining memory, so %d of the partitions refuse sales with MEMORY_FULL:"
+                                    + " see \"Free blocks\" in docs/operations.md.")
+                            .formatted(fullPartitionCount));
+        }
         ComparableDigests digests = ComparableDigests.selectFromStatuses(statuses);
         if (digests.hasDifference()) {
             warnings.add("The digests differ at log entry %d.".formatted(digests.getIndex()));
@@ -58,7 +68,9 @@ public record ClusterHealth(
                 .forEach(status -> warnings.addAll(listWarnings(status, sales, now)));
         return new ClusterHealth(
                 sales,
-                formatSummary(sales, statuses.size(), replicaCount),
+                sales == SalesState.RUNNING && fullPartitionCount > 0
+                        ? "Sales are running, except on the departures of full partitions."
+                        : formatSummary(sales, statuses.size(), replicaCount),
                 votingCount,
                 countStatuses(statuses, status -> status.health().isComplete()),
                 provenVotingCount - majorityCount,

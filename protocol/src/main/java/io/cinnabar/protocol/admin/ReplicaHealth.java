@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param residentBytes the resident set size of its process, or 0 if that is unknown
  * @param isStale whether it may not vote because its disk was empty, damaged, copied or rolled back
  * @param isAtMemoryLimit whether its own limit is reached. {@link SalesState#MEMORY_FULL} also follows from a peer's.
+ * @param fullPartitionCount the partitions that refuse to grow because free blocks take the memory, here or on a peer
  */
 public record ReplicaHealth(
         SalesState sales,
@@ -25,7 +26,8 @@ public record ReplicaHealth(
         String version,
         long residentBytes,
         boolean isStale,
-        boolean isAtMemoryLimit) {
+        boolean isAtMemoryLimit,
+        int fullPartitionCount) {
     public static final long NO_CERTIFICATE = Long.MAX_VALUE;
 
     private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
@@ -45,7 +47,8 @@ public record ReplicaHealth(
                 version,
                 0,
                 false,
-                false);
+                false,
+                0);
     }
 
     /** Returns null without TLS. */
@@ -63,12 +66,13 @@ public record ReplicaHealth(
                 reader.readLong(),
                 // The status of a replica of an earlier build ends here.
                 reader.getRemaining() > 0 && reader.readBoolean(),
-                reader.getRemaining() > 0 && reader.readBoolean());
+                reader.getRemaining() > 0 && reader.readBoolean(),
+                reader.getRemaining() > 0 ? reader.readInt() : 0);
     }
 
     void encode(ByteWriter writer) {
         writer.writeEnum(sales).writeBoolean(isComplete).writeBoolean(isDiskStalled);
         writer.writeLong(certificateExpiryMillis).writeString(version).writeLong(residentBytes);
-        writer.writeBoolean(isStale).writeBoolean(isAtMemoryLimit);
+        writer.writeBoolean(isStale).writeBoolean(isAtMemoryLimit).writeInt(fullPartitionCount);
     }
 }

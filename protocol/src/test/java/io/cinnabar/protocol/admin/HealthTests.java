@@ -9,6 +9,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HealthTests {
     private static final Instant NOW = Instant.parse("2040-01-01T00:00:00Z");
@@ -89,13 +91,14 @@ class HealthTests {
         assertThat(listWarnings(Duration.ofDays(-1))).singleElement().asString().contains("expired at");
     }
 
-    @Test
-    void statusWithoutTheLatestFlagsIsDecoded() {
+    @ParameterizedTest
+    @ValueSource(ints = {Integer.BYTES, Integer.BYTES + 2})
+    void statusWithoutTheLatestFlagsIsDecoded(int missingBytes) {
         ReplicaStatus status = createStatus(SalesState.RUNNING, true, NOW);
         ByteWriter writer = new ByteWriter();
         status.encode(writer);
 
-        assertThat(ReplicaStatus.decode(new ByteReader(writer.getArray(), 0, writer.getLength() - 2)))
+        assertThat(ReplicaStatus.decode(new ByteReader(writer.getArray(), 0, writer.getLength() - missingBytes)))
                 .isEqualTo(status);
     }
 
@@ -136,7 +139,8 @@ class HealthTests {
     }
 
     private static ReplicaHealth createHealth(SalesState sales, boolean isAtMemoryLimit) {
-        return new ReplicaHealth(sales, true, false, ReplicaHealth.NO_CERTIFICATE, "1.0.0", 0, false, isAtMemoryLimit);
+        return new ReplicaHealth(
+                sales, true, false, ReplicaHealth.NO_CERTIFICATE, "1.0.0", 0, false, isAtMemoryLimit, 0);
     }
 
     private static List<String> listWarnings(Duration validity) {
@@ -152,7 +156,8 @@ class HealthTests {
     private static ReplicaStatus createStatus(SalesState sales, boolean isComplete, Instant expiryTime) {
         return createStatus(
                 1,
-                new ReplicaHealth(sales, isComplete, false, expiryTime.toEpochMilli(), "1.0.0", 1L << 32, false, false),
+                new ReplicaHealth(
+                        sales, isComplete, false, expiryTime.toEpochMilli(), "1.0.0", 1L << 32, false, false, 0),
                 List.of());
     }
 

@@ -98,7 +98,8 @@ final class HealthMonitor {
                 SoftwareVersion.CURRENT,
                 residentBytes.getAsLong(),
                 raftEffects.getRaft().getVotingState() == VotingState.STALE,
-                memory.isLocallyFull());
+                memory.isLocallyFull(),
+                memory.countFullPartitions());
     }
 
     private SalesState computeSalesState() {

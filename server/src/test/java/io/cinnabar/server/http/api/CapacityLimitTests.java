@@ -12,12 +12,15 @@ import io.cinnabar.client.CinnabarException.Reason;
 import io.cinnabar.client.ClientSettings;
 import io.cinnabar.client.ResultCallback;
 import io.cinnabar.client.admin.ClusterAdministrator;
+import io.cinnabar.client.admin.MemberStatus;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Operation;
+import io.cinnabar.protocol.admin.ClusterHealth;
+import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Coach;
@@ -42,10 +45,12 @@ import io.cinnabar.server.security.ServerSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -172,6 +177,23 @@ class CapacityLimitTests {
         assertThat(freedCount).isLessThan(groups.size());
         await().atMost(TIMEOUT).until(() -> tryLoad(groups.getFirst().getFirst()));
         assertThat(tryLoad(groups.getLast().getFirst())).isTrue();
+    }
+
+    @Test
+    void verdictReportsPartitionsThatRefuseSales() throws Exception {
+        startCluster(3);
+        retireUntilRefused(listDeparturesByPartition());
+        ClusterAdministrator administrator = new ClusterAdministrator(client, TIMEOUT);
+
+        await().atMost(TIMEOUT).untilAsserted(() -> {
+            List<ReplicaStatus> statuses = administrator.getStatuses().stream()
+                    .map(MemberStatus::status)
+                    .filter(Objects::nonNull)
+                    .toList();
+            ClusterHealth health = ClusterHealth.evaluate(statuses, 3, Instant.now());
+            assertThat(health.summary()).contains("except on the departures of full partitions");
+            assertThat(health.warnings()).anyMatch(warning -> warning.contains("refuse sales with MEMORY_FULL"));
+        });
     }
 
     @Test
