@@ -4,6 +4,8 @@
  * Abstractions, each of which only adds behaviour:
  *  - Every replica may learn of every skip point and every committed entry at any later time, even if no replica holds
  *    it any more, and adopts only the term in which it arose.
+ *  - Every prefix of a skip point is one. Before the first skip every committed entry is within a skip point, as
+ *    restart.pml asserts, so this includes the checkpoint of a release without skips.
  *  - A confirmed replica that skips keeps the votes of a confirmed one.
  *  - Only checkForcedVote() requires a peer that holds the log of the replica that skips.
  */
@@ -122,22 +124,29 @@ inline checkRecovery() {
 #else
 #define IS_HOLDER(q, p) (LENGTH(STORED_COMMITS(q)) > LENGTH(log[p]))
 #endif
-hidden int peer, storedLog, keptLog, maySkip;
+#ifdef DAMAGED_LOG_IS_HOLDER
+#define REPORTS_COMPLETE_COPY(q) HAS(survivors, q)
+#else
+#define REPORTS_COMPLETE_COPY(q) HAS(undamaged, q)
+#endif
+hidden int peer, storedLog, keptLog, maySkip, damagedReplica, undamaged;
 
 /*
  * All disks but those of `survivors` are lost, however many, and the operator forces a vote. Every survivor that sees a
  * holder then skips, all at once and by reports from before any of these skips. That must lose no committed entry that
- * a survivor without a gap had stored.
+ * an undamaged survivor without a gap had stored. The log of `damagedReplica` (N for none) can yield no state, which a
+ * forced start finds before it reports.
  */
 inline checkForcedVote() {
     storedLog = 0; keptLog = 0;
+    undamaged = survivors & ~BIT(damagedReplica);
     for (i : 0 .. N - 1) {
         maySkip = false;
         for (peer : 0 .. N - 1) {
-            maySkip = maySkip || (HAS(survivors, peer) && LACKS_POINT(i, HIGHEST_SKIP_POINT) && IS_HOLDER(peer, i))
+            maySkip = maySkip || (REPORTS_COMPLETE_COPY(peer) && LACKS_POINT(i, HIGHEST_SKIP_POINT) && IS_HOLDER(peer, i))
         }
-        storedLog = storedLog | (HAS(survivors, i) -> STORED_COMMITS(i) : 0);
-        keptLog = keptLog | (HAS(survivors, i) && !maySkip -> STORED_COMMITS(i) : 0)
+        storedLog = storedLog | (HAS(undamaged, i) -> STORED_COMMITS(i) : 0);
+        keptLog = keptLog | (HAS(undamaged, i) && !maySkip -> STORED_COMMITS(i) : 0)
     }
     assert(keptLog == storedLog)
 }
@@ -153,7 +162,9 @@ inline checkGaps() {
 #endif
     for (survivors : 1 .. ALL) {
 #ifdef FORCED_VOTE
-        checkForcedVote();
+        for (damagedReplica : 0 .. N) {
+            checkForcedVote()
+        }
 #endif
         if
         :: skipCount > 0 && COUNT(survivors) == QUORUM && (survivors & lostData) == 0 -> checkRecovery()

@@ -65,6 +65,11 @@ public final class RaftMetadata {
         return forced.encode();
     }
 
+    /** Returns whether {@code metadata} is from {@link #forceVoting}, and its replica has not caught up since. */
+    public static boolean isForced(byte[] metadata, int replicaCount) {
+        return decode(metadata, replicaCount).diskState == DiskState.FORCED;
+    }
+
     static RaftMetadata decode(byte[] bytes, int replicaCount) {
         RaftMetadata metadata = new RaftMetadata(replicaCount, DiskState.STALE);
         if (bytes.length == 0) {

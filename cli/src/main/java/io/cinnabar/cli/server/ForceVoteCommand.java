@@ -37,7 +37,8 @@ public final class ForceVoteCommand implements Callable<Integer> {
     @Option(
             names = "--discard-gap",
             description = "Instead of forcing a vote, returns a replica with a gap to its checkpoint, which loses every"
-                    + " later command on it. Needed when no remaining disk can close the gap.")
+                    + " later command on it, or ends a forced replica's damaged log before the damage. Needed when no"
+                    + " remaining disk has the missing entries.")
     boolean discardsGap;
 
     @Override
@@ -52,7 +53,7 @@ public final class ForceVoteCommand implements Callable<Integer> {
         if (!discardsGap) {
             ReplicaStorage.forceVoting(fileSystem, identity);
         } else if (ReplicaStorage.discardGap(fileSystem, identity)) {
-            outcome = "is back at its checkpoint";
+            outcome = "is back at its checkpoint, or at the last entry before the damage in its log";
         } else {
             outcome = "has no gap, and is unchanged";
         }

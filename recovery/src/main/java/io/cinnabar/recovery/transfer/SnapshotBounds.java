@@ -14,8 +14,9 @@ public record SnapshotBounds(long minIndex, long minFallbackIndex) {
     public static SnapshotBounds fromContext(RecoveryContext context) {
         LogView log = context.host().getLogView();
         long minIndex = context.store().getPoint().index();
-        if (minIndex == 0 && !log.hasGap()) {
-            // The log has outlived its checkpoint, or has never had one.
+        if ((minIndex == 0 && !log.hasGap())
+                || context.log().getFirstIndex() > Math.max(minIndex, log.gapIndex()) + 1) {
+            // The log has outlived its checkpoint, has never had one, or starts after damage.
             minIndex = Math.min(context.log().getFirstIndex(), log.commitIndex());
         }
         // Entries above the commit index may have been acknowledged too.

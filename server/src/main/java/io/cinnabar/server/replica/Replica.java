@@ -109,7 +109,9 @@ public final class Replica implements RequestHandler, AutoCloseable {
         replica.core.execute(() -> {
             replica.tickRaft(environment.getNanos());
 
-            if (replica.raft.isAwaitingRepair() || replica.isCheckpointLost()) {
+            if (replica.raft.isAwaitingRepair()
+                    || replica.isCheckpointLost()
+                    || storage.log().needsLaterCheckpoint()) {
                 replica.recovery.startRepair();
             } else if (storage.hasOnlyOldCheckpoint()) {
                 // Recovery plans from the store, to which an old checkpoint is invisible.

@@ -62,15 +62,21 @@ public record ReplicaStorage(
 
     /**
      * Returns a stopped replica with a gap to its checkpoint, which <b>loses its whole log</b>. Its log would otherwise
-     * win elections although no remaining disk can close the gap. Returns false, with nothing changed, without a gap.
+     * win elections although no remaining disk can close the gap. A forced replica whose log is damaged after its
+     * checkpoint loses the entries from that damage on. Returns false, with nothing changed, for any other replica.
      */
     public static boolean discardGap(FileSystem fileSystem, DirectoryIdentity identity) {
         try (DataDirectory directory = DataDirectory.open(fileSystem, identity);
                 CheckpointStore checkpoints = CheckpointStore.open(fileSystem, StoreSettings.DEFAULT, _ -> {})) {
             LogPoint checkpoint = checkpoints.getPoint();
-            OpenedLog opened = Log.open(fileSystem, LogSettings.DEFAULT, checkpoint);
+            boolean hasDamagedRange = isForced(directory, identity) && needsLaterCheckpoint(fileSystem, checkpoint);
+            OpenedLog opened = hasDamagedRange
+                    ? Log.openIntactPrefix(fileSystem, LogSettings.DEFAULT, checkpoint)
+                    : Log.open(fileSystem, LogSettings.DEFAULT, checkpoint);
             try (Log log = opened.log()) {
-                if (opened.gapEnd().index() == 0) {
+                boolean hasGap = opened.gapEnd().index() > 0;
+                // A log that only lacks its checkpoint may continue the state of a peer that discards its gap.
+                if (!hasGap && (!hasDamagedRange || (opened.getLastIndex() == 0 && checkpoints.getDamage() != null))) {
                     return false;
                 }
                 distrustCheckpoint(fileSystem);
@@ -78,11 +84,36 @@ public record ReplicaStorage(
                     // The commit index that it records would make the shortened log look damaged.
                     directory.writeMetadata(directory.getMetadata());
                 }
-                log.reset(0, checkpoint.index(), checkpoint.term());
+                if (hasGap) {
+                    log.reset(0, checkpoint.index(), checkpoint.term());
+                }
                 log.start(Runnable::run, Runnable::run, _ -> {});
                 return true;
             }
         }
+    }
+
+    private static boolean isForced(DataDirectory directory, DirectoryIdentity identity) {
+        return directory.getCondition() != DataDirectory.Condition.COPY
+                && !directory.needsConversion()
+                && RaftMetadata.isForced(directory.getMetadata(), identity.replicaCount());
+    }
+
+    private static boolean needsLaterCheckpoint(FileSystem fileSystem, LogPoint checkpoint) {
+        try (Log log = Log.openIntactSuffix(fileSystem, LogSettings.DEFAULT, checkpoint)
+                .log()) {
+            return log.needsLaterCheckpoint();
+        }
+    }
+
+    /** A forced replica votes with its log, and no peer may have the entries after a damaged one. */
+    private static OpenedLog openLog(FileSystem fileSystem, LogSettings settings, LogPoint point, boolean isForced) {
+        if (isForced) {
+            return Log.openIntactSuffix(fileSystem, settings, point);
+        }
+        return point.index() > 0
+                ? Log.open(fileSystem, settings, point)
+                : Log.openWithoutCheckpoint(fileSystem, settings);
     }
 
     /**
@@ -126,9 +157,7 @@ public record ReplicaStorage(
             CheckpointStore checkpoints = CheckpointStore.open(fileSystem, settings.store(), background);
             boolean hasCheckpoint = checkpoints.getPoint().index() > 0;
             LogPoint point = hasCheckpoint ? checkpoints.getPoint() : migration.getPoint();
-            OpenedLog log = point.index() > 0
-                    ? Log.open(fileSystem, settings.log(), point)
-                    : Log.openWithoutCheckpoint(fileSystem, settings.log());
+            OpenedLog log = openLog(fileSystem, settings.log(), point, isForced(directory, identity));
             if (hasCheckpoint) {
                 // A crash may have interrupted their deletion.
                 migration.deleteFiles();

@@ -16,19 +16,24 @@ import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.CheckpointWriter;
 import io.cinnabar.storage.file.FileHandle;
+import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.storage.log.Log;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicaStorageTests {
     private static final DirectoryIdentity IDENTITY = new DirectoryIdentity(new UUID(1, 2), 1, 3);
     private static final SkipPoint GAP_END = new SkipPoint(100, 2, 7);
+    private static final int ENTRY_COUNT = 40;
 
     private final MemoryFileSystem fileSystem = new MemoryFileSystem(1);
 
@@ -130,6 +135,100 @@ class ReplicaStorageTests {
         });
 
         assertThat(restart().isDamaged()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 17, 38, 39, 40})
+    void forcedLogKeepsBothSidesOfItsDamageUntilTheGapIsDiscarded(int damagedIndex) {
+        writeEntries();
+        ReplicaStorage.forceVoting(fileSystem, IDENTITY);
+        damageEntry(damagedIndex);
+        // The last entry is not known to be committed.
+        boolean isFollowedByCommit = damagedIndex < ENTRY_COUNT - 1;
+
+        for (int startCount = 0; startCount < 2; startCount++) {
+            writeLog(log -> {
+                assertThat(log.needsLaterCheckpoint()).isEqualTo(isFollowedByCommit);
+                if (isFollowedByCommit) {
+                    checkReadableRange(log, damagedIndex + 1, ENTRY_COUNT - 1);
+                }
+            });
+        }
+        assertThat(ReplicaStorage.discardGap(fileSystem, IDENTITY)).isEqualTo(isFollowedByCommit);
+
+        RestartState state = restart();
+        assertThat(state.isDamaged()).isFalse();
+        assertThat(state.baseIndex() + state.tail().size()).isEqualTo(damagedIndex - 1);
+        writeLog(log -> checkReadableRange(log, 1, state.baseIndex()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"missing", "truncated", "header", "two entries"})
+    void discardGapKeepsTheFilesBeforeADamagedOne(String damage) {
+        writeEntries();
+        String name = damageEntry(17);
+        switch (damage) {
+            case "missing" -> fileSystem.delete(name);
+            case "two entries" -> damageEntry(30);
+            case "truncated" -> {
+                byte[] content = fileSystem.copy().files().get(name).content();
+                fileSystem.replaceFile(name, Arrays.copyOf(content, content.length / 2));
+            }
+            default -> {
+                for (int offset = 0; offset < FileSystem.BLOCK_BYTES; offset += FileSystem.SECTOR_BYTES) {
+                    fileSystem.flipBit(name, 8L * offset);
+                }
+            }
+        }
+        ReplicaStorage.forceVoting(fileSystem, IDENTITY);
+        writeLog(log -> checkReadableRange(log, Math.max(18, log.getFirstIndex()), ENTRY_COUNT - 1));
+
+        assertThat(ReplicaStorage.discardGap(fileSystem, IDENTITY)).isTrue();
+
+        RestartState state = restart();
+        // A truncated file remains, since it holds a part of the prefix.
+        assertThat(state.isDamaged()).isEqualTo(damage.equals("truncated"));
+        assertThat(state.baseIndex()).isBetween(4L, 16L);
+        writeLog(log -> checkReadableRange(log, 1, state.baseIndex()));
+    }
+
+    @Test
+    @ExpectedToFail("only a commit shows that the entries after the damage continue a peer's state")
+    void forcedLogKeepsAnUncommittedEntryAfterItsDamage() {
+        writeEntries();
+        ReplicaStorage.forceVoting(fileSystem, IDENTITY);
+        damageEntry(ENTRY_COUNT - 1);
+
+        assertThat(restart().tail()).extracting(LogEntry::index).contains((long) ENTRY_COUNT);
+    }
+
+    /** Writes several files, with one batch for each entry. */
+    private void writeEntries() {
+        for (int index = 1; index <= ENTRY_COUNT; index++) {
+            byte[] payload = new byte[100_000];
+            Arrays.fill(payload, (byte) index);
+            LogEntry entry = new LogEntry(index, 1, 0, EntryType.COMMANDS, payload);
+            writeLog(log -> log.append(1, List.of(entry), entry.index() - 1));
+        }
+    }
+
+    /** Returns the name of the damaged file. */
+    private String damageEntry(int index) {
+        for (String name : Log.listFileNames(fileSystem)) {
+            int offset = new String(fileSystem.copy().files().get(name).content(), StandardCharsets.ISO_8859_1)
+                    .indexOf(Character.toString(index).repeat(64));
+            if (offset >= 0) {
+                fileSystem.flipBit(name, 8L * offset);
+                return name;
+            }
+        }
+        throw new AssertionError("no log file holds index=" + index);
+    }
+
+    private static void checkReadableRange(Log log, long firstIndex, long lastIndex) {
+        assertThat(log.getFirstIndex()).isEqualTo(firstIndex);
+        assertThat(log.getLastReadableIndex()).isEqualTo(lastIndex);
+        assertThat(log.read(firstIndex, lastIndex, 1 << 24).decode()).hasSize((int) (lastIndex + 1 - firstIndex));
     }
 
     private void writeLog(Consumer<Log> operation) {

@@ -1,5 +1,6 @@
 package io.cinnabar.storage.log;
 
+import io.cinnabar.protocol.Bytes;
 import io.cinnabar.storage.SkipPoint;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.FileHandle;
@@ -28,6 +29,7 @@ final class LogFile implements AutoCloseable {
     private final BatchIndex batchIndex = new BatchIndex();
 
     private volatile @Nullable LogFileHeader header;
+    private volatile @Nullable BatchLocation batchAfterDamage;
     private volatile int sectorCount;
     private volatile int endSector = FIRST_DATA_SECTOR;
     private volatile long lastIndex;
@@ -155,6 +157,44 @@ final class LogFile implements AutoCloseable {
         sectorCount = expectedSectorCount;
     }
 
+    /**
+     * Derives a header in memory from the first batch, and returns whether that is intact. The header does not say how
+     * this file continues older ones, so those must not be used with it.
+     */
+    boolean deriveHeader() {
+        Sectors sectors = read(FIRST_DATA_SECTOR, FIRST_DATA_SECTOR + 1);
+        if (!sectors.isLive(FIRST_DATA_SECTOR, number)) {
+            return false;
+        }
+        byte[] indexBytes = new byte[Long.BYTES];
+        sectors.copyPayload(FIRST_DATA_SECTOR, BatchReader.HEADER_BYTES, indexBytes, 0, indexBytes.length);
+        long firstIndex = Bytes.getLong(indexBytes, 0);
+        long resetTerm = firstIndex == 1 ? LogFileHeader.ORIGIN_TERM : LogFileHeader.NO_RESET;
+        header = new LogFileHeader(firstIndex, 0, resetTerm, 0, sectorCount, SkipPoint.NONE);
+        return true;
+    }
+
+    /** Returns the first batch that starts after {@code damagedSector}, or null. */
+    @Nullable
+    BatchLocation findBatchAfter(int damagedSector) {
+        int sector = damagedSector + 1;
+        while (sector < sectorCount) {
+            int limitSector = Math.min(sectorCount, sector + Sectors.MAX_PER_WRITE);
+            Sectors sectors = read(sector, limitSector);
+            for (; sector < limitSector; sector++) {
+                if (sectors.isLive(sector, number) && sectors.getBatchStart(sector) == sector) {
+                    return new BatchLocation(sector, getFirstIndex() + sectors.getEntryOffset(sector));
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Makes reads of this and later batches start no earlier, since the preceding sectors are damaged. */
+    void setBatchAfterDamage(BatchLocation location) {
+        batchAfterDamage = location;
+    }
+
     /** Durably turns a spare file into the last file of the log. */
     void begin(long firstIndex, long commitIndex, long resetTerm, int previousEndSector, SkipPoint gapEnd) {
         writeHeader(new LogFileHeader(firstIndex, commitIndex, resetTerm, previousEndSector, sectorCount, gapEnd));
@@ -271,7 +311,9 @@ final class LogFile implements AutoCloseable {
     }
 
     private BatchLocation findFloor(long index) {
-        return batchIndex.findFloor(index, new BatchLocation(FIRST_DATA_SECTOR, getFirstIndex()));
+        BatchLocation floor = batchIndex.findFloor(index, new BatchLocation(FIRST_DATA_SECTOR, getFirstIndex()));
+        BatchLocation limit = batchAfterDamage;
+        return limit != null && limit.firstIndex() <= index && limit.sector() > floor.sector() ? limit : floor;
     }
 
     private BatchLocation findHigher(long index) {

@@ -6,13 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.MemoryFileSystem;
+import io.cinnabar.verification.simulation.cluster.EventQueue;
+import io.cinnabar.verification.simulation.cluster.ExecutorKind;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import io.cinnabar.verification.simulation.fault.Divergence;
 import java.util.Collection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** After the loss of a majority of the disks, no replica discards a command that only its own disk holds. */
@@ -71,6 +75,120 @@ class ForcedVoteScenarioTests {
 
             scenario.checkPurchased(purchase);
         }
+    }
+
+    enum LogDamage {
+        /** In the part of the last file that every start scans. */
+        RECENT_ENTRY,
+        /** In an older file, which only the replay reads. */
+        OLD_ENTRY,
+        LAST_HEADER,
+        OLD_HEADER,
+        MISSING_FILE;
+
+        void inject(SimulatedMachine machine, Command.Buy purchase) {
+            if (this == RECENT_ENTRY || this == OLD_ENTRY) {
+                Corruption.flipBitIn(machine, "log", purchase.details());
+                return;
+            }
+            String name = findLogFile(machine, purchase);
+            for (int offset = 0; offset < FileSystem.BLOCK_BYTES; offset += FileSystem.SECTOR_BYTES) {
+                machine.getDisk().flipBit(name, 8L * offset);
+            }
+            if (this == MISSING_FILE) {
+                machine.getDisk().delete(name);
+            }
+        }
+
+        boolean isInLastFile() {
+            return this == RECENT_ENTRY || this == LAST_HEADER;
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void forcedLogKeepsThePurchaseAfterDamageThatAPeerCovers(LogDamage damage) {
+        try (Scenario scenario = new Scenario(3, new TestProfile().setCheckpointMillis(600_000))) {
+            SimulatedMachine lost = scenario.getLeader();
+            SimulatedMachine lagging = scenario.listFollowers().getFirst();
+            SimulatedMachine forced = scenario.listFollowers().getLast();
+            scenario.storeCheckpoint();
+            Command.Buy damagedPurchase = scenario.buySeat(lost, 0);
+            appendEntries(scenario, !damage.isInLastFile());
+            lagging.kill();
+            Command.Buy lastPurchase = scenario.buySeat(lost, 1);
+            scenario.getMachines().forEach(SimulatedMachine::kill);
+            lost.getDisk().erase();
+            forced.forceVoting();
+            damage.inject(forced, damagedPurchase);
+
+            startAlone(scenario, forced);
+            scenario.startAll();
+
+            scenario.checkPurchased(damagedPurchase);
+            scenario.checkPurchased(lastPurchase);
+            scenario.getMachines().forEach(SimulatedMachine::kill);
+            scenario.startAll();
+            scenario.checkPurchased(lastPurchase);
+        }
+    }
+
+    @Test
+    void intactLogDoesNotSkipBecauseADamagedForcedLogIsLonger() {
+        try (Scenario scenario =
+                new Scenario(5, new TestProfile().setShortLogKib(1).setCheckpointMillis(600_000))) {
+            List<SimulatedMachine> followers = scenario.listFollowers();
+            SimulatedMachine skipped = followers.get(0);
+            SimulatedMachine intact = followers.get(1);
+            SimulatedMachine forced = followers.get(2);
+            List<SimulatedMachine> lost = scenario.listOthers(List.of(skipped, intact, forced));
+            skipped.kill();
+            scenario.buySeat(intact, 0);
+            appendEntries(scenario, false);
+            intact.kill();
+            Command.Buy damagedPurchase = scenario.buySeat(forced, 1);
+            appendEntries(scenario, true);
+            scenario.network.setBulkBlocked(true);
+            skipped.start();
+            scenario.waitUntil(() -> skipped.hasGap() && skipped.getStatus().isVoting());
+            forced.kill();
+            appendEntries(scenario, false);
+            scenario.getMachines().forEach(SimulatedMachine::kill);
+            scenario.network.setBulkBlocked(false);
+            lost.forEach(machine -> machine.getDisk().erase());
+            LogDamage.OLD_ENTRY.inject(forced, damagedPurchase);
+            forced.forceVoting();
+
+            scenario.startAll();
+            // As with a large state, the replay reaches the damage only after the election.
+            forced.stall(ExecutorKind.BACKGROUND, 5 * EventQueue.SECOND);
+            scenario.runMillis(10_000);
+
+            assertThat(intact.hasGap()).isFalse();
+        }
+    }
+
+    private static void appendEntries(Scenario scenario, boolean fillsFile) {
+        if (fillsFile) {
+            scenario.startLoad();
+            scenario.runMillis(3000);
+            scenario.stopLoad();
+        }
+        scenario.runMillis(500);
+    }
+
+    /** Runs a start that gets no help from a peer, and must therefore discard nothing. */
+    private static void startAlone(Scenario scenario, SimulatedMachine machine) {
+        machine.start();
+        scenario.runMillis(2000);
+        machine.kill();
+    }
+
+    private static String findLogFile(SimulatedMachine machine, Command.Buy purchase) {
+        return Corruption.findContent(machine, "log", purchase.details())
+                .keySet()
+                .iterator()
+                .next();
     }
 
     @Test
