@@ -72,7 +72,7 @@ final class ForwardCodec {
         booking.version = image.getInt(forward + SlotPool.BODY_OFFSET);
         if (words[0] < 0) {
             int keyCount = ((words[0] - 1) & COUNT_MASK) + 1;
-            long coaches = words[0] >>> COUNT_BITS & FIRST_WORD_COACH_MASK;
+            long coaches = Integer.toUnsignedLong(words[0]) >>> COUNT_BITS & FIRST_WORD_COACH_MASK;
             if (keyCount > FIRST_WORD_KEY_COUNT) {
                 coaches |= (long) words[2 * keyCount - 1] << FIRST_WORD_COACH_BITS;
             }
