@@ -160,6 +160,8 @@ class ForcedVoteScenarioTests {
             forced.forceVoting();
 
             scenario.startAll();
+            scenario.waitUntil(() -> Scenario.hasReached(forced, "engine_started")
+                    || forced.getStatus().repairCount() > 0);
             // As with a large state, the replay reaches the damage only after the election.
             forced.stall(ExecutorKind.BACKGROUND, 5 * EventQueue.SECOND);
             scenario.runMillis(10_000);
