@@ -164,10 +164,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         isExecuting = true;
         server.unsentResponseCount().incrementAndGet();
         byte[] bodyBytes = body.finish();
-        boolean usesReadThread = Objects.requireNonNull(current.match).route().usesReadThread();
+        Route route = Objects.requireNonNull(current.match).route();
+        boolean usesReadThread = route.usesReadThread();
         CompletableFuture<Response> result = usesReadThread
                 ? server.readThreads()
-                        .submit(thread -> runHandler(current, bodyBytes, thread), context.channel()::isActive)
+                        .submit(
+                                route.path(),
+                                thread -> runHandler(current, bodyBytes, thread),
+                                context.channel()::isActive)
                 : runHandler(current, bodyBytes, context.executor());
         result.whenComplete((value, failure) -> {
             // Reserved on the handler's thread, so that the budget also bounds the responses on their way from there.

@@ -113,8 +113,18 @@ class HttpServerTests {
 
     @Test
     @ExpectedToFail(
-            value = "reads start in order of arrival, whatever they cost",
+            value = "the reads of one route start in order of arrival, whatever they cost",
             withExceptions = ConditionTimeoutException.class)
+    void startsAReadDuringABurstOnItsOwnRoute() throws IOException {
+        startServer(1000, LONG_TIMEOUT);
+        startPendingReads();
+
+        send(PENDING_READ);
+
+        await().atMost(Duration.ofSeconds(2)).until(() -> handledCount.get() > ReadThreads.MAX_STARTED_COUNT);
+    }
+
+    @Test
     void startsASmallReadDuringABurstOfLargeOnes() throws IOException {
         startServer(1000, LONG_TIMEOUT);
         startPendingReads();
@@ -130,7 +140,8 @@ class HttpServerTests {
         ReadThreads threads = new ReadThreads(new HttpSettings(1, 10, BUDGET_BYTES, BUDGET_BYTES, timeout, timeout));
         resources.add(() -> Transport.shutDown(threads.getEventLoops()));
         threads.getEventLoops().execute(delayedResponse::join);
-        CompletableFuture<Response> response = threads.submit(_ -> completedFuture(createText("late")), () -> true);
+        CompletableFuture<Response> response =
+                threads.submit("/late", _ -> completedFuture(createText("late")), () -> true);
         Thread.sleep(timeout.multipliedBy(2));
 
         delayedResponse.complete(createText("done"));
