@@ -83,7 +83,7 @@ final class Leader implements RoleState {
     }
 
     private boolean canPropose() {
-        return transferTarget == null && context.hasRoomAfter(log.getDurableCommitIndex());
+        return transferTarget == null && !clock.isStepPending() && context.hasRoomAfter(log.getDurableCommitIndex());
     }
 
     private long append(EntryType type, byte[] payload) {
@@ -164,7 +164,7 @@ final class Leader implements RoleState {
             follower.awaitCommit(previousTickLastIndex);
         }
         previousTickLastIndex = log.getLastIndex();
-        isBroadcastDue |= nowMillis - broadcastMillis >= settings.heartbeatMillis();
+        isBroadcastDue |= nowMillis - broadcastMillis >= settings.heartbeatMillis() || clock.isStepPending();
         boolean isIdle =
                 nowMillis - appendMillis >= settings.timeEntryMillis() && log.getCommitIndex() == log.getLastIndex();
         if (isIdle && canPropose()) {
@@ -242,7 +242,7 @@ final class Leader implements RoleState {
     }
 
     private void confirmReads() {
-        if (unconfirmedReads.isEmpty() || log.getCommitIndex() < firstIndexOfTerm) {
+        if (unconfirmedReads.isEmpty() || clock.isStepPending() || log.getCommitIndex() < firstIndexOfTerm) {
             return;
         }
         long confirmedRound = getQuorumValue(round, FollowerProgress::getVotingRound);

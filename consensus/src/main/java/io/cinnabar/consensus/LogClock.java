@@ -31,6 +31,9 @@ final class LogClock {
     /** The first round that started after all clocks in {@link #isAhead} had been seen ahead. */
     private long confirmationRound;
 
+    /** The first round after this replica's wall clock jumped ahead, until a majority has decided the jump; else 0. */
+    private long jumpRound;
+
     private final ClockDrift drift;
     private double pendingDriftMillis;
     private double timeMillis;
@@ -99,6 +102,11 @@ final class LogClock {
         double driftMillis = Math.clamp(pendingDriftMillis, -maxDriftMillis, maxDriftMillis);
         pendingDriftMillis -= driftMillis;
         timeMillis += elapsedMillis + driftMillis;
+        // A clock that was already ahead is known to be wrong, and must not stop sales by jumping again and again.
+        double jumpMillis = context.getWallMillis() - wallReadings[context.replicaId - 1] - elapsedMillis;
+        if (jumpMillis > STEP_THRESHOLD_MILLIS && !isAhead[context.replicaId - 1] && !isStepPending()) {
+            jumpRound = nextRound;
+        }
         observeWallClock(context.replicaId, context.getWallMillis(), Long.MAX_VALUE);
         long stepMillis = findConfirmedWallMillis(nextRound) - getLogTime();
         // A single replica has no second clock to tell a jump from a correction.
@@ -111,6 +119,20 @@ final class LogClock {
             double maxSlewMillis = MAX_SLEW_RATE * elapsedMillis;
             timeMillis += Math.clamp(errorMillis, -maxSlewMillis, maxSlewMillis);
         }
+        if (isStepPending()
+                && context.getQuorumValue(readingRounds.clone()) >= jumpRound
+                && (context.replicaCount == 1
+                        || context.getQuorumValue(selectReadings(jumpRound)) - getLogTime() <= STEP_THRESHOLD_MILLIS)) {
+            jumpRound = 0;
+        }
+    }
+
+    /**
+     * Returns whether log time may be about to step. A suspension of all machines stops their monotonic clocks, and looks
+     * to the leader like a jump of its own wall clock until a majority has answered.
+     */
+    boolean isStepPending() {
+        return jumpRound != 0;
     }
 
     long getLogTime() {
@@ -129,9 +151,12 @@ final class LogClock {
                 confirmationRound = nextRound;
             }
         }
-        long[] confirmedReadings = new long[wallReadings.length];
-        Arrays.setAll(
-                confirmedReadings, offset -> readingRounds[offset] >= confirmationRound ? wallReadings[offset] : 0);
-        return context.getQuorumValue(confirmedReadings);
+        return context.getQuorumValue(selectReadings(confirmationRound));
+    }
+
+    private long[] selectReadings(long minRound) {
+        long[] readings = new long[wallReadings.length];
+        Arrays.setAll(readings, offset -> readingRounds[offset] >= minRound ? wallReadings[offset] : 0);
+        return readings;
     }
 }

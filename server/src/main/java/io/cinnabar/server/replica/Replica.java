@@ -62,6 +62,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private volatile boolean isYieldingToPeer;
     private volatile boolean isLeader;
     private long raftTickNanos;
+    private long raftTickWallMillis;
     private long lastCommandLogTime;
     private int repairCount;
     private @Nullable Runnable drainListener;
@@ -279,16 +280,24 @@ public final class Replica implements RequestHandler, AutoCloseable {
         storage.close();
     }
 
-    /** After a pause, requests can precede the next tick, and would run at the log time before the pause. */
+    /**
+     * After a pause, requests can precede the next tick, and would run at the log time before the pause. Only the wall
+     * clock shows a suspension of the machine, after which a follower must not report its former reading either.
+     */
     private void refreshLogTime() {
-        if (raft.getRole() == Role.LEADER && environment.getNanos() - raftTickNanos > MAX_LOG_TIME_AGE_NANOS) {
+        long ageNanos = environment.getNanos() - raftTickNanos;
+        long wallAgeMillis =
+                raftTickWallMillis == 0 ? 0 : environment.wallClock().getAsLong() - raftTickWallMillis;
+        if ((raft.getRole() == Role.LEADER && ageNanos > MAX_LOG_TIME_AGE_NANOS)
+                || wallAgeMillis > (ageNanos + MAX_LOG_TIME_AGE_NANOS) / 1_000_000) {
             tickRaft(environment.getNanos());
         }
     }
 
     private void tickRaft(long nowNanos) {
         raftTickNanos = nowNanos;
-        raft.tick(nowNanos, environment.wallClock().getAsLong());
+        raftTickWallMillis = environment.wallClock().getAsLong();
+        raft.tick(nowNanos, raftTickWallMillis);
     }
 
     private void advanceTime() {

@@ -144,6 +144,16 @@ class ConsensusScenarioTests {
 
     @ForEachClusterSize
     void commandThatArrivesDuringAPauseRunsAtTheCurrentLogTime(int replicaCount) {
+        assertHoldExpiresDuringPause(replicaCount, 3_000, 0);
+    }
+
+    /** The monotonic clocks of suspended machines stop. */
+    @ForEachClusterSize
+    void commandThatArrivesDuringASuspensionRunsAtTheCurrentLogTime(int replicaCount) {
+        assertHoldExpiresDuringPause(replicaCount, 0, 3_000);
+    }
+
+    private static void assertHoldExpiresDuringPause(int replicaCount, int pauseMillis, int wallStepMillis) {
         try (Scenario scenario = new Scenario(replicaCount)) {
             SimulatedMachine leader = scenario.getLeader();
             Command.Hold hold = new Command.Hold(scenario.createBookingId(), Scenario.createLines(0), 1_000);
@@ -151,10 +161,11 @@ class ConsensusScenarioTests {
                     scenario.execute(leader, hold).getValue().reference();
             scenario.runMillis(100);
             scenario.getMachines().forEach(SimulatedMachine::pause);
-            scenario.runMillis(3_000);
+            scenario.runMillis(pauseMillis);
             Command.Purchase purchase = new Command.Purchase(reference, new byte[0]);
             Attempt attempt = scenario.send(leader, scenario.track(purchase));
-            scenario.runMillis(100);
+            scenario.runMillis(wallStepMillis == 0 ? 100 : 20);
+            scenario.getMachines().forEach(machine -> machine.setWallOffsetMillis(wallStepMillis));
             scenario.getMachines().forEach(SimulatedMachine::resume);
             scenario.waitUntil(attempt::hasResults);
             assertThat(attempt.decodeResult(0, purchase).isAccepted()).isFalse();
