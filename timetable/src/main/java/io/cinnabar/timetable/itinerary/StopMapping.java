@@ -164,13 +164,16 @@ public final class StopMapping {
         }
     }
 
-    /** Returns whether the train calls at the code of {@code station} under a new name, and at its name elsewhere. */
+    /**
+     * Returns whether the train still calls at both the code and the name of {@code station}. Only an unchanged sequence
+     * of names shows that the codes have moved, and not the names.
+     */
     private boolean mayBeRenamed(Station station) {
         List<Station> newStations = listStations(after);
-        List<String> oldKeys = listKeys(listStations(before));
-        return listKeys(newStations).contains(toKey(station))
-                && newStations.stream()
-                        .anyMatch(other -> other.code().equals(station.code()) && !oldKeys.contains(toKey(other)));
+        List<String> newKeys = listKeys(newStations);
+        return newKeys.contains(toKey(station))
+                && !newKeys.equals(listKeys(listStations(before)))
+                && newStations.stream().anyMatch(other -> other.code().equals(station.code()));
     }
 
     /** Returns whether {@code other} calls at the code or name of call {@code index}, less than {@code seconds} from it. */

@@ -53,6 +53,10 @@ final class DepartureReader {
                 .join();
     }
 
+    List<DepartureSummary> listAllDepartures() {
+        return new DepartureLister(submitter).listAll(DepartureFilter.ALL).join();
+    }
+
     /** Includes the dates that {@link NeighborHashes} needs for the departures of {@code dates}. */
     List<DepartureSummary> listWithNeighbors(DateRange dates) {
         return listDepartures(dates.addMargin(NeighborHashes.MARGIN_DAY_COUNT));

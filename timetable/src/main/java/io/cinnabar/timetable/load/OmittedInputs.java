@@ -2,25 +2,29 @@ package io.cinnabar.timetable.load;
 
 import io.cinnabar.timetable.gtfs.Timetable;
 import io.cinnabar.timetable.gtfs.Train;
-import io.cinnabar.timetable.itinerary.Alignment;
-import io.cinnabar.timetable.itinerary.ItineraryIndex;
 import io.cinnabar.timetable.match.ImportRecord;
 import io.cinnabar.timetable.match.ImportRecord.Input;
 import io.cinnabar.timetable.match.LoadedDeparture;
 import io.cinnabar.timetable.match.Matching;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Finds the inputs that an import lacks, but that loaded the departures of its dates, or else of the adjacent dates. */
+/** Finds the inputs that an import lacks, but that loaded the departures of its dates, or else of the nearest dates. */
 final class OmittedInputs {
     private OmittedInputs() {}
 
     static Set<Input> findInputs(
-            Timetable timetable, String feedName, List<LoadedDeparture> departures, Matching matching) {
+            Timetable timetable,
+            String feedName,
+            List<LoadedDeparture> departures,
+            Matching matching,
+            DepartureReader reader) {
         Map<LoadedDeparture, Train> trains = new HashMap<>();
         matching.matches().stream()
                 .filter(match -> match.loaded() != null)
@@ -51,41 +55,33 @@ final class OmittedInputs {
                     .filter(input -> input != Input.ASSIGNED_NAME && !(input == Input.TRAIN_NAMES && isStillMerged))
                     .forEach(inputs::add);
         }
-        if (importedDepartures.isEmpty() && hasPartialMerge(timetable, ownDepartures)) {
+        List<Train> newTrains = matching.matches().stream()
+                .filter(match -> match.loaded() == null)
+                .map(Matching.Match::train)
+                .toList();
+        ImportHistory history =
+                new ImportHistory(timetable, feedName, newTrains.isEmpty() ? List.of() : reader.listAllDepartures());
+        if (history.hasOmittedMerge(newTrains)) {
             inputs.add(Input.TRAIN_NAMES);
         }
-        if (feedName.isEmpty() && ownDepartures.isEmpty()) {
-            trains.keySet().stream()
-                    .filter(departure -> departure.belongsToOtherFeed(feedName))
-                    .forEach(departure -> {
-                        inputs.add(Input.FEED_NAME);
-                        departure.getInputs().stream()
-                                .filter(input -> input != Input.ASSIGNED_NAME && input != Input.TRAIN_NAMES)
-                                .forEach(inputs::add);
-                    });
+        if (ownDepartures.isEmpty()) {
+            List<ImportRecord> records = new ArrayList<>(history.listNearestRecords());
+            if (feedName.isEmpty()) {
+                Stream.concat(
+                                trains.keySet().stream().flatMap(departure -> Stream.ofNullable(departure.getRecord())),
+                                newTrains.stream().flatMap(train -> history.findTripRecord(train).stream()))
+                        .filter(record -> !record.feedName().isEmpty())
+                        .forEach(record -> {
+                            inputs.add(Input.FEED_NAME);
+                            records.add(record);
+                        });
+            }
+            records.stream()
+                    .flatMap(record -> record.inputs().stream())
+                    .filter(input -> input != Input.ASSIGNED_NAME && input != Input.TRAIN_NAMES)
+                    .forEach(inputs::add);
         }
         inputs.removeAll(ImportRecord.listInputs(timetable.settings()));
         return inputs;
-    }
-
-    /** Returns whether a trip with neither a row nor a departure runs together with a train that rows had merged. */
-    private static boolean hasPartialMerge(Timetable timetable, List<LoadedDeparture> departures) {
-        Map<String, Boolean> isMergedByName = departures.stream()
-                .collect(Collectors.toMap(
-                        departure -> departure.getId().getTrain(),
-                        departure -> departure.getInputs().contains(Input.TRAIN_NAMES),
-                        Boolean::logicalOr));
-        ItineraryIndex<Train> mergedIndex = new ItineraryIndex<>(
-                timetable.trains().stream()
-                        .filter(train -> isMergedByName.getOrDefault(train.getName(), false))
-                        .toList(),
-                Train::getItinerary);
-        return timetable.trains().stream()
-                .filter(train -> timetable.settings().dates().contains(train.getDate())
-                        && train.getAssignedName() == null
-                        && !isMergedByName.containsKey(train.getName()))
-                .map(Train::getItinerary)
-                .anyMatch(itinerary -> mergedIndex.findAlong(itinerary, Matching.MAX_SHIFT_SECONDS).stream()
-                        .anyMatch(merged -> new Alignment(itinerary, merged.getItinerary()).isSimultaneous()));
     }
 }

@@ -10,6 +10,7 @@ import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Result;
+import io.cinnabar.timetable.itinerary.Alignment;
 import io.cinnabar.timetable.itinerary.ItineraryIndex;
 import io.cinnabar.timetable.load.Difference.Kind;
 import io.cinnabar.timetable.load.ImportPlan.Load;
@@ -18,8 +19,10 @@ import io.cinnabar.timetable.match.LoadedDeparture;
 import io.cinnabar.timetable.match.Matching;
 import io.cinnabar.timetable.match.Matching.Match;
 import io.cinnabar.timetable.match.SuspensionMarker;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -29,6 +32,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -201,13 +205,20 @@ final class PlanExecutor {
         Map<LocalDate, LoadedDeparture> blockersByDate = new HashMap<>();
         blockers.forEach(
                 blocker -> blocker.listAdjacentDates().forEach(date -> blockersByDate.putIfAbsent(date, blocker)));
-        // Beyond those dates only the trains near a blocker wait, or one decision would defer every date in turn.
+        // Beyond those dates only trains on a blocker's sections wait, or one decision would defer every date in turn.
         while (!blockers.isEmpty()) {
             ItineraryIndex<LoadedDeparture> index = new ItineraryIndex<>(
                     blockers, departure -> departure.getItinerary().withTimeBounds());
+            Set<LocalDate> adjacentDates = blockers.stream()
+                    .flatMap(blocker -> blocker.listAdjacentDates().stream())
+                    .collect(Collectors.toSet());
             blockers = new ArrayList<>();
             for (Load load : List.copyOf(pendingLoads)) {
                 LoadedDeparture blocker = findBlocker(load.match(), blockersByDate, index);
+                if (blocker == null
+                        && !Collections.disjoint(adjacentDates, load.match().listDates())) {
+                    blocker = findAdjacentBlocker(load.match(), index);
+                }
                 if (blocker != null) {
                     pendingLoads.remove(load);
                     recordConflict(
@@ -232,6 +243,34 @@ final class PlanExecutor {
                                 .stream())
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Returns a departure on the adjacent dates whose section the match may take over, whatever their times. */
+    private static @Nullable LoadedDeparture findAdjacentBlocker(Match match, ItineraryIndex<LoadedDeparture> index) {
+        List<LocalDate> dates = match.listDates();
+        return index
+                .findAlong(
+                        match.train().getItinerary().withTimeBounds(),
+                        Duration.ofDays(NeighborHashes.MARGIN_DAY_COUNT).toSeconds())
+                .stream()
+                .filter(blocker ->
+                        !Collections.disjoint(dates, blocker.listAdjacentDates()) && mayTakeSection(match, blocker))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns whether both share a section, unless the match's own departure has those calls and is closer in time. */
+    private static boolean mayTakeSection(Match match, LoadedDeparture blocker) {
+        Alignment alignment = new Alignment(match.train().getItinerary(), blocker.getItinerary());
+        LoadedDeparture own = match.loaded();
+        return alignment.hasCommonSection()
+                && (own == null
+                        || own.isWithdrawn()
+                        || own.isRetired()
+                        || new Alignment(own.getItinerary(), blocker.getItinerary()).countCommonCalls()
+                                < alignment.countCommonCalls()
+                        || new Alignment(match.train().getItinerary(), own.getItinerary()).getShiftSeconds()
+                                >= alignment.getShiftSeconds());
     }
 
     private void recordResult(Load load, Result<Change> result) {

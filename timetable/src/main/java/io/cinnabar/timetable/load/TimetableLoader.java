@@ -100,9 +100,9 @@ public final class TimetableLoader {
                 : plan.withdrawals.stream().filter(LoadedDeparture::isOnSale).count();
     }
 
-    /** Returns the inputs that this import lacks, but that loaded its departures, or else those of the adjacent dates. */
+    /** Returns the inputs that this import lacks, but that loaded its departures, or else those of the nearest dates. */
     public Set<ImportRecord.Input> findOmittedInputs() {
-        return OmittedInputs.findInputs(timetable, options.feedName(), departures, matching);
+        return OmittedInputs.findInputs(timetable, options.feedName(), departures, matching, reader);
     }
 
     /** A sale or an operator's change since {@link #compare} can still cause a conflict. */

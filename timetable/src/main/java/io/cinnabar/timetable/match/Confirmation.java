@@ -17,6 +17,7 @@ import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -187,28 +188,48 @@ public final class Confirmation {
 
     /** A row that names a departure exempts it from the matching and the final check, but its train may have returned. */
     private Stream<Train> streamReturnedTrains(LoadedDeparture departure) {
-        if (!scope.isExcluded(departure) || !departure.isProtected()) {
+        if (!departure.isProtected()) {
             return Stream.empty();
+        }
+        if (!scope.isExcluded(departure)) {
+            return departure.isCancelled() ? streamUndecidedNamesakes(departure) : Stream.empty();
         }
         return Stream.concat(
                 streamChangedTrains(departure, Matching.MAX_SHIFT_SECONDS)
-                        .filter(rival -> rival.isSimultaneous()
-                                || departure.hasIdentifierOf(rival.train())
-                                || departure.mayHaveNumberOf(rival.train())
-                                || (rival.hasSameTripId() && rival.shiftSeconds() <= Candidate.NEAR_SECONDS))
+                        .filter(rival -> rival.isSimultaneous() || sharesIdentifier(rival))
                         .map(Candidate::train)
                         .filter(this::isUndecided),
                 streamUndecidedNamesakes(departure));
     }
 
-    /** Returns the undecided train that alone has the departure's identifier on its date, and one of its sections. */
+    /** Returns the undecided trains on the departure's adjacent dates that have its number or trip id, and a section. */
     private Stream<Train> streamUndecidedNamesakes(LoadedDeparture departure) {
-        List<Train> trains = streamIdentifiedTrains(departure, departure.getId().getServiceDate())
-                .filter(train -> departure.hasIdentifierOf(train)
-                        && Candidate.compare(train, departure).hasCommonSection())
+        return departure.listAdjacentDates().stream()
+                .flatMap(date -> streamIdentifiedTrains(departure, date))
                 .distinct()
-                .toList();
-        return trains.size() == 1 ? trains.stream().filter(this::isUndecided) : Stream.empty();
+                .filter(this::isUndecided)
+                .map(train -> Candidate.compare(train, departure))
+                .filter(rival -> rival.hasCommonSection() && sharesIdentifier(rival) && !isRunOfOtherDate(rival))
+                .sorted(Comparator.comparingLong(Candidate::shiftSeconds))
+                .map(Candidate::train);
+    }
+
+    private static boolean sharesIdentifier(Candidate rival) {
+        return rival.hasSameTripId() || rival.departure().mayHaveNumberOf(rival.train());
+    }
+
+    /** Returns whether the rival's train has another date than its departure, and recurs unchanged. */
+    private boolean isRunOfOtherDate(Candidate rival) {
+        if (rival.hasSameDate()) {
+            return false;
+        }
+        Train train = rival.train();
+        LocalDate date = rival.departure().getId().getServiceDate();
+        Itinerary itinerary = shiftDate(train, (int) ChronoUnit.DAYS.between(train.getDate(), date));
+        return isRecurring(train)
+                || streamIdentifiedTrains(rival.departure(), date)
+                        .map(Train::getItinerary)
+                        .anyMatch(itinerary::hasCallsOf);
     }
 
     /** Returns whether {@code train} gains a section, has no row, and resembles no departure of its own. */
@@ -345,14 +366,17 @@ public final class Confirmation {
     private Stream<Train> streamIdentifiedTrains(LoadedDeparture departure, LocalDate date) {
         if (trainsByIdentifier == null) {
             trainsByIdentifier = timetable.trains().stream()
-                    .flatMap(train -> Stream.<Object>of(
-                                    train.getNumberKey(), ImportRecord.hashTripId(train.getTripId()))
+                    .flatMap(train -> FinalStateCheck.streamIdentifiers(
+                                    train.getDigits().listTrainNumbers(),
+                                    List.of(train.getNumberKey()),
+                                    ImportRecord.hashTripId(train.getTripId()))
                             .map(value -> Map.entry(new Identifier(train.getDate(), value), train)))
                     .collect(Collectors.groupingBy(
                             Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
         }
         Map<Identifier, List<Train>> trains = trainsByIdentifier;
-        return Stream.<Object>concat(departure.getNumberKeys().stream(), Stream.of(departure.getTripHash()))
+        return FinalStateCheck.streamIdentifiers(
+                        departure.listTrainNumbers(), departure.getNumberKeys(), departure.getTripHash())
                 .flatMap(value -> trains.getOrDefault(new Identifier(date, value), List.of()).stream());
     }
 }

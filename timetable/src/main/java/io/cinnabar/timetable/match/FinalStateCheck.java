@@ -138,7 +138,7 @@ final class FinalStateCheck {
         return violations;
     }
 
-    private static Stream<Object> streamIdentifiers(List<String> numbers, List<String> numberKeys, long tripHash) {
+    static Stream<Object> streamIdentifiers(List<String> numbers, List<String> numberKeys, long tripHash) {
         return Stream.of(numbers, numberKeys, List.of(tripHash))
                 .<Object>flatMap(List::stream)
                 .distinct();

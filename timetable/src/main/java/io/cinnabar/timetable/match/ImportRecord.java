@@ -73,7 +73,7 @@ public record ImportRecord(String feedName, String number, long tripHash, List<I
     }
 
     /** Returns null for a departure that this importer has never loaded. */
-    static @Nullable ImportRecord parse(String source) {
+    public static @Nullable ImportRecord parse(String source) {
         Matcher fields = FORMAT.matcher(source);
         if (!fields.matches()) {
             return null;
@@ -100,7 +100,7 @@ public record ImportRecord(String feedName, String number, long tripHash, List<I
                 + " train=" + number;
     }
 
-    static long hashTripId(String tripId) {
+    public static long hashTripId(String tripId) {
         return UUID.nameUUIDFromBytes(tripId.getBytes(UTF_8)).getMostSignificantBits();
     }
 }

@@ -102,7 +102,10 @@ class ConfirmationTests extends ImportTestBase {
         "u 200 A=8:00 B=8:30",
         "u 100 A=18:00 B=18:30",
         "u IC100 A=8:05 B=8:35",
-        "t 102 A=8:05 B=8:35"
+        "t 102 A=8:05 B=8:35",
+        "t IC100 A=11:30 B=12:00",
+        "u IC100 A=11:30 B=12:00",
+        "t 102 A=11:30 B=12:00"
     })
     void asksAboutACancelledTrainThatReturnsChangedWhileItsRowRemains(String trip) {
         load(TRIP + " C=9:00");
@@ -113,6 +116,40 @@ class ConfirmationTests extends ImportTestBase {
                 .contains("remove that row");
         harness.setDecisions(",100,,cancelled,", trip.charAt(0) + ",other,,,");
         assertThat(load(CLOSE_WITHDRAWN, trip, OTHER_TRIP).createdCount()).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"u IC100 A=12:00 B=12:30", "u 100 A=12:00 B=12:30; v 100 A=18:00 B=18:30"})
+    void asksAboutADistantNamesakeOfACancelledTrainWithOrWithoutItsRow(String trips) {
+        cancelBookedTrain(TRIP, OTHER_TRIP);
+        assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips.split("; ", -1));
+        harness.setDecisions();
+        assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips.split("; ", -1));
+    }
+
+    @Test
+    void asksAboutACancelledTrainThatReturnsFarAcrossMidnight() {
+        cancelBookedTrain("t 100 A=22:00 B=22:30", OTHER_TRIP);
+        selectEdition(1);
+        assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "t 100 A=2:00 B=2:30");
+    }
+
+    @Test
+    void asksNothingAboutTheNextDateOfACancelledTrainAndItsLine() {
+        String laterTrip = "u 100 A=18:00 B=18:30";
+        cancelBookedTrain(TRIP, laterTrip);
+        harness.dates = new DateRange(DATE.plusDays(1), DATE.plusDays(1));
+        harness.secondServiceTripId = "t";
+        harness.calendarDateRows = "n,%s,1".formatted(DATE.plusDays(1));
+        assertThat(load(TRIP, laterTrip).createdCount()).isEqualTo(2);
+    }
+
+    private void cancelBookedTrain(String trip, String remainingTrip) {
+        load(trip, remainingTrip);
+        String name = harness.listDepartures().getFirst().id().getTrain();
+        sell(name, "A", "B");
+        harness.setDecisions(",%s,%s,cancelled,".formatted(name, DATE));
+        load(CLOSE_WITHDRAWN, remainingTrip);
     }
 
     @Test

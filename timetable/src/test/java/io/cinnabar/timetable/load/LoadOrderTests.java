@@ -58,6 +58,29 @@ class LoadOrderTests extends ImportTestBase {
         assertOnSale("100 ABC 08:00", "200 CD 09:00");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"t", "u"})
+    void defersATrainThatMayBeADeferredDepartureMovedFarAcrossMidnight(String tripId) {
+        harness.dates = new DateRange(DATE, DATE.plusDays(1));
+        load("t 100 A=22:00 B=23:00", "x 7 E=8:00 F=9:00 G=10:00");
+        sell("7", "E", "G");
+        harness.dates = new DateRange(DATE, DATE.plusDays(2));
+        harness.importTrips(SKIP_CONFLICTS, tripId + " 102 A=2:00 B=3:00", "x 7 E=8:00 F=9:00", "k 100 C=8:00 D=9:00");
+        assertThat(harness.listDepartures())
+                .filteredOn(summary -> summary.id().getServiceDate().equals(DATE.plusDays(2)))
+                .extracting(summary -> summary.id().getTrain())
+                .containsExactly("100", "7");
+    }
+
+    @Test
+    void defersAMovedDailyTrainOnlyAroundASkippedConflict() {
+        harness.dates = new DateRange(DATE, DATE.plusDays(4));
+        load("t 100 A=8:00 B=9:00", "x 7 E=8:00 F=9:00 G=10:00");
+        sell("7", "E", "G");
+        TimetableLoader loader = harness.importTrips(SKIP_CONFLICTS, "t 100 A=10:00 B=11:00", "x 7 E=8:00 F=9:00");
+        assertThat(loader.getReport().conflictCount()).isEqualTo(3);
+    }
+
     @Test
     void keepsASeatThatIsBlockedDuringTheImport() {
         load(THROUGH_TRIP);

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinnabar.timetable.gtfs.DateRange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OmittedInputTests extends ImportTestBase {
     private static final String[] LISTINGS = {"t 100 A=8:00 B=8:30 C=9:00", "u 200 B=8:30 C=9:00 D=9:30"};
@@ -59,6 +61,46 @@ class OmittedInputTests extends ImportTestBase {
         harness.compositions = null;
         assertThat(listOmittedInputs(LISTINGS[0])).containsExactly("COMPOSITIONS", "FEED_NAME");
         assertThat(listOmittedInputs("x 7 E=8:00 F=9:00")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 2, false", "100, 3, false", "joint, 3, false", "100, 3, true"})
+    void findsOmittedMergingRowsAfterDatesWithoutTheMerge(String name, int firstDayOffset, boolean runsAlone) {
+        String firstRow = "t,%s,,,".formatted(name);
+        String secondRow = "u,%s,,,".formatted(name);
+        harness.setDecisions(firstRow, secondRow);
+        load(LISTINGS);
+        harness.setDecisions();
+        selectEdition(2);
+        load(runsAlone ? LISTINGS[0] : "x 7 E=8:00 F=9:00");
+        selectEdition(3);
+        harness.dates = new DateRange(DATE.plusDays(firstDayOffset), DATE.plusDays(3));
+        assertThat(listOmittedInputs(LISTINGS)).containsExactly("TRAIN_NAMES");
+        harness.setDecisions(firstRow);
+        assertThat(listOmittedInputs(LISTINGS)).containsExactly("TRAIN_NAMES");
+        harness.setDecisions(firstRow, secondRow);
+        assertThat(listOmittedInputs(LISTINGS)).isEmpty();
+    }
+
+    @Test
+    void findsOmittedInputsAfterEmptyDatesUntilAnImportResetsThem() {
+        harness.setDecisions("t,100,,,", "u,100,,,");
+        load(LISTINGS);
+        selectEdition(60);
+        harness.setDecisions();
+        harness.compositions = null;
+        assertThat(listOmittedInputs(LISTINGS)).containsExactly("COMPOSITIONS", "TRAIN_NAMES");
+        load(LISTINGS);
+        selectEdition(63);
+        assertThat(listOmittedInputs(LISTINGS)).isEmpty();
+    }
+
+    @Test
+    void findsAnOmittedFeedNameAfterEmptyDates() {
+        load(new LoadOptions("north", LoadOptions.Policy.STOP, LoadOptions.Policy.STOP, false), LISTINGS[0]);
+        selectEdition(3);
+        assertThat(listOmittedInputs(LISTINGS[0])).containsExactly("FEED_NAME");
+        assertThat(listOmittedInputs("x 100 E=8:00 F=9:00")).isEmpty();
     }
 
     private List<String> listOmittedInputs(String... trips) {

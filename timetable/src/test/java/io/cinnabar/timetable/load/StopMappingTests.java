@@ -8,6 +8,8 @@ import io.cinnabar.protocol.inventory.Stop;
 import io.cinnabar.timetable.load.Difference.Kind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A booking keeps its stations and its calls, or the import reports a conflict. */
 class StopMappingTests extends ImportTestBase {
@@ -95,6 +97,16 @@ class StopMappingTests extends ImportTestBase {
         load("t 100 A=7:00 F=8:00 B=8:30 F=9:00 D=11:00");
         sell("100", "A", "F");
         assertRefused(DEFAULTS, Kind.CONFLICT, "t 100 A=7:00 F=9:00 C=9:30 F=10:00 D=11:00");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Town West", "Town"})
+    void reportsAConflictIfARetimedCallTakesTheNameOfAnotherCall(String firstName) {
+        harness.stopRows = "S,First\nA,Town\nB,Airport\nD,Last";
+        load("t 100 S=7:00 A=8:30 B=9:00 D=10:00");
+        sell("100", "B", "D");
+        harness.stopRows = "S,First\nB,Town\nC,Airport\nD,Last\nA," + firstName;
+        assertRefused(DEFAULTS, Kind.CONFLICT, "t 100 S=7:00 A=8:20 B=8:50 C=9:05 D=10:00");
     }
 
     private void sellFromBravoToCharlie() {
