@@ -35,12 +35,16 @@ final class FormerResults {
         return isTransient ? null : stored;
     }
 
+    static boolean hasEqualFingerprint(byte[] array, int offset, StoredResult stored) {
+        return stored.fingerprint() == ResultPolicy.DEFAULT.getFingerprint(array, offset);
+    }
+
     /**
      * Returns whether {@code stored} is a valid answer. Any seller can store a result with an equal 32-bit fingerprint, so
      * its shape is checked too, and no receipt confirms an erasure.
      */
     boolean canAnswer(byte[] array, int offset, ExecutionContext context, StoredResult stored) {
-        if (stored.fingerprint() != ResultPolicy.DEFAULT.getFingerprint(array, offset)) {
+        if (!hasEqualFingerprint(array, offset, stored)) {
             return false;
         }
         ByteReader result = new ByteReader(stored.result());

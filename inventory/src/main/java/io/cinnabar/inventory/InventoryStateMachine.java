@@ -96,6 +96,12 @@ public final class InventoryStateMachine implements StateMachine {
             case HOLD, BUY -> sell.checkIdUnused();
             case PURCHASE, EXTEND, RELEASE -> workspace.readBookingForUpdate(BookingStatus.HELD);
             case CANCEL, EXCHANGE -> workspace.readBookingForUpdate(BookingStatus.PURCHASED);
+            // The used id of an erasure may be on a departure that only the current reference names.
+            case ERASE_DETAILS ->
+                context.getFormatVersion() >= FormatVersion.FIFTH
+                                && workspace.readBookingForUpdate(BookingStatus.PURCHASED) == Cause.STALE_REFERENCE
+                        ? Cause.STALE_REFERENCE
+                        : null;
             default -> null;
         };
         if (cause == null || (context.getFormatVersion() >= FormatVersion.FOURTH && canCease(cause))) {

@@ -6,6 +6,7 @@ import io.cinnabar.engine.ForwardingStateMachine;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.deduplication.DeduplicatingStateMachine;
 import io.cinnabar.engine.deduplication.ResultPolicy;
+import io.cinnabar.engine.deduplication.ResultStore;
 import io.cinnabar.engine.deduplication.StoredResult;
 import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.Segment;
@@ -20,6 +21,7 @@ import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.inventory.KeyedCommand;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Rejection;
+import org.jspecify.annotations.Nullable;
 
 /** Unwraps a {@link KeyedCommand}, and decides how long its result is kept. Other requests pass through. */
 final class KeyedStateMachine extends ForwardingStateMachine implements ResultPolicy {
@@ -73,6 +75,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
 
     private final ReceiptDescriber describer = new ReceiptDescriber();
     private final FormerResults formerResults = new FormerResults(describer);
+    private final ResultStore results = new ResultStore();
     private final AppliedRequests appliedRequests = new AppliedRequests();
     private final ByteWriter commandResult = new ByteWriter();
 
@@ -163,9 +166,25 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         if (!isKeyed(array, offset)) {
             return delegate.answerWithoutGrowth(array, offset, context, result);
         }
-        return hasCommand(array, offset)
-                && delegate.answerWithoutGrowth(
-                        array, getContentOffset(array, offset), new CommandContext(context), result.writeString(""));
+        if (!hasCommand(array, offset)) {
+            return false;
+        }
+        if (isSharedIdLookup(array, offset, context.getFormatVersion())) {
+            return answerSharedIdLookup(array, offset, context, result);
+        }
+        CommandContext commandContext = new CommandContext(context);
+        return (context.getFormatVersion() >= FormatVersion.FIFTH
+                        && answerFromFormerResult(array, offset, commandContext, result))
+                || delegate.answerWithoutGrowth(
+                        array, getContentOffset(array, offset), commandContext, result.writeString(""));
+    }
+
+    @Override
+    public boolean isSharedIdLookup(byte[] array, int offset, int formatVersion) {
+        return formatVersion >= FormatVersion.FIFTH
+                && isKeyed(array, offset)
+                && array[Envelope.getCommandBodyOffset(array, offset) + KeyedCommand.LONG_LIVED_OFFSET]
+                        == KeyedCommand.SHARED_ID_LOOKUP;
     }
 
     @Override
@@ -187,6 +206,11 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         return getFlag(array, offset, KeyedCommand.LONG_LIVED_OFFSET)
                 ? Math.max(minRetentionEnd, logTime + retention.computeMillis(longLivedBytes))
                 : minRetentionEnd;
+    }
+
+    @Override
+    public long convertRetentionEnd(StoredResult stored, long logTime) {
+        return KeyRetention.convertRetentionEnd(stored, logTime);
     }
 
     /** The caller states the fingerprint, so the role {@code sell} could store a receipt under that of an admin's command. */
@@ -215,43 +239,112 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         delegate.validate(array, commandOffset, true);
     }
 
+    /** Finds each record of a request other than its keyed result: a result of release 0.1, a used id, or its booking id. */
+    private boolean answerSharedIdLookup(byte[] array, int keyedOffset, ExecutionContext outer, ByteWriter result) {
+        ExecutionContext context = new CommandContext(outer);
+        int offset = getContentOffset(array, keyedOffset);
+        describer.wrap(array, offset);
+        if (leavesUsedId(array, keyedOffset, context) && isApplied(array, keyedOffset, context)) {
+            return true;
+        }
+        StoredResult former = findFormerResult(array, keyedOffset, context);
+        if (former != null) {
+            return getMarker(array, keyedOffset) == KeyedCommand.PROBE_MARKER
+                    || FormerResults.hasEqualFingerprint(array, offset, former);
+        }
+        commandResult.truncate(0);
+        if (!delegate.answerWithoutGrowth(array, offset, context, commandResult)) {
+            return false;
+        }
+        result.writeString("").writeBytes(commandResult.getArray(), 0, commandResult.getLength());
+        Request command = describer.getRequest();
+        if (command.opcode != Opcode.HOLD && command.opcode != Opcode.BUY) {
+            // Any other rejection is the same under the caller's own request id, where it is also stored.
+            return new ByteReader(commandResult.getArray(), 1, 1)
+                    .readEnum(CAUSES)
+                    .isResolvedByCaller();
+        }
+        return command.idHigh == Envelope.getRequestIdHigh(array, keyedOffset)
+                && command.idLow == Envelope.getRequestIdLow(array, keyedOffset)
+                && !describer.isReceiptOfSale(
+                        results.findResult(outer.getSharedSegment(), array, keyedOffset, outer.getLogTime()));
+    }
+
+    /** The empty result of a probe asks for the command with its details. */
+    private boolean answerFromFormerResult(byte[] array, int keyedOffset, ExecutionContext context, ByteWriter result) {
+        StoredResult former = findFormerResult(array, keyedOffset, context);
+        if (former == null || getMarker(array, keyedOffset) == KeyedCommand.PROBE_MARKER) {
+            return former != null;
+        }
+        int offset = getContentOffset(array, keyedOffset);
+        boolean hasReceipt = describer.wrap(array, offset);
+        if (!formerResults.canAnswer(array, offset, context, former)) {
+            return false;
+        }
+        commandResult.truncate(0);
+        commandResult.writeBytes(former.result());
+        writeKeyedResult(array, offset, hasReceipt, context, result);
+        return true;
+    }
+
+    private @Nullable StoredResult findFormerResult(byte[] array, int keyedOffset, ExecutionContext context) {
+        return getMarker(array, keyedOffset) == KeyedCommand.MARKER
+                ? null
+                : formerResults.findResult(array, getContentOffset(array, keyedOffset), context);
+    }
+
     /** Fills {@link #commandResult} and returns true, unless the attempt has no result. */
     private boolean resolveCommand(byte[] array, int keyedOffset, ExecutionContext context) {
         commandResult.truncate(0);
         byte marker = getMarker(array, keyedOffset);
         int offset = getContentOffset(array, keyedOffset);
-        StoredResult former = marker == KeyedCommand.MARKER ? null : formerResults.findResult(array, offset, context);
+        StoredResult former = findFormerResult(array, keyedOffset, context);
         if (marker == KeyedCommand.PROBE_MARKER) {
             // Only the command with its details has the fingerprint of a former result.
             return former == null && delegate.answerWithoutGrowth(array, offset, context, commandResult);
         }
+        boolean leavesUsedId = leavesUsedId(array, keyedOffset, context);
         if (former != null) {
             isIdReused = !formerResults.canAnswer(array, offset, context, former);
             commandResult.writeBytes(former.result());
-        } else if (context.getFormatVersion() >= FormatVersion.FIFTH
-                && getFlag(array, keyedOffset, KeyedCommand.LONG_LIVED_OFFSET)
-                && KeyRetention.select(describer.getRequest(), true).isUnguarded()) {
-            isIdReused = !executeUnlessApplied(array, keyedOffset, context);
+            // An erasure is refused here, and must stay refused once the former result has expired.
+            leavesUsedId = leavesUsedId
+                    && FormerResults.hasEqualFingerprint(array, offset, former)
+                    && !isApplied(array, keyedOffset, context);
+        } else if (leavesUsedId && isApplied(array, keyedOffset, context)) {
+            isIdReused = true;
+            return false;
         } else {
             delegate.executeCommand(array, offset, context, commandResult);
+        }
+        if (leavesUsedId && new ByteReader(commandResult.getArray()).readBoolean()) {
+            Request command = describer.getRequest();
+            appliedRequests.add(
+                    context,
+                    command.keyCount,
+                    computeHashHigh(array, keyedOffset),
+                    Envelope.getRequestIdLow(array, keyedOffset),
+                    command.opcode == Opcode.EXTEND);
         }
         return !isIdReused;
     }
 
-    /** Returns false if the request was accepted before, and its result is gone. */
-    private boolean executeUnlessApplied(byte[] array, int keyedOffset, ExecutionContext context) {
-        int keyCount = describer.getRequest().keyCount;
-        long hashHigh =
-                Hashes.hashId(Envelope.getRequestIdHigh(array, keyedOffset), getFingerprint(array, keyedOffset));
-        long hashLow = Envelope.getRequestIdLow(array, keyedOffset);
-        if (appliedRequests.contains(context, keyCount, hashHigh, hashLow)) {
-            return false;
-        }
-        delegate.executeCommand(array, getContentOffset(array, keyedOffset), context, commandResult);
-        if (new ByteReader(commandResult.getArray()).readBoolean()) {
-            appliedRequests.add(context, keyCount, hashHigh, hashLow, describer.getRequest().opcode == Opcode.EXTEND);
-        }
-        return true;
+    private boolean leavesUsedId(byte[] array, int keyedOffset, ExecutionContext context) {
+        return context.getFormatVersion() >= FormatVersion.FIFTH
+                && getFlag(array, keyedOffset, KeyedCommand.LONG_LIVED_OFFSET)
+                && KeyRetention.select(describer.getRequest(), true).isUnguarded();
+    }
+
+    private boolean isApplied(byte[] array, int keyedOffset, ExecutionContext context) {
+        return appliedRequests.contains(
+                context,
+                describer.getRequest().keyCount,
+                computeHashHigh(array, keyedOffset),
+                Envelope.getRequestIdLow(array, keyedOffset));
+    }
+
+    private long computeHashHigh(byte[] array, int keyedOffset) {
+        return Hashes.hashId(Envelope.getRequestIdHigh(array, keyedOffset), getFingerprint(array, keyedOffset));
     }
 
     private void executeWrappedCommand(byte[] array, int keyedOffset, ExecutionContext context, ByteWriter result) {
@@ -261,6 +354,12 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
             shouldStoreResult = false;
             return;
         }
+        writeKeyedResult(array, offset, hasReceipt, context, result);
+    }
+
+    /** Converts {@link #commandResult}, which belongs to the wrapped command at {@code offset}. */
+    private void writeKeyedResult(
+            byte[] array, int offset, boolean hasReceipt, ExecutionContext context, ByteWriter result) {
         ByteReader reader = new ByteReader(commandResult.getArray(), 0, commandResult.getLength());
         boolean isAccepted = reader.readBoolean();
         int resultOffset = result.getLength();

@@ -1,6 +1,7 @@
 package io.cinnabar.inventory;
 
 import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.deduplication.StoredResult;
 import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.inventory.state.DeclaredDepartures;
 import io.cinnabar.inventory.state.DepartureHeader;
@@ -17,6 +18,7 @@ import io.cinnabar.protocol.inventory.DescribedReceipt;
 import io.cinnabar.protocol.inventory.Seat;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Expands the encoded receipt of a command that was just executed, with the names of the definitions that it used. */
 final class ReceiptDescriber {
@@ -70,6 +72,21 @@ final class ReceiptDescriber {
         } catch (DamagedStateException damage) {
             throw damage;
         } catch (RuntimeException mismatch) {
+            return false;
+        }
+    }
+
+    /** Returns whether {@code stored}, a keyed result, is that of the sale that created the selected command's booking. */
+    boolean isReceiptOfSale(@Nullable StoredResult stored) {
+        if (stored == null) {
+            return false;
+        }
+        ByteReader result = new ByteReader(stored.result());
+        try {
+            return result.readString().isEmpty()
+                    && result.readBoolean()
+                    && DescribedReceipt.isFirstVersion(result, new BookingId(request.idHigh, request.idLow));
+        } catch (RuntimeException otherShape) {
             return false;
         }
     }

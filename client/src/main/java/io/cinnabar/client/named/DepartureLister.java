@@ -2,10 +2,12 @@ package io.cinnabar.client.named;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.inventory.DepartureFilter;
 import io.cinnabar.protocol.inventory.DeparturePage;
 import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Result;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -50,6 +52,22 @@ public final class DepartureLister {
         List<NamedDepartureSummary> rows = new ArrayList<>();
         return visitRows(filter, cursor, maxCount, row -> rows.add(NamedDepartureSummary.from(row)))
                 .thenApply(nextCursor -> new Page(List.copyOf(rows), nextCursor.orElse(null)));
+    }
+
+    /**
+     * Reads {@code rows} again at one log position, without definitions. Returns them unchanged if they exceed {@link
+     * Envelope#MAX_KEY_COUNT}, the limit of one read.
+     */
+    public CompletableFuture<List<DepartureSummary>> rereadRows(List<DepartureSummary> rows) {
+        if (rows.size() < 2 || rows.size() > Envelope.MAX_KEY_COUNT) {
+            return completedFuture(rows);
+        }
+        return submitter
+                .submit(
+                        new Query.GetSummaries(
+                                rows.stream().map(DepartureSummary::id).toList()),
+                        null)
+                .thenApply(Result::getValue);
     }
 
     /** Returns the cursor of the row after the {@code maxCount} visited ones, if there is one. */

@@ -45,10 +45,19 @@ public final class NamedInventory {
     }
 
     public NamedInventory(OperationSubmitter submitter, long cacheCapacityBytes, DefinitionReadScheduler scheduler) {
+        this(submitter, new DefinitionCache(submitter, cacheCapacityBytes, scheduler));
+    }
+
+    private NamedInventory(OperationSubmitter submitter, DefinitionCache cache) {
         this.submitter = submitter;
-        this.cache = new DefinitionCache(submitter, cacheCapacityBytes, scheduler);
+        this.cache = cache;
         this.bookings = new BookingFinder(submitter, cache);
         this.commands = new CommandExecutor(submitter, cache, bookings);
+    }
+
+    /** Returns an inventory that shares this one's definitions. {@code replacement} must reach the same cluster. */
+    public NamedInventory withSubmitter(OperationSubmitter replacement) {
+        return new NamedInventory(replacement, cache);
     }
 
     /** Holds seats under a booking id that equals {@code requestId}, so the call is safe to repeat. */

@@ -82,9 +82,10 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
             return;
         }
         Segment shared = context.getSharedSegment();
+        convertResults(context);
         results.reclaim(shared, logTime);
         int record = findRecord(array, offset, 0, context);
-        if (record != Image.NULL) {
+        if (record != Image.NULL && !isIgnoredByLookup(array, offset, record, context)) {
             answerRetry(array, offset, record, context, result);
         } else if (Deadlines.isLookup(field)) {
             int codeOffset = result.getLength();
@@ -109,6 +110,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     @Override
     public void sweepShared(ExecutionContext context) {
         Segment shared = context.getSharedSegment();
+        convertResults(context);
         results.sweep(shared, context.getLogTime());
         shared.getImage().mergeFreeBlocksIfExhausted(context.getFormatVersion(), /* isSweep= */ true);
     }
@@ -118,6 +120,19 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
         if (segment.getRoot() != Image.NULL) {
             results.buildIndex(segment, logTime);
         }
+    }
+
+    private void convertResults(ExecutionContext context) {
+        if (context.getFormatVersion() >= FormatVersion.FIFTH) {
+            results.convertResults(context.getSharedSegment(), context.getLogTime(), policy);
+        }
+    }
+
+    private boolean isIgnoredByLookup(byte[] array, int offset, int record, ExecutionContext context) {
+        return Deadlines.isLookup(Envelope.getDeadline(array, offset))
+                && policy.isSharedIdLookup(array, offset, context.getFormatVersion())
+                && ResultRecords.getFingerprint(context.getSharedSegment().getImage(), record)
+                        != policy.getFingerprint(array, offset);
     }
 
     /** Keeps a share of the capacity for administrative commands, so that no load can prevent closing sales. */
@@ -181,6 +196,9 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
             results.append(shared, encodedRecord.writeBytes(result.getArray(), resultOffset, length), logTime);
             resultOffset += length;
         } while (resultOffset < result.getLength());
+        if (context.getFormatVersion() >= FormatVersion.FIFTH) {
+            results.markConverted(shared); // This result may have created the store.
+        }
     }
 
     private void answerRetry(byte[] array, int offset, int firstRecord, ExecutionContext context, ByteWriter result) {

@@ -17,6 +17,16 @@ public interface ResultPolicy {
         return DeduplicatingStateMachine.computeFingerprint(array, offset);
     }
 
+    /** Returns the retention end, from format version 5, of a long-lived record that an earlier version stored. */
+    default long convertRetentionEnd(StoredResult stored, long logTime) {
+        return stored.retentionEnd();
+    }
+
+    /** Returns whether a lookup ignores a result with another fingerprint, instead of getting {@code REQUEST_ID_REUSED}. */
+    default boolean isSharedIdLookup(byte[] array, int offset, int formatVersion) {
+        return false;
+    }
+
     /** Returns whether {@code result}, which is stored under the command's id and fingerprint, can be its own. */
     default boolean canAnswer(byte[] array, int offset, ByteReader result) {
         return true;

@@ -6,6 +6,7 @@ import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
+import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * root   i64 log time of the next reclamation, i32 record count, i32 bytes of the chunks, i32 bytes of the long-lived
- *        records, 4 bytes of padding, i64 latest retention end that a retry has set, then per queue: i32 first chunk,
+ *        records, i32 whether {@link #convertResults} has run, i64 latest retention end that a retry has set, then per queue: i32 first chunk,
  *        i32 last chunk
  * chunk  i32 next chunk, u16 capacity, u16 length, i64 latest retention end at insertion, u16 record count, u16 bytes of
  *        the long-lived records, {@link ResultRecords records}
@@ -29,6 +30,7 @@ public final class ResultStore {
     private static final int RECORD_COUNT_OFFSET = 8;
     private static final int CHUNK_BYTES_OFFSET = 12;
     private static final int LONG_LIVED_BYTES_OFFSET = 16;
+    private static final int CONVERTED_OFFSET = 20;
     private static final int EXTENDED_END_OFFSET = 24;
     private static final int QUEUES_OFFSET = 32;
     private static final int QUEUE_BYTES = 8;
@@ -49,6 +51,9 @@ public final class ResultStore {
     private static final int COUNTS_OFFSET = 16;
     private static final int CHUNK_HEADER_BYTES = 20;
     private static final int MIN_CHUNK_BYTES = 1024;
+
+    /** A record that is extended beyond this moves at that interval, so that it does not keep later chunks of its queue. */
+    private static final long MAX_CHUNK_LIFETIME_MILLIS = Duration.ofDays(400).toMillis();
 
     private static final int MAX_CHUNKS_PER_COMMAND = 8;
 
@@ -91,6 +96,34 @@ public final class ResultStore {
             image.putLong(field, Math.max(retentionEnd, image.getLong(field)));
             index.removeFound();
             addToIndex(segment, record);
+        }
+    }
+
+    /** Applies {@link ResultPolicy#convertRetentionEnd} to the long-lived results, unless they are marked as converted. */
+    void convertResults(Segment segment, long logTime, ResultPolicy policy) {
+        if (segment.getRoot() == Image.NULL || getRootField(segment, CONVERTED_OFFSET) != 0) {
+            return;
+        }
+        Image image = segment.getImage();
+        forEachRecord(segment, record -> {
+            long fields = ResultRecords.getFields(image, record);
+            if (ResultRecords.isLongLived(fields) && ResultRecords.getRetentionEnd(fields) >= logTime) {
+                StoredResult stored = ResultRecords.read(image, record);
+                long retentionEnd = policy.convertRetentionEnd(stored, logTime);
+                if (retentionEnd > stored.retentionEnd()) {
+                    extendRetention(
+                            segment,
+                            findRecord(segment, stored.key(), stored.idHigh(), stored.idLow(), logTime),
+                            retentionEnd);
+                }
+            }
+        });
+        markConverted(segment);
+    }
+
+    void markConverted(Segment segment) {
+        if (getRootField(segment, CONVERTED_OFFSET) == 0) {
+            segment.getImage().putInt(segment.getRoot() + CONVERTED_OFFSET, 1);
         }
     }
 
@@ -277,6 +310,9 @@ public final class ResultStore {
     /** Makes room for a record with {@code fields}, and counts it. */
     private static int reserveRecord(Image image, int root, long fields, long logTime) {
         long retentionEnd = ResultRecords.getRetentionEnd(fields);
+        if (retentionEnd <= image.getLong(root + EXTENDED_END_OFFSET)) {
+            retentionEnd = Math.min(retentionEnd, logTime + MAX_CHUNK_LIFETIME_MILLIS);
+        }
         int recordBytes = ResultRecords.getRecordBytes(fields);
         int queue = locateQueue(root, retentionEnd - logTime);
         int chunk = image.getInt(queue + LAST_CHUNK_OFFSET);

@@ -71,6 +71,12 @@ public record DescribedReceipt(
         return new DescribedReceipt(reference, status, version, expiryTime, lines);
     }
 
+    /** Returns whether an encoded receipt, whose lines may be cut off, is that of version 1 of booking {@code id}. */
+    public static boolean isFirstVersion(ByteReader reader, BookingId id) {
+        BookingStatus.read(reader);
+        return reader.readBoolean() && BookingReference.read(reader).id().equals(id) && Varints.read(reader) == 1;
+    }
+
     private static void writeCall(ByteWriter writer, Call call) {
         DefinitionCodec.writeText(writer, call.code);
         DefinitionCodec.writeText(writer, call.name);

@@ -46,6 +46,12 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
     public static final int HAS_COMMAND_OFFSET = 6;
     public static final int CONTENT_OFFSET = 7;
 
+    /**
+     * At {@link #LONG_LIVED_OFFSET}, in a lookup under a request id that other callers may have used. It ignores their
+     * results. Its result is empty if the state has a record of the request that only the attempt itself can report.
+     */
+    public static final byte SHARED_ID_LOOKUP = 2;
+
     public static final int MAX_MESSAGE_LENGTH = 1000;
 
     // These constants locate stored results, so they cannot change.

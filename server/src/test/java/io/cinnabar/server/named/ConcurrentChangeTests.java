@@ -3,6 +3,7 @@ package io.cinnabar.server.named;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinnabar.client.named.DepartureLister;
 import io.cinnabar.client.named.NamedInventory;
 import io.cinnabar.client.named.NamedLineRequest;
 import io.cinnabar.client.named.NamedRange;
@@ -14,6 +15,7 @@ import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureFilter;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.KeyedCommand;
 import io.cinnabar.protocol.inventory.Query;
@@ -33,6 +35,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The state, or the caller's arguments, change between the operations of one request by names. */
 class ConcurrentChangeTests extends NamedInventoryTestBase {
@@ -186,6 +189,35 @@ class ConcurrentChangeTests extends NamedInventoryTestBase {
         });
         assertThat(buy(inventory, key, createLine("1")).rejection().cause()).isEqualTo(Cause.DEFINITION_CHANGED);
         assertThat(countBookings("1")).isZero();
+    }
+
+    @Test
+    void aShortListOfDeparturesIsReadAtOneLogPosition() {
+        assertListHasOneLogPosition(Envelope.MAX_KEY_COUNT);
+    }
+
+    @Test
+    @ExpectedToFail("one read covers 64 departures, and the Java client cannot send several at one log position")
+    void aLongListOfDeparturesIsReadAtOneLogPosition() {
+        assertListHasOneLogPosition(Envelope.MAX_KEY_COUNT + 1);
+    }
+
+    private void assertListHasOneLogPosition(int departureCount) {
+        AtomicInteger readCount = new AtomicInteger();
+        List<DepartureId> departures = IntStream.rangeClosed(1, departureCount)
+                .mapToObj(number -> new DepartureId(Integer.toString(number), DATE))
+                .toList();
+        departures.forEach(departure -> load(departure.getTrain()));
+        // Whenever a read executes, all departures have the same delay.
+        DepartureLister lister = new DepartureLister(createSubmitter(_ -> {
+            int delayMinutes = readCount.incrementAndGet();
+            departures.forEach(departure -> operate(new Command.SetDelay(departure, delayMinutes)));
+        }));
+        assertThat(lister.listAll(DepartureFilter.ALL)
+                        .thenCompose(lister::rereadRows)
+                        .join())
+                .hasSize(departureCount)
+                .allMatch(row -> row.state().delayMinutes() == readCount.get());
     }
 
     private void replaceDefinition(String train) {

@@ -96,6 +96,14 @@ class FormerResultTests extends NamedInventoryTestBase {
     }
 
     @Test
+    void aSaleGetsItsReceiptAtTheMemoryLimit() {
+        Receipt receipt = sellAndCancel();
+        isMemoryFull = true;
+        assertThat(buy(first, key, LINE).requireValue().reference())
+                .isEqualTo(receipt.reference().toString());
+    }
+
+    @Test
     void aLiveSaleGetsItsReceipt() {
         submitFormer(sale, deriveSaleId()).getValue();
         assertThat(buy(first, key, LINE).requireValue().status()).isEqualTo(BookingStatus.PURCHASED);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cinnabar.client.named.NamedLineRequest;
 import io.cinnabar.client.named.NamedReceipt;
 import io.cinnabar.client.named.NamedResult;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Change;
@@ -24,6 +25,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which results are stored under a key, for how long, and which requests they answer. */
@@ -140,6 +143,28 @@ class KeyRetentionTests extends NamedInventoryTestBase {
         assertThat(buy(second, key, createLine("1")).rejection()).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {FormatVersion.THIRD, FormatVersion.FOURTH})
+    void aCommandOnADepartureOfAnEarlierVersionKeepsItsResult(int formatVersion) {
+        assertClosingIsNotRepeatedAfterUpgrade(formatVersion, Duration.ofDays(29));
+    }
+
+    @Test
+    @ExpectedToFail("before version 5, nothing of a command on a departure outlived its result")
+    void aCommandWhoseResultExpiredBeforeTheUpgradeIsNotRepeated() {
+        assertClosingIsNotRepeatedAfterUpgrade(FormatVersion.FOURTH, Duration.ofDays(31));
+    }
+
+    @Test
+    void anErasureOfTheFourthVersionKeepsItsResult() {
+        engine.setFormatVersion(FormatVersion.FOURTH);
+        Command.EraseDetails erasure =
+                new Command.EraseDetails(parseReference(buy(createLine("1"))), Command.ANY_VERSION);
+        NamedResult<NamedReceipt> erased = first.update(erasure, key).join();
+        upgradeAndAdvanceYears();
+        assertThat(second.update(erasure, key).join()).isEqualTo(erased);
+    }
+
     @Test
     void aRejectionThatCanCeaseIsNotGivenAtTheMemoryLimit() {
         NamedReceipt held = first.hold(List.of(createLine("1")), 60_000, UUID.randomUUID())
@@ -183,6 +208,25 @@ class KeyRetentionTests extends NamedInventoryTestBase {
             assertThatThrownBy(
                             () -> submit(request.createExecution(command), key).join())
                     .hasMessageContaining("REQUEST_ID_REUSED");
+        }
+    }
+
+    private void assertClosingIsNotRepeatedAfterUpgrade(int formatVersion, Duration ageAtUpgrade) {
+        Command.SetSalesOpen closing = new Command.SetSalesOpen(DEPARTURE, false);
+        engine.setFormatVersion(formatVersion);
+        first.operate(closing, key).join().requireValue();
+        operate(new Command.SetSalesOpen(DEPARTURE, true));
+        advanceTime(ageAtUpgrade);
+        upgradeAndAdvanceYears();
+
+        assertThat(second.operate(closing, key).join().value()).isEqualTo(Change.UPDATED);
+        assertThat(buy(second, UUID.randomUUID(), createLine("1")).rejection()).isNull();
+    }
+
+    private void upgradeAndAdvanceYears() {
+        engine.setFormatVersion(FormatVersion.CURRENT);
+        for (int dayCount : new int[] {0, 32, 405, 405}) {
+            advanceTime(Duration.ofDays(dayCount));
         }
     }
 

@@ -35,6 +35,10 @@ final class BookingEndpoints {
     private static final int MAX_LINE_RECEIPT_BYTES = 2 * (Limits.MAX_LABEL_BYTES + Limits.MAX_NAME_BYTES) + 64;
     private static final int MAX_SEAT_RECEIPT_BYTES = 3 * (1 + Limits.MAX_LABEL_BYTES);
 
+    private interface BookingOperation {
+        CompletableFuture<Response> run(NamedInventory inventory, Request request, UUID requestId);
+    }
+
     private interface SaleBody {
         @Nullable
         String id();
@@ -89,9 +93,9 @@ final class BookingEndpoints {
 
     List<Route> listRoutes() {
         return List.of(
-                createSaleRoute("/v1/holds", HoldBody.class, this::holdSeats),
-                createSaleRoute(BOOKINGS_PATH, BuyBody.class, this::buySeats),
-                createCommandRoute(BOOKING_PATH + "/exchange", Role.SELL, this::exchangeLines),
+                createSaleRoute("/v1/holds", HoldBody.class, BookingEndpoints::holdSeats),
+                createSaleRoute(BOOKINGS_PATH, BuyBody.class, BookingEndpoints::buySeats),
+                createCommandRoute(BOOKING_PATH + "/exchange", Role.SELL, BookingEndpoints::exchangeLines),
                 createUpdateRoute(
                         "purchase",
                         Role.SELL,
@@ -140,27 +144,30 @@ final class BookingEndpoints {
                         this::getBookingById));
     }
 
-    private Route createCommandRoute(
-            String path, Role role, BiFunction<Request, UUID, CompletableFuture<Response>> command) {
+    private Route createCommandRoute(String path, Role role, BookingOperation command) {
         return new Route(
                 "POST",
                 path,
                 role,
-                request -> keys.runWithKey(request, List::of, requestId -> command.apply(request, requestId)));
+                request -> keys.runWithKey(
+                        request,
+                        inventory,
+                        List::of,
+                        List.of(),
+                        (target, requestId) -> command.run(target, request, requestId)));
     }
 
-    private Route createSaleRoute(
-            String path,
-            Class<? extends SaleBody> bodyType,
-            BiFunction<Request, UUID, CompletableFuture<Response>> sale) {
+    private Route createSaleRoute(String path, Class<? extends SaleBody> bodyType, BookingOperation sale) {
         return new Route(
                 "POST",
                 path,
                 Role.SELL,
                 request -> keys.runWithKey(
                         request,
+                        inventory,
                         () -> listSaleDepartures(request.parseBody(bodyType)),
-                        requestId -> sale.apply(request, requestId)));
+                        List.of(),
+                        (target, requestId) -> sale.run(target, request, requestId)));
     }
 
     /** Returns the departures on which the booking id is derived from the key. */
@@ -178,13 +185,13 @@ final class BookingEndpoints {
             Role role,
             Class<B> bodyType,
             BiFunction<BookingReference, B, Command.BookingUpdate> factory) {
-        return createCommandRoute(BOOKING_PATH + "/" + action, role, (request, requestId) -> {
+        return createCommandRoute(BOOKING_PATH + "/" + action, role, (target, request, requestId) -> {
             Command.BookingUpdate update = factory.apply(parseReference(request), request.parseBody(bodyType));
-            return toResponse(inventory.update(update, requestId));
+            return toResponse(target.update(update, requestId));
         });
     }
 
-    private CompletableFuture<Response> holdSeats(Request request, UUID requestId) {
+    private static CompletableFuture<Response> holdSeats(NamedInventory inventory, Request request, UUID requestId) {
         HoldBody body = request.parseBody(HoldBody.class);
         request.memory().reserve(estimateReceiptBytes(body.lines(), 1));
         return inventory
@@ -192,7 +199,7 @@ final class BookingEndpoints {
                 .thenApply(BookingEndpoints::toCreatedResponse);
     }
 
-    private CompletableFuture<Response> buySeats(Request request, UUID requestId) {
+    private static CompletableFuture<Response> buySeats(NamedInventory inventory, Request request, UUID requestId) {
         BuyBody body = request.parseBody(BuyBody.class);
         request.memory().reserve(estimateReceiptBytes(body.lines(), 1));
         byte[] details = requireNonNullElse(body.details(), NO_DETAILS);
@@ -201,7 +208,8 @@ final class BookingEndpoints {
                 .thenApply(BookingEndpoints::toCreatedResponse);
     }
 
-    private CompletableFuture<Response> exchangeLines(Request request, UUID requestId) {
+    private static CompletableFuture<Response> exchangeLines(
+            NamedInventory inventory, Request request, UUID requestId) {
         ExchangeBody body = request.parseBody(ExchangeBody.class);
         request.memory().reserve(estimateReceiptBytes(body.lines(), Limits.MAX_BOOKED_SEATS_PER_DEPARTURE));
         return toResponse(inventory.exchange(

@@ -81,7 +81,8 @@ final class DepartureEndpoints {
     record ChangeBody(Change change) {}
 
     private interface DepartureOperation {
-        CompletableFuture<NamedResult<Change>> run(Request request, DepartureId departure, @Nullable UUID requestId);
+        CompletableFuture<NamedResult<Change>> run(
+                NamedInventory inventory, Request request, DepartureId departure, @Nullable UUID requestId);
     }
 
     private final NamedInventory inventory;
@@ -106,10 +107,11 @@ final class DepartureEndpoints {
                 Route.createRead("GET", DEPARTURE_PATH, Role.READ, this::getDeparture),
                 new Route("POST", "/v1/departures", Role.ADMIN, this::loadDepartures)
                         .withMaxBodyBytes(MAX_ADMIN_BODY_BYTES),
-                createCommandRoute("PUT", "", this::loadDeparture).withMaxBodyBytes(MAX_ADMIN_BODY_BYTES),
-                createCommandRoute("DELETE", "", this::retireDeparture).withQueryParameters("delete_bookings"),
-                createCommandRoute("PUT", "/delay", this::setDelay),
-                createCommandRoute("PUT", "/sales", this::setSalesOpen),
+                createCommandRoute("PUT", "", DepartureEndpoints::loadDeparture).withMaxBodyBytes(MAX_ADMIN_BODY_BYTES),
+                createCommandRoute("DELETE", "", DepartureEndpoints::retireDeparture)
+                        .withQueryParameters("delete_bookings"),
+                createCommandRoute("PUT", "/delay", DepartureEndpoints::setDelay),
+                createCommandRoute("PUT", "/sales", DepartureEndpoints::setSalesOpen),
                 createBlockRoute("/block-seats", true),
                 createBlockRoute("/unblock-seats", false));
     }
@@ -126,39 +128,41 @@ final class DepartureEndpoints {
                 Role.ADMIN,
                 request -> keys.runWithOptionalKey(
                         request,
-                        requestId -> operation
-                                .run(request, parseDeparture(request), requestId)
+                        inventory,
+                        List.of(),
+                        (target, requestId) -> operation
+                                .run(target, request, parseDeparture(request), requestId)
                                 .thenApply(DepartureEndpoints::toChangeResponse)));
     }
 
     private Route createBlockRoute(String suffix, boolean blocked) {
-        DepartureOperation operation = (request, departure, requestId) -> inventory.setSeatsBlocked(
+        DepartureOperation operation = (target, request, departure, requestId) -> target.setSeatsBlocked(
                 departure, request.parseBody(SeatsBody.class).seats(), blocked, requestId);
         return createCommandRoute("POST", suffix, operation).withMaxBodyBytes(MAX_ADMIN_BODY_BYTES);
     }
 
-    private CompletableFuture<NamedResult<Change>> loadDeparture(
-            Request request, DepartureId departure, @Nullable UUID requestId) {
+    private static CompletableFuture<NamedResult<Change>> loadDeparture(
+            NamedInventory inventory, Request request, DepartureId departure, @Nullable UUID requestId) {
         DepartureBody body = request.parseBody(DepartureBody.class);
         return inventory.operate(new Command.LoadDeparture(body.toDefinition(departure)), requestId);
     }
 
-    private CompletableFuture<NamedResult<Change>> retireDeparture(
-            Request request, DepartureId departure, @Nullable UUID requestId) {
+    private static CompletableFuture<NamedResult<Change>> retireDeparture(
+            NamedInventory inventory, Request request, DepartureId departure, @Nullable UUID requestId) {
         int bookingCount = parseCount(request, "delete_bookings", 0, 0, Integer.MAX_VALUE);
         return inventory.operate(new Command.RetireDeparture(departure, bookingCount), requestId);
     }
 
-    private CompletableFuture<NamedResult<Change>> setDelay(
-            Request request, DepartureId departure, @Nullable UUID requestId) {
+    private static CompletableFuture<NamedResult<Change>> setDelay(
+            NamedInventory inventory, Request request, DepartureId departure, @Nullable UUID requestId) {
         return inventory.operate(
                 new Command.SetDelay(
                         departure, request.parseBody(DelayBody.class).minutes()),
                 requestId);
     }
 
-    private CompletableFuture<NamedResult<Change>> setSalesOpen(
-            Request request, DepartureId departure, @Nullable UUID requestId) {
+    private static CompletableFuture<NamedResult<Change>> setSalesOpen(
+            NamedInventory inventory, Request request, DepartureId departure, @Nullable UUID requestId) {
         boolean open = request.parseBody(SalesBody.class).open();
         return inventory.operate(new Command.SetSalesOpen(departure, open), requestId);
     }
@@ -174,15 +178,19 @@ final class DepartureEndpoints {
         // A reused key must change nothing. The first item shares its id with every other request under that key.
         return keys.runWithOptionalKey(
                 request,
-                requestId -> inventory
-                        .operate(commands.getFirst(), requestId)
+                inventory,
+                commands,
+                (target, requestId) -> target.operate(commands.getFirst(), requestId)
                         .thenCompose(first -> keys.bindItems(requestId, commands)
-                                .thenCompose(unused -> loadRemaining(first, commands, requestId))
+                                .thenCompose(unused -> loadRemaining(target, first, commands, requestId))
                                 .exceptionally(DepartureEndpoints::throwPartialLoad)));
     }
 
-    private CompletableFuture<Response> loadRemaining(
-            NamedResult<Change> first, List<Command.LoadDeparture> commands, @Nullable UUID requestId) {
+    private static CompletableFuture<Response> loadRemaining(
+            NamedInventory inventory,
+            NamedResult<Change> first,
+            List<Command.LoadDeparture> commands,
+            @Nullable UUID requestId) {
         List<CompletableFuture<Results.Item<ChangeBody>>> items = IntStream.range(0, commands.size())
                 .mapToObj(index -> (index == 0
                                 ? CompletableFuture.completedFuture(first)

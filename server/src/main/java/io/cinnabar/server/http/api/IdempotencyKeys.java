@@ -1,5 +1,6 @@
 package io.cinnabar.server.http.api;
 
+import io.cinnabar.client.named.NamedInventory;
 import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
@@ -19,9 +20,11 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,9 +41,15 @@ final class IdempotencyKeys {
     private static final Pattern RANDOM_UUID =
             Pattern.compile("\\p{XDigit}{8}-\\p{XDigit}{4}-[47]\\p{XDigit}{3}-\\p{XDigit}{4}-\\p{XDigit}{12}");
 
+    /** A request's commands. It may run several times, and must submit them through {@code inventory}. */
+    interface KeyedCall {
+        CompletableFuture<Response> run(NamedInventory inventory, UUID requestId);
+    }
+
     /** Bounded by the number of connections. */
     private final Set<UUID> requestIdsInProgress = ConcurrentHashMap.newKeySet();
 
+    private final OperationSubmitter submitter;
     private final StoredKeys storedKeys;
     private final FormerRequestIds formerIds;
     private final boolean hasFormerTokens;
@@ -48,25 +57,34 @@ final class IdempotencyKeys {
     /** If {@code hasFormerTokens}, stored keys may belong to tokens that the cluster no longer checks. */
     IdempotencyKeys(OperationSubmitter submitter, FormerRequestIds formerIds, boolean hasFormerTokens) {
         this.hasFormerTokens = hasFormerTokens;
+        this.submitter = submitter;
         this.storedKeys = new StoredKeys(submitter);
         this.formerIds = formerIds;
     }
 
-    /** Runs {@code command} with the request id of the request's key, or with null if it has none. */
+    /** Is {@link #runWithKey}, but the request id is null if the request has no key. */
     CompletableFuture<Response> runWithOptionalKey(
-            Request request, Function<@Nullable UUID, CompletableFuture<Response>> command) {
-        return findKey(request) == null ? command.apply(null) : runWithKey(request, List::of, command);
+            Request request,
+            NamedInventory inventory,
+            List<? extends Command.DepartureCommand> items,
+            BiFunction<NamedInventory, @Nullable UUID, CompletableFuture<Response>> command) {
+        return findKey(request) == null
+                ? command.apply(inventory, null)
+                : runWithKey(request, inventory, List::of, items, command::apply);
     }
 
     /**
      * Runs {@code command} with the request id of the request's key.
      *
      * @param saleDepartures returns the departures on which the request id would become a booking id
+     * @param items the commands of a request that has several, otherwise empty
      */
     CompletableFuture<Response> runWithKey(
             Request request,
+            NamedInventory inventory,
             Supplier<List<DepartureId>> saleDepartures,
-            Function<? super UUID, CompletableFuture<Response>> command) {
+            List<? extends Command.DepartureCommand> items,
+            KeyedCall command) {
         String key = findKey(request);
         if (key == null) {
             throw new ProblemException(ProblemType.IDEMPOTENCY_KEY_MISSING);
@@ -80,19 +98,34 @@ final class IdempotencyKeys {
         String scope = getScope(token, key);
         String canonicalKey = ANY_UUID.matcher(key).matches() ? key.toLowerCase(Locale.ROOT) : key;
         UUID requestId = computeRequestId(scope, canonicalKey);
-        Supplier<CompletableFuture<Response>> call = () -> command.apply(requestId);
+        Supplier<CompletableFuture<Response>> currentCall = () -> command.run(inventory, requestId);
+        Supplier<CompletableFuture<Response>> call = currentCall;
         if (!scope.isEmpty() && (hasFormerTokens || CredentialIssuer.followsPlainCluster(token))) {
             // Keys had no scope before TLS, and may then have been hashed in either case.
             for (String formerKey : new LinkedHashSet<>(List.of(canonicalKey, key))) {
                 Supplier<CompletableFuture<Response>> laterCall = call;
                 UUID formerId = computeRequestId("", formerKey);
-                call = () -> runWithUnscopedId(formerId, requestId, saleDepartures, command, laterCall);
+                // The record may be another application's, so one in the caller's own scope takes precedence.
+                call = () -> runIfRecorded(
+                        formerId,
+                        inventory,
+                        items,
+                        command,
+                        response -> runIfUsed(requestId, saleDepartures, currentCall, () -> response),
+                        laterCall);
             }
         }
         if (!canonicalKey.equals(key)) {
             // Commit 8a3e90a and earlier releases hashed a UUID in the case in which it was sent.
             Supplier<CompletableFuture<Response>> canonicalCall = call;
-            call = () -> runIfUsed(computeRequestId(scope, key), saleDepartures, command, canonicalCall);
+            UUID formerId = computeRequestId(scope, key);
+            call = () -> runIfRecorded(
+                    formerId,
+                    inventory,
+                    items,
+                    command,
+                    response -> response,
+                    () -> runIfUsed(formerId, saleDepartures, () -> command.run(inventory, formerId), canonicalCall));
         }
         Supplier<CompletableFuture<Response>> completeCall = call;
         return runExclusively(
@@ -105,29 +138,50 @@ final class IdempotencyKeys {
         return listId == null ? CompletableFuture.completedFuture(true) : storedKeys.reserveId(listId, commands);
     }
 
-    /** Another request under {@code formerId} may be another application's, so it is no reuse of this one's key. */
-    private CompletableFuture<Response> runWithUnscopedId(
+    /** Passes the response under {@code formerId} to {@code onRecorded}, if the state has a record of this request there. */
+    private CompletableFuture<Response> runIfRecorded(
             UUID formerId,
-            UUID requestId,
-            Supplier<List<DepartureId>> saleDepartures,
-            Function<? super UUID, CompletableFuture<Response>> command,
+            NamedInventory inventory,
+            List<? extends Command.DepartureCommand> items,
+            KeyedCall command,
+            UnaryOperator<CompletableFuture<Response>> onRecorded,
             Supplier<CompletableFuture<Response>> otherwise) {
-        Supplier<CompletableFuture<Response>> formerCall = () -> command.apply(formerId)
-                .exceptionallyCompose(failure -> ProblemException.hasType(failure, ProblemType.IDEMPOTENCY_KEY_REUSED)
-                        ? otherwise.get()
-                        : CompletableFuture.failedFuture(failure));
-        return runIfUsed(
-                formerId, saleDepartures, _ -> runIfUsed(requestId, saleDepartures, command, formerCall), otherwise);
+        FormerIdSubmitter lookup = new FormerIdSubmitter(submitter, formerId);
+        NamedInventory formerInventory = inventory.withSubmitter(lookup);
+        CompletableFuture<Response> response = command.run(formerInventory, formerId);
+        return response.handle((_, failure) -> lookup.isUsedByOtherRequest(failure))
+                .thenCompose(isOtherRequest -> {
+                    if (lookup.isAbsent()) {
+                        return requireAbsentItems(formerInventory, formerId, items)
+                                .thenCompose(_ -> otherwise.get());
+                    }
+                    return isOtherRequest ? otherwise.get() : onRecorded.apply(response);
+                });
+    }
+
+    /** A first item that was rejected has no record once its result is gone, but later items may have been applied. */
+    private static CompletableFuture<Void> requireAbsentItems(
+            NamedInventory formerInventory, UUID formerId, List<? extends Command.DepartureCommand> items) {
+        return CompletableFuture.allOf(IntStream.range(1, items.size())
+                .mapToObj(index -> formerInventory
+                        .operate(items.get(index), deriveItemId(formerId, index))
+                        .<Boolean>thenApply(_ -> {
+                            throw new ProblemException(ProblemType.IDEMPOTENCY_KEY_REUSED);
+                        })
+                        .exceptionallyCompose(failure -> StoredKeys.isLookupMiss(failure)
+                                ? CompletableFuture.completedFuture(true)
+                                : CompletableFuture.failedFuture(failure)))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     private CompletableFuture<Response> runIfUsed(
             UUID requestId,
             Supplier<List<DepartureId>> saleDepartures,
-            Function<? super UUID, CompletableFuture<Response>> command,
+            Supplier<CompletableFuture<Response>> call,
             Supplier<CompletableFuture<Response>> otherwise) {
         return storedKeys
                 .isUsed(requestId, saleDepartures.get())
-                .thenCompose(isUsed -> isUsed ? command.apply(requestId) : otherwise.get());
+                .thenCompose(isUsed -> isUsed ? call.get() : otherwise.get());
     }
 
     private static @Nullable String findKey(Request request) {

@@ -55,12 +55,16 @@ final class StoredKeys {
                         .createExecution(new Command.Hold(BookingId.from(requestId), lines));
         return submitter.submit(new Lookup(command), requestId).exceptionallyCompose(failure -> {
             boolean isStored = ProblemException.hasType(failure, ProblemType.IDEMPOTENCY_KEY_REUSED);
-            return isStored
-                            || ProblemException.hasType(failure, ProblemType.DEADLINE_EXCEEDED)
-                            || ProblemException.hasType(failure, ProblemType.MEMORY_FULL)
+            return isStored || isLookupMiss(failure)
                     ? CompletableFuture.completedFuture(isStored)
                     : CompletableFuture.failedFuture(failure);
         });
+    }
+
+    /** Returns whether {@code failure} of a lookup means that it found nothing. */
+    static boolean isLookupMiss(Throwable failure) {
+        return ProblemException.hasType(failure, ProblemType.DEADLINE_EXCEEDED)
+                || ProblemException.hasType(failure, ProblemType.MEMORY_FULL);
     }
 
     /** Binds {@code requestId} to {@code commands}, or fails with {@link ProblemType#IDEMPOTENCY_KEY_REUSED}. */
