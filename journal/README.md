@@ -90,4 +90,5 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [A deployment from the manual alone](deployment-trial.md)
 - [Limits on memory, descriptors and the heap](resource-limits.md)
 - [Safe defaults](safe-defaults.md)
+- [Contradictions in the manual](manual-contradictions.md)
 - [The time of the full test suite](test-time.md)
