@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cinnabar.protocol.inventory.Availability;
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DescribedReceipt;
@@ -91,7 +93,7 @@ final class LineExecutor {
         if (resolver == null) {
             return completedFuture(NamedResult.reject(unresolved.withLineIndex(lineIndex)));
         }
-        return readSaleStatus(departure, resolver, resolver.findLatestFromStop(line))
+        return readSaleStatus(departure, resolver, Math.min(resolver.findLatestFromStop(line), Limits.MAX_STOPS - 2))
                 .thenApply(status -> switch (status) {
                     case OPEN -> NamedResult.reject(unresolved.withLineIndex(lineIndex));
                     case CLOSED ->
@@ -103,33 +105,34 @@ final class LineExecutor {
                 });
     }
 
-    /** Only a sellable range has an availability. If it starts before {@code fromStop}, that stop may still be ahead. */
     private CompletableFuture<SaleStatus> readSaleStatus(DepartureId departure, NameResolver resolver, int fromStop) {
         LegRange range = resolver.findSellableRange(fromStop);
-        if (range == null) {
-            return readDepartureStatus(departure, resolver);
+        if (range == null || range.fromStop() != fromStop) {
+            return probeSaleStatus(departure, resolver, fromStop);
         }
-        return submitter.submit(new Query.GetAvailability(List.of(range)), null).thenCompose(results -> {
+        return submitter.submit(new Query.GetAvailability(List.of(range)), null).thenApply(results -> {
             Result<Availability> result = results.getValue().get(0);
-            if (!result.isAccepted() || result.getValue().definitionHash() != resolver.getHash()) {
-                return completedFuture(SaleStatus.REPLACED);
-            }
-            if (result.getValue().salesOpen()) {
-                return completedFuture(SaleStatus.OPEN);
-            }
-            return range.fromStop() < fromStop
-                    ? readDepartureStatus(departure, resolver)
-                    : completedFuture(SaleStatus.CLOSED);
-        });
-    }
-
-    private CompletableFuture<SaleStatus> readDepartureStatus(DepartureId departure, NameResolver resolver) {
-        return submitter.submit(new Query.GetDeparture(departure), null).thenApply(result -> {
             if (!result.isAccepted() || result.getValue().definitionHash() != resolver.getHash()) {
                 return SaleStatus.REPLACED;
             }
             return result.getValue().salesOpen() ? SaleStatus.OPEN : SaleStatus.CLOSED;
         });
+    }
+
+    /**
+     * No sellable range starts at {@code fromStop}, so no read tells whether the train has left it. A sale from it does:
+     * with the resolver's hash it is always rejected, and closed sales precede the other causes.
+     */
+    private CompletableFuture<SaleStatus> probeSaleStatus(DepartureId departure, NameResolver resolver, int fromStop) {
+        LineRequest line = new LineRequest.BestAvailable(
+                departure, fromStop, fromStop + 1, Limits.MAX_COACHES - 1, 1, resolver.getHash());
+        return submitter
+                .submit(new Command.Buy(BookingId.createRandom(), List.of(line), new byte[0]), null)
+                .thenApply(result -> switch (result.getRejection().cause()) {
+                    case SALES_CLOSED -> SaleStatus.CLOSED;
+                    case DEPARTURE_NOT_FOUND, DEFINITION_CHANGED -> SaleStatus.REPLACED;
+                    default -> SaleStatus.OPEN;
+                });
     }
 
     private static NamedResult<DescribedReceipt> markReplacedDeparture(

@@ -155,6 +155,41 @@ class NameResolutionTests extends NamedInventoryTestBase {
     }
 
     @Test
+    void aDepartedStopWithoutPickupHasClosedSales() {
+        Instant start = Instant.ofEpochMilli(logTime);
+        load(
+                "1",
+                IntStream.range(0, 5)
+                        .mapToObj(index -> new Stop(
+                                "S" + index, "", null, start.plus(Duration.ofHours(1 + index)), index % 2 == 0, true))
+                        .toList(),
+                COACHES);
+        advanceTime(Duration.ofMinutes(150));
+        assertRejected(Cause.SALES_CLOSED, 0, createRangeLine("1", "S1", "S4"));
+        assertRejected(Cause.SALES_CLOSED, 0, createRangeLine("1", "S1", "Genf"));
+        assertThat(assertRejected(Cause.PICKUP_NOT_ALLOWED, 0, createRangeLine("1", "S3", "S4")))
+                .contains("stop=S3");
+        assertThat(assertRejected(Cause.STOP_NOT_FOUND, 0, createRangeLine("1", "S3", "Genf")))
+                .contains("stop=Genf");
+    }
+
+    @Test
+    void aDepartedStopWithoutALaterDropOffHasClosedSales() {
+        Instant start = Instant.ofEpochMilli(logTime);
+        load(
+                "1",
+                IntStream.range(0, 4)
+                        .mapToObj(index -> new Stop(
+                                "S" + index, "", null, start.plus(Duration.ofHours(1 + index)), true, index == 1))
+                        .toList(),
+                COACHES);
+        advanceTime(Duration.ofMinutes(150));
+        assertRejected(Cause.SALES_CLOSED, 0, createRangeLine("1", "S1", "S3"));
+        assertRejected(Cause.DROP_OFF_NOT_ALLOWED, 0, createRangeLine("1", "S2", "S3"));
+        assertRejected(Cause.STOP_NOT_FOUND, 0, createRangeLine("1", "S3", "S2"));
+    }
+
+    @Test
     void closedSalesPrecedeAnUnknownNameOnATrainWithoutASellableRange() {
         load("1", List.of(new Stop("S0", "", null, null, false, true), new Stop("S1", "")), COACHES);
         assertRejected(Cause.PICKUP_NOT_ALLOWED, 0, createRangeLine("1", null, null));
