@@ -11,7 +11,6 @@ import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.PinnedFileSystem;
 import io.cinnabar.storage.file.StorageException;
 import io.cinnabar.storage.log.Log;
-import io.cinnabar.storage.log.LogSettings;
 import io.cinnabar.storage.log.OpenedLog;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,7 +45,7 @@ final class OldDirectoryConverter implements AutoCloseable {
             }
             // Reading the manifest has ended its pin, and the conversion reads it again.
             pinFiles();
-            OpenedLog opened = Log.open(files, LogSettings.DEFAULT, migration.getPoint());
+            OpenedLog opened = PinnedLog.openLog(files, () -> Log.listFileNames(disk), migration.getPoint());
             try (Log _ = opened.log()) {
                 long committedLogTime = storeCheckpoint(migration, opened);
                 try (PinnedCheckpoint pinned = new PinnedCheckpoint(temporaryDirectory);
@@ -69,7 +68,6 @@ final class OldDirectoryConverter implements AutoCloseable {
     private void pinFiles() {
         files.close();
         InventoryMigration.listFileNames(disk).forEach(files::tryPinFile);
-        Log.listFileNames(disk).forEach(files::tryPinFile);
     }
 
     /** Stores the state before the first entry of a later release. Returns the time of its last committed entry. */

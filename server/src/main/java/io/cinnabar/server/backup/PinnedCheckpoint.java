@@ -10,7 +10,6 @@ import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.PinnedFileSystem;
 import io.cinnabar.storage.log.Log;
-import io.cinnabar.storage.log.LogSettings;
 import io.cinnabar.storage.log.OpenedLog;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -50,8 +49,8 @@ final class PinnedCheckpoint implements CheckpointCandidates.Candidate {
 
     /** Opens the log of {@code dataDirectory} for reading. The caller closes it before this. */
     OpenedLog openLog(Path dataDirectory) {
-        Log.listFileNames(new DiskFileSystem(dataDirectory)).forEach(files::tryPinFile);
-        return Log.open(files, LogSettings.DEFAULT, checkpoint.getPoint());
+        return PinnedLog.openLog(
+                files, () -> Log.listFileNames(new DiskFileSystem(dataDirectory)), checkpoint.getPoint());
     }
 
     LogPoint getPoint() {

@@ -71,6 +71,14 @@ final class PinnedFile implements FileHandle {
         }
     }
 
+    /** Returns another pin of this file, also if it has been deleted, or null if this pin has ended. */
+    @Nullable
+    PinnedFile tryDuplicatePin() {
+        synchronized (HANDLES) {
+            return isClosed ? null : new PinnedFile(key, shared);
+        }
+    }
+
     @Override
     public String getPath() {
         return shared.file.getPath();

@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
  */
 public final class PinnedFileSystem implements FileSystem, AutoCloseable {
     private final Path directory;
-    private final Map<String, FileHandle> handles = new ConcurrentSkipListMap<>();
+    private final Map<String, PinnedFile> handles = new ConcurrentSkipListMap<>();
 
     public PinnedFileSystem(Path directory) {
         this.directory = directory.toAbsolutePath().normalize();
@@ -26,6 +26,24 @@ public final class PinnedFileSystem implements FileSystem, AutoCloseable {
             handles.put(name, file);
         }
         return exists(name);
+    }
+
+    /** Returns a view with pins of its own on the files that this one still pins. */
+    public PinnedFileSystem duplicatePins() {
+        PinnedFileSystem duplicate = new PinnedFileSystem(directory);
+        duplicate.copyPins(this);
+        return duplicate;
+    }
+
+    /** Pins the files that {@code source}, another view of this directory, still pins, including deleted ones. */
+    public void copyPins(PinnedFileSystem source) {
+        source.handles.forEach((name, file) -> {
+            PinnedFile duplicate = file.tryDuplicatePin();
+            if (duplicate != null) {
+                delete(name);
+                handles.put(name, duplicate);
+            }
+        });
     }
 
     @Override
