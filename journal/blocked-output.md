@@ -23,10 +23,9 @@ Each was reproduced with standard output and standard error on one full pipe.
 | The JVM's log (`-Xlog`) | With safepoint logging, the replica never opened its port. | `-Xlog:async` |
 | The same, at exit | With the asynchronous log blocked, SIGTERM did not end the process in 40 s. | `_exit` if our queue does not drain in 500 ms |
 | `ExitOnOutOfMemoryError` | It prints before it exits, so the process stayed. | Descriptor 1 points at `/dev/null` while our writer is blocked |
+| The same or a thread dump, before our writer blocks or on a pipe of its own | The process stayed, or stopped serving. | Descriptor 1 is a non-blocking descriptor of the same pipe |
 
-Two windows remain. What the JVM logs during its own initialization is written synchronously, so a warning then delays
-the start until the pipe is read. And a heap that is exhausted before our writer has been blocked for up to a second
-still prints to the pipe.
+[What remains](bugs/blocked-output-before-start.md) is the JVM's initialization, and an output that cannot be opened again.
 
 ## Other blocking calls on the core thread
 

@@ -108,9 +108,6 @@ class BlockedOutputTests {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the JVM prints to descriptor 1 before it is redirected",
-            withExceptions = AssertionError.class)
     void heapThatIsExhaustedBeforeAnyOutputEndsTheProcess() throws Exception {
         startJava(List.of(SilentHeapExhaustion.class.getName()));
 

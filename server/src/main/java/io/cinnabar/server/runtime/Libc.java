@@ -1,13 +1,15 @@
 package io.cinnabar.server.runtime;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
-/** Calls functions of the C library whose arguments and result are {@code int}s. Each call links anew, so it is slow. */
+/** Calls functions of the C library that take {@code int}s and addresses, and return an {@code int}. Each call links anew, so it is slow. */
 final class Libc {
     private Libc() {}
 
@@ -16,10 +18,10 @@ final class Libc {
     }
 
     @SuppressWarnings("restricted")
-    static int callFunction(String name, Integer... arguments) {
+    static int callFunction(String name, Object... arguments) {
         Linker linker = Linker.nativeLinker();
         MemoryLayout[] layouts = new MemoryLayout[arguments.length];
-        Arrays.fill(layouts, JAVA_INT);
+        Arrays.setAll(layouts, index -> arguments[index] instanceof MemorySegment ? ADDRESS : JAVA_INT);
         try {
             return (int) linker.downcallHandle(
                             linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, layouts))

@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.IOException;
 import java.io.PrintStream;
+import java.lang.foreign.Arena;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.LoggerFactory;
@@ -14,6 +18,11 @@ public final class ProcessOutput {
     private static final int CAPACITY_BYTES = 1024 * 1024;
     private static final Duration BLOCKED_TIMEOUT = Duration.ofMillis(500);
     private static final int STANDARD_OUTPUT_DESCRIPTOR = 1;
+    private static final String STANDARD_OUTPUT_PATH = "/proc/self/fd/1";
+    private static final int O_WRONLY = 0x1;
+    private static final int O_NONBLOCK = 0x800;
+    private static final int S_IFMT = 0xF000;
+    private static final int S_IFIFO = 0x1000;
 
     private static final NonBlockingOutput OUTPUT = new NonBlockingOutput(
             new FileOutputStream(FileDescriptor.err),
@@ -29,6 +38,9 @@ public final class ProcessOutput {
         System.setErr(stream);
         System.setOut(stream);
         OUTPUT.start();
+        if (isStandardOutputAPipe()) {
+            reopenStandardOutput();
+        }
         Thread.ofPlatform().name("log-watchdog").daemon().start(ProcessOutput::discardJvmOutputWhileBlocked);
     }
 
@@ -50,9 +62,32 @@ public final class ProcessOutput {
         }
     }
 
+    private static boolean isStandardOutputAPipe() {
+        try {
+            return ((int) Files.getAttribute(Path.of(STANDARD_OUTPUT_PATH), "unix:mode") & S_IFMT) == S_IFIFO;
+        } catch (IOException | UnsupportedOperationException _) {
+            return false;
+        }
+    }
+
+    /**
+     * Makes the JVM's writes to a full pipe fail instead of block. Other processes share the flags of the inherited
+     * descriptor, so the pipe is opened again. That fails if it belongs to another user.
+     */
+    private static void reopenStandardOutput() {
+        try (Arena arena = Arena.ofConfined()) {
+            int descriptor = Libc.callFunction("open", arena.allocateFrom(STANDARD_OUTPUT_PATH), O_WRONLY | O_NONBLOCK);
+            if (descriptor >= 0) {
+                Libc.callFunction("dup2", descriptor, STANDARD_OUTPUT_DESCRIPTOR);
+                Libc.callFunction("close", descriptor);
+            }
+        }
+    }
+
     /**
      * The JVM writes thread dumps and its message on an exhausted heap to descriptor 1, which is often the same pipe as
      * standard error. A blocked write of those would suspend every thread, and keep the process from ending.
+     * This also covers what cannot be opened again, such as a socket, but only after a delay.
      */
     private static void discardJvmOutputWhileBlocked() {
         waitUntilBlockedIs(true);
