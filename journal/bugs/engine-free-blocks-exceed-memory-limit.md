@@ -9,6 +9,8 @@
 - **Rejected.**
   - Counting free blocks in the global limit makes `MEMORY_FULL` permanent for all partitions.
   - Returning free pages to the system: the results of a burst lie between the pages of its bookings, and one live block keeps a huge page of 2 MiB.
+  - Shortening an image by the free blocks at its end, which would move no record. Walking the free lists showed that there are none. After 20 large departures of one partition were
+    retired and their results had expired, 820 of 849 kB were free; with 1,000 sales on each, 2,201 of 2,398 kB. In both, the image's last line was in use.
 - **Still open.** A free block never serves another partition, so capacity can stay unusable until `state-memory-bytes` is raised. That needs a compaction that moves
   records and rewrites their offsets, under open snapshots; it was not attempted. For the same reason, a state that is already above its limit does not shrink. Blocks
   above 1 KiB, such as definitions, can still extend an image that has only smaller free blocks.
