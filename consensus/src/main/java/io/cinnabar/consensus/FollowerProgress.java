@@ -7,6 +7,9 @@ import java.util.List;
 
 /** The leader's replication pipeline to one follower. Everything that it has learned belongs to one incarnation. */
 final class FollowerProgress {
+    /** The header of a request is under 1% of this many entry bytes, so they never wait for more. */
+    private static final int FULL_BATCH_BYTES = 16 * 1024;
+
     private final RaftContext context;
     private final LogTail log;
     private final int replicaId;
@@ -37,6 +40,13 @@ final class FollowerProgress {
 
     private long sentIndex;
     private long sentCommitIndex;
+    private long sentMillis;
+
+    /** When it was last seen to reconnect, restart or recover. */
+    private long rejoinMillis;
+
+    /** A client of the follower waits for the commit of this index, so that is never batched. */
+    private long expeditedIndex;
 
     /** The follower is told at once of each commit up to this index. Later ones can wait for the next entries. */
     private long awaitedIndex;
@@ -80,6 +90,7 @@ final class FollowerProgress {
         gapFreeMatchIndex = 0;
         votingRound = 0;
         rewindRound = 0;
+        rejoinMillis = context.getNowMillis();
         isHeartbeatDue = true;
     }
 
@@ -88,6 +99,9 @@ final class FollowerProgress {
         if (response.matchIndex() > log.getLastIndex()) {
             throw new IllegalStateException("replica %d acknowledged matchIndex=%d above lastIndex=%d"
                     .formatted(replicaId, response.matchIndex(), log.getLastIndex()));
+        }
+        if (!isActive() || !isVoting || isCatchingUp || hasGap) {
+            rejoinMillis = context.getNowMillis();
         }
         responseMillis = context.getNowMillis();
         isCatchingUp = response.isCatchingUp();
@@ -123,12 +137,25 @@ final class FollowerProgress {
         awaitedIndex = Math.max(awaitedIndex, index);
     }
 
+    void expediteCommit(long index) {
+        expeditedIndex = Math.max(expeditedIndex, index);
+        awaitCommit(index);
+    }
+
+    void onConnected() {
+        rejoinMillis = context.getNowMillis();
+        isHeartbeatDue = true;
+    }
+
     void requestHeartbeat() {
         isHeartbeatDue = true;
     }
 
     /** Sends the entries that the window allows, or else an empty request if there is something to tell. */
     void flush(long round) {
+        if (shouldBatchRequests()) {
+            return;
+        }
         while (isReplicating() && sentIndex < log.getLastIndex() && (isProbeAllowed || isWindowOpen())) {
             List<LogEntry> entries = log.getEntries(sentIndex + 1, context.settings.maxMessageBytes());
             send(round, sentIndex, entries);
@@ -144,8 +171,35 @@ final class FollowerProgress {
         }
     }
 
+    /**
+     * Returns whether to wait until a heartbeat interval after the last request. On a slow path, a header for each small
+     * entry, commit and read round would keep the follower behind. A majority holds the commit index, and never waits.
+     */
+    private boolean shouldBatchRequests() {
+        RaftSettings settings = context.settings;
+        long nowMillis = context.getNowMillis();
+        return isFarBehindCommitIndex()
+                && isReplicating()
+                && isActive()
+                && !isProbeAllowed
+                && nowMillis - rejoinMillis >= settings.electionTimeoutMillis()
+                && nowMillis - sentMillis < settings.heartbeatMillis()
+                && sentCommitIndex >= Math.min(expeditedIndex, log.getCommitIndex())
+                && log.getByteCount(sentIndex, log.getLastIndex())
+                        < Math.min(FULL_BATCH_BYTES, settings.maxMessageBytes());
+    }
+
+    /** Returns whether an entry that was sent, but not acknowledged, precedes the commit index by over two heartbeats. */
+    private boolean isFarBehindCommitIndex() {
+        return matchIndex >= log.getBaseIndex()
+                && matchIndex < Math.min(sentIndex, log.getCommitIndex())
+                && log.getLogTime(log.getCommitIndex()) - log.getLogTime(matchIndex + 1)
+                        > 2L * context.settings.heartbeatMillis();
+    }
+
     private void send(long round, long previousIndex, List<LogEntry> entries) {
         isHeartbeatDue = false;
+        sentMillis = context.getNowMillis();
         sentCommitIndex = log.getCommitIndex();
         context.send(
                 replicaId,

@@ -79,7 +79,7 @@ final class Leader implements RoleState {
     }
 
     void expediteCommit(int peerId, long index) {
-        getFollower(peerId).awaitCommit(index);
+        getFollower(peerId).expediteCommit(index);
     }
 
     private boolean canPropose() {
@@ -133,7 +133,7 @@ final class Leader implements RoleState {
     @Override
     public void onPeerConnected(int peerId) {
         round++;
-        getFollower(peerId).requestHeartbeat();
+        getFollower(peerId).onConnected();
     }
 
     @Override

@@ -12,7 +12,7 @@ import java.util.List;
  * @param isVoting whether its acknowledgements count for new commits: it is not stale, follows the leader's log
  *     and syncs it
  * @param position the number of commands that it has applied
- * @param lagEntries committed entries, as far as it knows, that it has not applied
+ * @param lagEntries committed entries, as far as it or its peers know, that it has not applied
  * @param stateBytes the size of its images and its live details
  * @param repairCount how often this process found its state damaged or diverged
  * @param startMillis the wall-clock time at which its process started

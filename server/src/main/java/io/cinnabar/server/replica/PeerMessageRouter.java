@@ -22,6 +22,7 @@ record PeerMessageRouter(
         ProposalRouter proposals,
         DigestMonitor digests,
         MemoryMonitor memory,
+        PeerCommitMonitor peerCommits,
         IntConsumer connectionListener,
         BiConsumer<Integer, ByteReader> monitor)
         implements PeerListener {
@@ -78,6 +79,10 @@ record PeerMessageRouter(
                     MemoryPressure pressure = reader.readEnum(MemoryPressure.values());
                     PartitionPressures partitions = PartitionPressures.read(reader);
                     core.execute(() -> memory.recordPeerPressure(peerId, pressure, partitions));
+                }
+                case COMMIT_INDEX -> {
+                    long commitIndex = reader.readLong();
+                    core.execute(() -> peerCommits.recordCommitIndex(peerId, commitIndex));
                 }
                 case MONITORING -> monitor.accept(peerId, reader);
                 case DIGESTS -> {

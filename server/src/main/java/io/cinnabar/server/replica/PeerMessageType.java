@@ -19,5 +19,7 @@ public enum PeerMessageType {
     /** The sender's {@link MemoryPressure}. */
     MEMORY_PRESSURE,
     /** A {@link PathReport}. */
-    PATH_REPORT
+    PATH_REPORT,
+    /** The sender's commit index, for {@link PeerCommitMonitor}. */
+    COMMIT_INDEX
 }

@@ -29,8 +29,11 @@ final class ProposalRouter {
      */
     private static final int LEADER_SHARING_DIVISOR = 8;
 
-    /** While a follower lags, it shares payloads down to this length. The headers of shorter ones would outweigh them. */
-    private static final int MIN_RELAYED_BYTES = 256;
+    /**
+     * While a follower lags, it shares payloads down to this length, which includes the probe of a keyed sale. The headers
+     * of shorter ones would outweigh them.
+     */
+    private static final int MIN_RELAYED_BYTES = 96;
 
     private final int replicaId;
     private final int replicaCount;

@@ -45,6 +45,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private final LagMonitor lagMonitor = new LagMonitor();
     private final LogTimeMonitor logTimeMonitor = new LogTimeMonitor();
     private final LogRateMonitor logRate;
+    private final PeerCommitMonitor peerCommits;
     private final CommandPipeline commands;
     private final ReadPipeline reads;
     private final RequestPath requests;
@@ -78,6 +79,8 @@ public final class Replica implements RequestHandler, AutoCloseable {
         startMillis = environment.wallClock().getAsLong() - environment.uptimeMillis();
         core = new FlushingExecutor(environment.executors().core(), this::refreshLogTime, this::flush);
         logRate = new LogRateMonitor(environment.getReplicaCount());
+        peerCommits = new PeerCommitMonitor(
+                environment.getReplicaId(), environment.getReplicaCount(), environment.transport());
         reads = new ReadPipeline(settings.requests(), latencyMonitor);
         raftEffects = new RaftEffects(environment, settings, storage, reads, logTimeMonitor, core);
         raft = raftEffects.getRaft();
@@ -135,6 +138,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 proposals,
                 state.getDigestMonitor(),
                 maintenance.getMemoryMonitor(),
+                peerCommits,
                 peerId -> {
                     if (peerId == raft.getLeaderId()) {
                         commands.resendAll(environment.getNanos());
@@ -313,6 +317,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 .getRecipients()
                 .updateRecipients(environment.getReplicaCount(), recovery::isPeerCatchingUp);
         logRate.tick(nowNanos);
+        peerCommits.tick(nowNanos, raft.getCommitIndex());
         commands.tick(nowNanos);
         reads.tick(nowNanos);
         latencyMonitor.tick(nowNanos, commands.getUncommittedNanos(nowNanos));
@@ -427,6 +432,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         Engine engine = state.getEngine();
         LogPoint applied = engine.isStarted() ? engine.getAppliedPoint() : LogPoint.ORIGIN;
         boolean hasWholeState = raft.getVotingState().isVoting() && !raft.isBehindLeaderTail() && !isRecovering();
+        long highestCommitIndex = Math.max(raft.getLeaderCommitIndex(), peerCommits.getHighestCommitIndex());
         return new ReplicaStatus(
                 environment.getReplicaId(),
                 switch (raft.getRole()) {
@@ -441,7 +447,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 raft.getLeaderCommitIndex(),
                 applied.index(),
                 applied.position(),
-                Math.max(0, raft.getLeaderCommitIndex() - applied.index()),
+                Math.max(0, highestCommitIndex - applied.index()),
                 logTime,
                 storage.checkpoints().getPoint().index(),
                 state.isCheckpointing(),

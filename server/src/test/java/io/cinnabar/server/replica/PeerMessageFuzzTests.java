@@ -26,6 +26,7 @@ class PeerMessageFuzzTests {
             new ProposalRouter(ENVIRONMENT, RequestSettings.DEFAULT, null, null, new LatencyMonitor()),
             null,
             null,
+            null,
             peerId -> {},
             (peerId, reader) -> {});
 
@@ -55,6 +56,11 @@ class PeerMessageFuzzTests {
     @Test
     void mutatedDigestsAreDecodedOrDropped() {
         fuzzMessage(PeerMessageType.DIGESTS, writer -> writer.writeList(List.of(Samples.DIGEST), StateDigest::encode));
+    }
+
+    @Test
+    void mutatedCommitIndexIsDecodedOrDropped() {
+        fuzzMessage(PeerMessageType.COMMIT_INDEX, writer -> writer.writeLong(1));
     }
 
     private void fuzzMessage(PeerMessageType type, Consumer<ByteWriter> encoder) {

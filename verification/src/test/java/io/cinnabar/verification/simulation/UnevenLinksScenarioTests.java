@@ -23,6 +23,11 @@ class UnevenLinksScenarioTests {
 
     private int detailsBytes = RequestSettings.DEFAULT.sharedPayloadBytes();
 
+    /** Whether each sale adds a small entry, as a keyed one does. */
+    private boolean hasProbeEntries;
+
+    private int probePaddingBytes;
+
     @Test
     void followerBehindOneSlowPathKeepsUp() {
         checkSalesBesideOneSlowPath();
@@ -34,11 +39,49 @@ class UnevenLinksScenarioTests {
         checkSalesBesideOneSlowPath();
     }
 
+    /** The shorter probe is never relayed, and needs batching. The longer one must be relayed. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void followerCatchesUpAlthoughEachSaleAddsASmallEntry(int paddingBytes) {
+        probePaddingBytes = paddingBytes;
+        detailsBytes = 1000;
+        hasProbeEntries = true;
+        try (Scenario scenario = createScenario()) {
+            SimulatedMachine leader = scenario.getLeader();
+            SimulatedMachine follower = scenario.listFollowers().getFirst();
+            scenario.network.setPathBytesPerSecond(leader.getId(), follower.getId(), getPathBytesPerSecond());
+            // A backlog builds until relaying and batching begin, and drains slowly.
+            for (int round = 0; round < 2; round++) {
+                checkSales(scenario, leader, scenario.listOthers(List.of(follower)));
+            }
+
+            checkSales(scenario, leader);
+        }
+    }
+
     @Test
     @ExpectedToFail("headers outweigh such payloads; see journal/bugs/recovery-small-payload-path.md")
     void followerBehindOneSlowPathKeepsUpWithTinyPayloads() {
         detailsBytes = 150;
         checkSalesBesideOneSlowPath();
+    }
+
+    @Test
+    void lagIncludesEntriesThatAreQueuedOnThePathFromTheLeader() {
+        try (Scenario scenario = createScenario()) {
+            SimulatedMachine leader = scenario.getLeader();
+            SimulatedMachine follower = scenario.listFollowers().getFirst();
+            scenario.network.setPathBytesPerSecond(leader.getId(), follower.getId(), 2000);
+            detailsBytes = 0;
+            checkSales(scenario, leader, scenario.listOthers(List.of(follower)));
+            long appliedIndex = leader.getStatus().appliedIndex();
+
+            scenario.runMillis(1200);
+
+            assertThat(appliedIndex - follower.getStatus().appliedIndex())
+                    .isGreaterThan(MAX_LAG_COUNT)
+                    .isLessThanOrEqualTo(follower.getStatus().lagEntries());
+        }
     }
 
     private void checkSalesBesideOneSlowPath() {
@@ -118,7 +161,13 @@ class UnevenLinksScenarioTests {
             Command.Buy purchase =
                     new Command.Buy(scenario.createBookingId(), Scenario.createLines(0), new byte[detailsBytes]);
             attempts.add(scenario.send(origin, scenario.track(purchase)));
-            scenario.runMillis(INTERVAL_MILLIS);
+            if (hasProbeEntries) {
+                scenario.runMillis(INTERVAL_MILLIS / 2);
+                Command.Buy probe = new Command.Buy(
+                        scenario.createBookingId(), Scenario.createLines(0), new byte[probePaddingBytes]);
+                scenario.send(origin, scenario.track(probe));
+            }
+            scenario.runMillis(hasProbeEntries ? INTERVAL_MILLIS / 2 : INTERVAL_MILLIS);
             if (attempts.size() > MAX_LAG_COUNT) {
                 assertThat(attempts.get(attempts.size() - MAX_LAG_COUNT).hasResults())
                         .isTrue();
