@@ -44,6 +44,11 @@ public final class MeteredRequestHandler implements RequestHandler {
         public long getClientOutstandingBytes() {
             return delegate.getClientOutstandingBytes();
         }
+
+        @Override
+        public long getClientWaitMillis() {
+            return delegate.getClientWaitMillis();
+        }
     }
 
     private final RequestHandler delegate;

@@ -17,6 +17,7 @@ import io.cinnabar.protocol.wire.ReplicaLoad;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.protocol.wire.ServingState;
 import io.cinnabar.protocol.wire.Welcome;
+import io.cinnabar.server.replica.RefusalTimer;
 import io.cinnabar.server.replica.RequestBatch;
 import io.cinnabar.server.security.Authenticator;
 import io.netty.buffer.ByteBuf;
@@ -50,6 +51,7 @@ final class ClientConnection extends FramedConnection {
     private final RequestValidator validator;
     private final boolean exceedsConnectionLimit;
     private final long acceptNanos = System.nanoTime();
+    private final RefusalTimer refusals = new RefusalTimer(System::nanoTime);
     private @Nullable Session session;
     private List<String> announcedMembers = List.of();
     private boolean acceptsLoad;
@@ -346,7 +348,13 @@ final class ClientConnection extends FramedConnection {
         }
 
         @Override
+        public long getClientWaitMillis() {
+            return refusals.getWaitMillis(isCommand);
+        }
+
+        @Override
         public void onResults(RequestBatch.Results results) {
+            refusals.recordResults(isCommand);
             ByteWriter payload = new ByteWriter(Long.BYTES + count * TYPICAL_RESULT_BYTES);
             payload.writeLong(context.handler().getLogTime());
             supervisor
@@ -356,6 +364,7 @@ final class ClientConnection extends FramedConnection {
 
         @Override
         public void onRefused(Refusal refusal) {
+            refusals.recordRefusal(isCommand, refusal);
             ByteWriter payload = new ByteWriter(1).writeEnum(refusal);
             if (channel.eventLoop().inEventLoop()) {
                 // As tasks, the refusals of all readable connections would accumulate before any is counted.

@@ -88,4 +88,9 @@ final class RepeatedCommandLookup implements RequestBatch.Callback {
     public long getClientOutstandingBytes() {
         return frameCallback.getClientOutstandingBytes();
     }
+
+    @Override
+    public long getClientWaitMillis() {
+        return frameCallback.getClientWaitMillis();
+    }
 }

@@ -39,6 +39,11 @@ public record RequestBatch(boolean isCommand, byte[] envelopes, int count, Callb
         default long getClientOutstandingBytes() {
             return 0;
         }
+
+        /** Returns how long the client's batches of the same kind have been refused for overload, without a result. */
+        default long getClientWaitMillis() {
+            return 0;
+        }
     }
 
     /** The results of a batch. */

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.wire.ClientHello;
 import io.cinnabar.protocol.wire.ConnectionError;
@@ -102,6 +103,29 @@ final class ClientListenerTests {
             assertThat(connection.readError().code()).isEqualTo(Code.MALFORMED);
         }
         assertThat(handler.batches).isEmpty();
+    }
+
+    @Test
+    void reportsTheWaitFromARefusalToTheNextResult() throws Exception {
+        FakeHandler handler = cluster.startListeners().getFirst();
+        RawConnection connection = cluster.openRawConnection().completeHandshake();
+        List<Long> waitMillis = new CopyOnWriteArrayList<>();
+        handler.behavior = batch -> {
+            waitMillis.add(batch.callback().getClientWaitMillis());
+            if (waitMillis.size() == 1) {
+                batch.callback().onRefused(Refusal.OVERLOADED);
+            } else {
+                FakeHandler.answerBatch(batch);
+            }
+        };
+
+        for (int frameId = 1; frameId <= 3; frameId++) {
+            connection.sendFrame(FrameType.COMMANDS, frameId, ONE_COMMAND);
+            connection.readFrame();
+            Thread.sleep(5);
+        }
+
+        assertThat(waitMillis).map(Long::signum).containsExactly(0, 1, 0);
     }
 
     @Test

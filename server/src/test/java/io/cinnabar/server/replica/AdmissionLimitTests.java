@@ -6,15 +6,17 @@ import io.cinnabar.protocol.Refusal;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdmissionLimitTests {
     private static final int BATCH_COST = 1000;
     private static final int MAX_BYTES = 100 * BATCH_COST;
+    private static final long ATTEMPT_NANOS = 1_000_000;
 
     private final AdmissionLimit limit = new AdmissionLimit(MAX_BYTES);
+    private long nowNanos;
 
     private final class Client implements RequestBatch.Callback {
+        final RefusalTimer refusals = new RefusalTimer(() -> nowNanos);
         long outstandingBytes;
 
         RequestBatch createBatch() {
@@ -22,8 +24,12 @@ class AdmissionLimitTests {
         }
 
         boolean trySubmit() {
+            nowNanos += ATTEMPT_NANOS;
             boolean isAdmitted = limit.tryAdmit(createBatch());
             outstandingBytes += isAdmitted ? BATCH_COST : 0;
+            if (!isAdmitted) {
+                onRefused(Refusal.OVERLOADED);
+            }
             return isAdmitted;
         }
 
@@ -33,10 +39,19 @@ class AdmissionLimitTests {
         }
 
         @Override
-        public void onResults(RequestBatch.Results results) {}
+        public long getClientWaitMillis() {
+            return refusals.getWaitMillis(true);
+        }
 
         @Override
-        public void onRefused(Refusal refusal) {}
+        public void onResults(RequestBatch.Results results) {
+            refusals.recordResults(true);
+        }
+
+        @Override
+        public void onRefused(Refusal refusal) {
+            refusals.recordRefusal(true, refusal);
+        }
     }
 
     @Test
@@ -60,9 +75,6 @@ class AdmissionLimitTests {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a refused client has no priority at its next attempt",
-            withExceptions = AssertionError.class)
     void refusedClientIsAdmittedWhileOthersAreAnswered() {
         List<Client> admittedClients = Stream.generate(Client::new)
                 .limit(200)
@@ -78,6 +90,16 @@ class AdmissionLimitTests {
         }
 
         assertThat(refusedClient.outstandingBytes).isPositive();
+    }
+
+    @Test
+    void refusedClientsExceedTheLimitByHalfAtMost() {
+        List<Client> clients = Stream.generate(Client::new).limit(1000).toList();
+        for (int round = 0; round < 20; round++) {
+            clients.forEach(Client::trySubmit);
+        }
+
+        assertThat(limit.getOutstandingBytes()).isEqualTo(MAX_BYTES * 3 / 2);
     }
 
     @Test

@@ -15,6 +15,7 @@ import io.cinnabar.server.http.ProblemException;
 import io.cinnabar.server.http.ProblemType;
 import io.cinnabar.server.network.RequestValidator;
 import io.cinnabar.server.network.ResultQueue;
+import io.cinnabar.server.replica.RefusalTimer;
 import io.cinnabar.server.replica.RequestBatch;
 import io.cinnabar.server.replica.RequestHandler;
 import java.time.Duration;
@@ -67,6 +68,7 @@ final class BatchingSubmitter {
     private final Executor eventLoop;
     private final ResultQueue resultQueue;
     private final ByteWriter encoder = new ByteWriter();
+    private final RefusalTimer refusals = new RefusalTimer(System::nanoTime);
     private Batch commands = new Batch(true);
     private Batch reads = new Batch(false);
 
@@ -219,7 +221,13 @@ final class BatchingSubmitter {
         }
 
         @Override
+        public long getClientWaitMillis() {
+            return refusals.getWaitMillis(isCommand);
+        }
+
+        @Override
         public void onResults(RequestBatch.Results results) {
+            refusals.recordResults(isCommand);
             resultQueue.postResults(
                     isCommand,
                     calls.size(),
@@ -230,6 +238,7 @@ final class BatchingSubmitter {
 
         @Override
         public void onRefused(Refusal refusal) {
+            refusals.recordRefusal(isCommand, refusal);
             Transport.tryExecute(eventLoop, () -> {
                 ProblemException problem = new ProblemException(ProblemType.from(refusal));
                 calls.forEach(call -> call.future().completeExceptionally(problem));
