@@ -125,7 +125,9 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     @Override
     public boolean canGrowState(byte[] array, int offset) {
         return isKeyed(array, offset)
-                ? hasCommand(array, offset) && delegate.canGrowState(array, getContentOffset(array, offset))
+                ? hasCommand(array, offset)
+                        && getMarker(array, offset) != KeyedCommand.FORMER_RESULT_MARKER
+                        && delegate.canGrowState(array, getContentOffset(array, offset))
                 : delegate.canGrowState(array, offset);
     }
 
@@ -267,7 +269,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         return command.idHigh == Envelope.getRequestIdHigh(array, keyedOffset)
                 && command.idLow == Envelope.getRequestIdLow(array, keyedOffset)
                 && !describer.isReceiptOfSale(
-                        results.findResult(outer.getSharedSegment(), array, keyedOffset, outer.getLogTime()));
+                        results.findResult(outer.getSharedSegment(), array, keyedOffset, outer.getLogTime()), context);
     }
 
     /** The empty result of a probe asks for the command with its details. */
@@ -302,6 +304,9 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         if (marker == KeyedCommand.PROBE_MARKER) {
             // Only the command with its details has the fingerprint of a former result.
             return former == null && delegate.answerWithoutGrowth(array, offset, context, commandResult);
+        }
+        if (marker == KeyedCommand.FORMER_RESULT_MARKER && former == null) {
+            return false;
         }
         boolean leavesUsedId = leavesUsedId(array, keyedOffset, context);
         if (former != null) {
@@ -381,7 +386,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
 
     static boolean isKeyed(byte[] array, int offset) {
         byte marker = getMarker(array, offset);
-        return marker <= KeyedCommand.MARKER && marker >= KeyedCommand.PROBE_MARKER;
+        return marker <= KeyedCommand.MARKER && marker >= KeyedCommand.FORMER_RESULT_MARKER;
     }
 
     private static byte getMarker(byte[] array, int offset) {

@@ -3,6 +3,7 @@ package io.cinnabar.inventory;
 import io.cinnabar.engine.ExecutionContext;
 import io.cinnabar.engine.deduplication.StoredResult;
 import io.cinnabar.engine.image.DamagedStateException;
+import io.cinnabar.inventory.state.BookingHistory;
 import io.cinnabar.inventory.state.DeclaredDepartures;
 import io.cinnabar.inventory.state.DepartureHeader;
 import io.cinnabar.inventory.state.Line;
@@ -26,6 +27,7 @@ final class ReceiptDescriber {
 
     private final Request request = new Request();
     private final DeclaredDepartures departures = new DeclaredDepartures();
+    private final BookingHistory history = new BookingHistory(departures);
     private final ByteWriter definition = new ByteWriter();
 
     /** Selects a command, and returns whether its result is a receipt. */
@@ -76,18 +78,34 @@ final class ReceiptDescriber {
         }
     }
 
-    /** Returns whether {@code stored}, a keyed result, is that of the sale that created the selected command's booking. */
-    boolean isReceiptOfSale(@Nullable StoredResult stored) {
-        if (stored == null) {
+    /**
+     * Returns whether {@code stored}, a keyed result, is that of the sale that used the selected command's booking id. An
+     * id is unique only per departure, so a receipt accounts only for the departures of its reference.
+     */
+    boolean isReceiptOfSale(@Nullable StoredResult stored, ExecutionContext context) {
+        BookingReference reference = stored == null ? null : findFirstReference(stored);
+        if (reference == null || !reference.id().equals(new BookingId(request.idHigh, request.idLow))) {
             return false;
         }
+        departures.bind(context, request.keyCount);
+        for (int keyIndex = 0; keyIndex < request.keyCount; keyIndex++) {
+            long segmentKey = Envelope.getSegmentKey(request.array, request.offset, keyIndex);
+            if (reference.keys().stream().noneMatch(key -> key.segmentKey() == segmentKey)
+                    && history.isIdUsed(keyIndex, request.idHigh, request.idLow)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static @Nullable BookingReference findFirstReference(StoredResult stored) {
         ByteReader result = new ByteReader(stored.result());
         try {
-            return result.readString().isEmpty()
-                    && result.readBoolean()
-                    && DescribedReceipt.isFirstVersion(result, new BookingId(request.idHigh, request.idLow));
+            return result.readString().isEmpty() && result.readBoolean()
+                    ? DescribedReceipt.readFirstReference(result)
+                    : null;
         } catch (RuntimeException otherShape) {
-            return false;
+            return null;
         }
     }
 

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -67,17 +68,22 @@ final class CommandExecutor {
                 : original;
         PendingRequest<DescribedReceipt> request =
                 beginBookingRequest(Fingerprints.computeForCommand(update), requestId);
-        return finishBookingRequest(request, executeUpdate(request, update), update.reference(), List.of());
+        return finishBookingRequest(request, executeUpdate(update, request::execute), update.reference(), List.of());
     }
 
     CompletableFuture<NamedResult<NamedReceipt>> exchangeLines(NamedExchange exchange, @Nullable UUID requestId) {
         PendingRequest<DescribedReceipt> request =
                 beginBookingRequest(Fingerprints.computeForExchange(exchange), requestId);
         CompletableFuture<NamedResult<DescribedReceipt>> outcome = exchange.hasIncompleteLine()
-                ? completeLines(exchange)
-                        .thenCompose(lines -> lines.rejection() != null
-                                ? completedFuture(NamedResult.reject(lines.rejection()))
-                                : executeExchange(request, exchange, lines.requireValue()))
+                ? completeLines(exchange).thenCompose(lines -> {
+                    NamedRejection rejection = lines.rejection();
+                    if (rejection == null) {
+                        return executeExchange(request, exchange, lines.requireValue());
+                    }
+                    return requestId == null || rejection.cause().isResolvedByCaller()
+                            ? completedFuture(NamedResult.reject(rejection))
+                            : findFormerExchange(request, exchange, rejection);
+                })
                 : executeExchange(
                         request,
                         exchange,
@@ -129,15 +135,27 @@ final class CommandExecutor {
     private CompletableFuture<NamedResult<DescribedReceipt>> executeExchange(
             PendingRequest<DescribedReceipt> request, NamedExchange exchange, List<CompletedLine> lines) {
         return lineExecutor.executeLines(
-                request, lines, resolved -> executeUpdate(request, exchange.createCommand(resolved)));
+                request, lines, resolved -> executeUpdate(exchange.createCommand(resolved), request::execute));
+    }
+
+    /** Release 0.1 may have caused {@code rejection} by applying {@code exchange}, whose lines it did not complete. */
+    private CompletableFuture<NamedResult<DescribedReceipt>> findFormerExchange(
+            PendingRequest<DescribedReceipt> request, NamedExchange exchange, NamedRejection rejection) {
+        return lineExecutor.executeLines(
+                request,
+                exchange.lines().stream().map(CompletedLine::new).toList(),
+                resolved -> executeUpdate(
+                        exchange.createCommand(resolved),
+                        (command, formerSalt) -> request.findResult(command, formerSalt, rejection)));
     }
 
     private static CompletableFuture<NamedResult<DescribedReceipt>> executeUpdate(
-            PendingRequest<DescribedReceipt> request, Command.BookingUpdate update) {
+            Command.BookingUpdate update,
+            BiFunction<Command<?>, Long, CompletableFuture<NamedResult<DescribedReceipt>>> attempt) {
         AtomicInteger hopCount = new AtomicInteger();
         return BookingFinder.followReference(
                 update.reference(),
-                hop -> request.execute(
+                hop -> attempt.apply(
                         replaceReference(update, hop),
                         FormerIds.computeSalt(update.lines(), hopCount.getAndIncrement())));
     }

@@ -8,6 +8,7 @@ import io.cinnabar.protocol.inventory.Result;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,17 +37,37 @@ final class PendingRequest<T> {
         if (!request.isLongLived()) {
             return submit(request.createExecution(command));
         }
-        UUID formerId = FormerIds.deriveId(submitter.getFormerRequestId(requestId), formerSalt);
+        UUID formerId = deriveFormerId(formerSalt);
+        return submitAfterProbe(command, formerId, () -> submit(request.createExecution(command, formerId)));
+    }
+
+    /** Is {@link #execute}, but returns {@code rejection} instead of executing {@code command}. */
+    CompletableFuture<NamedResult<T>> findResult(Command<?> command, long formerSalt, NamedRejection rejection) {
+        UUID formerId = deriveFormerId(formerSalt);
+        return submitAfterProbe(
+                command,
+                formerId,
+                () -> submitter
+                        .submit(request.createFormerResultLookup(command, formerId), requestId)
+                        .thenApply(outcome ->
+                                outcome.isPresent() ? recordOutcome(outcome.get()) : NamedResult.reject(rejection)));
+    }
+
+    private UUID deriveFormerId(long formerSalt) {
+        return FormerIds.deriveId(submitter.getFormerRequestId(requestId), formerSalt);
+    }
+
+    private CompletableFuture<NamedResult<T>> submitAfterProbe(
+            Command<?> command, UUID formerId, Supplier<CompletableFuture<NamedResult<T>>> attempt) {
         Command<?> withoutDetails = removeDetails(command);
         if (withoutDetails == null) {
-            return submit(request.createExecution(command, formerId));
+            return attempt.get();
         }
         // A retry must not write details to the log again, since they may have been erased.
         return submitter
                 .submit(request.createProbe(withoutDetails, formerId), requestId)
-                .thenCompose(outcome -> outcome.isPresent()
-                        ? completedFuture(recordOutcome(outcome.get()))
-                        : submit(request.createExecution(command, formerId)));
+                .thenCompose(
+                        outcome -> outcome.isPresent() ? completedFuture(recordOutcome(outcome.get())) : attempt.get());
     }
 
     /**

@@ -68,6 +68,16 @@ public final class BookingHistory {
                 : Outcome.PARTLY_KNOWN;
     }
 
+    /** Returns whether one declared departure has a share, a used id or a forward with the id. */
+    public boolean isIdUsed(int keyIndex, long idHigh, long idLow) {
+        StoredDeparture departure = departures.get(keyIndex);
+        scratch.reset(idHigh, idLow);
+        return departure.root != Image.NULL
+                && (departure.getBookings().find(idHigh, idLow) != BookingTable.NOT_FOUND
+                        || departure.usedIds.findOtherKeyCount(idHigh, idLow) != UsedIds.NOT_FOUND
+                        || departure.forwards.find(scratch) != ForwardTable.NOT_FOUND);
+    }
+
     /** Records the change of a booking that now has the departures in {@code keyMask}, and its next reference. */
     void recordChange(BookingDraft booking, int keyMask) {
         int oldKeyMask = booking.shareMask;

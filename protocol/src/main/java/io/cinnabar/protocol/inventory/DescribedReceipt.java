@@ -71,10 +71,11 @@ public record DescribedReceipt(
         return new DescribedReceipt(reference, status, version, expiryTime, lines);
     }
 
-    /** Returns whether an encoded receipt, whose lines may be cut off, is that of version 1 of booking {@code id}. */
-    public static boolean isFirstVersion(ByteReader reader, BookingId id) {
+    /** Returns the reference in an encoded receipt, whose lines may be cut off, or null unless it has version 1. */
+    public static @Nullable BookingReference readFirstReference(ByteReader reader) {
         BookingStatus.read(reader);
-        return reader.readBoolean() && BookingReference.read(reader).id().equals(id) && Varints.read(reader) == 1;
+        BookingReference reference = reader.readBoolean() ? BookingReference.read(reader) : null;
+        return Varints.read(reader) == 1 ? reference : null;
     }
 
     private static void writeCall(ByteWriter writer, Call call) {

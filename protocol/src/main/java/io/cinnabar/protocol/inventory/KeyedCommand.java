@@ -40,6 +40,9 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
     /** Is {@link #FORMER_ID_MARKER} for a {@link Request#createProbe probe}, whose result is empty if it finds none. */
     public static final byte PROBE_MARKER = -3;
 
+    /** Is {@link #FORMER_ID_MARKER}, but never executes the command. The result is empty if release 0.1 stored none. */
+    public static final byte FORMER_RESULT_MARKER = -4;
+
     // Offsets in the body.
     public static final int FINGERPRINT_OFFSET = 1;
     public static final int LONG_LIVED_OFFSET = 5;
@@ -90,6 +93,11 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
          */
         public Operation<Optional<Outcome<T>>> createProbe(Command<?> command, UUID formerId) {
             return new Probe<>(new KeyedCommand<>(this, PROBE_MARKER, command, formerId, new byte[0]));
+        }
+
+        /** Returns an attempt that gets the request's result, or that of {@code command} in release 0.1, or else nothing. */
+        public Operation<Optional<Outcome<T>>> createFormerResultLookup(Command<?> command, UUID formerId) {
+            return new Probe<>(new KeyedCommand<>(this, FORMER_RESULT_MARKER, command, formerId, new byte[0]));
         }
 
         /** Returns an attempt that makes {@code rejection} the request's result, unless it has one. */
@@ -145,6 +153,11 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
 
     public static long getHomeSegmentKey(long requestIdHigh, long requestIdLow) {
         return FIRST_HOME_SEGMENT_KEY + Math.floorMod(Hashes.hashId(requestIdHigh, requestIdLow), HOME_SEGMENT_COUNT);
+    }
+
+    /** Returns whether {@code operation} is from {@link Request#createProbe}. */
+    public static boolean isProbe(Operation<?> operation) {
+        return operation instanceof Probe<?> probe && probe.attempt.marker == PROBE_MARKER;
     }
 
     /** Reads a result that must be a rejection. */

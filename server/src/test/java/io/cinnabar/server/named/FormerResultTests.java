@@ -34,6 +34,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -129,6 +130,32 @@ class FormerResultTests extends NamedInventoryTestBase {
 
         assertThat(second.update(cancellation, key).join().requireValue().status())
                 .isEqualTo(BookingStatus.CANCELLED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+    void anIncompleteExchangeGetsItsReceiptForThirtyDays(String train, boolean hasDetails) {
+        load("2");
+        DepartureId target = new DepartureId(train, DATE);
+        int hash =
+                submit(new Query.GetDeparture(target), null).join().getValue().definitionHash();
+        BookingReference reference = submitFormer(sale, null).getValue().reference();
+        byte[] details = hasDetails ? DETAILS : null;
+        List<LineRequest> resolved = List.of(new LineRequest.BestAvailable(target, 0, 2, 1, 1, hash));
+        Receipt receipt = submitFormer(
+                        new Command.Exchange(reference, 1, Command.ALL_LINES, resolved, details),
+                        deriveId(Hashes.hashId(1, hash), 0))
+                .getValue();
+
+        for (int dayCount : new int[] {29, 0}) {
+            NamedReceipt retried = first.exchange(
+                            reference, 1, Command.ALL_LINES, List.of(createLine(train)), details, key)
+                    .join()
+                    .requireValue();
+            assertThat(retried.reference()).isEqualTo(receipt.reference().toString());
+            assertThat(retried.version()).isEqualTo(2);
+            advanceTime(Duration.ofDays(dayCount));
+        }
     }
 
     @Test

@@ -37,7 +37,7 @@ final class FormerIdSubmitter implements OperationSubmitter {
 
         @Override
         public Optional<R> decodeResult(ByteReader reader) {
-            return reader.getRemaining() == 0 && attempt instanceof KeyedCommand<?>
+            return reader.getRemaining() == 0 && !KeyedCommand.isProbe(attempt)
                     ? Optional.empty()
                     : Optional.of(attempt.decodeResult(reader));
         }

@@ -101,6 +101,31 @@ class KeyScopeTests implements OperationSubmitter {
         assertThatThrownBy(() -> closeSales(FIRST_TOKEN, KEY)).hasMessageEndingWith("idempotency-key-reused");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReceiptOnAnotherDepartureDoesNotHideABookingId(boolean isCancelled) {
+        execute(createLoad(OTHER_DEPARTURE, "1"), null);
+        NamedReceipt sale = buySeats("", KEY, 1);
+        if (isCancelled) {
+            execute(new Command.Cancel(BookingReference.parse(sale.reference())), null);
+        }
+        advanceDays(32);
+        buyLines("", KEY, createLines(OTHER_DEPARTURE, 1));
+
+        assertThatThrownBy(() -> buySeats(FIRST_TOKEN, KEY, 1))
+                .hasMessageEndingWith(isCancelled ? "booking-ended" : "duplicate-booking");
+    }
+
+    @Test
+    void anotherApplicationCanSellOnTheDepartureOfAReceiptAndAFurtherOne() {
+        execute(createLoad(OTHER_DEPARTURE, "1"), null);
+        NamedReceipt first = buySeats("", KEY, 1);
+        List<NamedLineRequest> lines = List.of(
+                createLines(OTHER_DEPARTURE, 1).getFirst(),
+                createLines(DEPARTURE, 1).getFirst());
+        assertThat(buyLines(SECOND_TOKEN, KEY, lines).id()).isNotEqualTo(first.id());
+    }
+
     @Test
     void anotherApplicationKeepsItsOwnSaleUnderTheKey() {
         NamedReceipt first = buySeats("", KEY, 1);
@@ -185,6 +210,39 @@ class KeyScopeTests implements OperationSubmitter {
         assertThat(buySeats(FIRST_TOKEN, key, 1)).isEqualTo(retried);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {KEY, RANDOM_UUID_KEY, TIME_UUID_KEY})
+    void anIncompleteExchangeOfTheFirstReleasesGetsItsReceipt(String key) throws Exception {
+        BookingReference reference =
+                BookingReference.parse(buySeats("", "sale", 1).reference());
+        UUID id = hashAsSent(key);
+        int hash = submit(new Query.GetDeparture(DEPARTURE), null)
+                .join()
+                .getValue()
+                .definitionHash();
+        engine.setFormatVersion(FormatVersion.SECOND);
+        execute(
+                new Command.Exchange(
+                        reference,
+                        1,
+                        Command.ALL_LINES,
+                        List.of(new LineRequest.BestAvailable(DEPARTURE, 0, 1, 0, 1, hash)),
+                        DETAILS),
+                new UUID(
+                        id.getMostSignificantBits() ^ Hashes.hashId(Hashes.hashId(1, hash), 0),
+                        id.getLeastSignificantBits()));
+        engine.setFormatVersion(FormatVersion.CURRENT);
+
+        List<NamedLineRequest> lines =
+                List.of(new NamedLineRequest("1", DEPARTURE.getServiceDate(), null, null, null, null, null));
+        NamedReceipt retried = runWithKey(
+                FIRST_TOKEN,
+                key,
+                List.of(),
+                (target, requestId) -> target.exchange(reference, 1, Command.ALL_LINES, lines, DETAILS, requestId));
+        assertThat(retried.version()).isEqualTo(2);
+    }
+
     @Test
     void aClosingOfTheFirstReleasesGetsItsResultAndThenAUsedId() throws Exception {
         engine.setFormatVersion(FormatVersion.SECOND);
@@ -221,8 +279,11 @@ class KeyScopeTests implements OperationSubmitter {
     }
 
     private NamedReceipt buySeats(String token, String key, int seatCount) {
-        return runWithKey(
-                token, key, List.of(), (target, id) -> target.buy(createLines(DEPARTURE, seatCount), DETAILS, id));
+        return buyLines(token, key, createLines(DEPARTURE, seatCount));
+    }
+
+    private NamedReceipt buyLines(String token, String key, List<NamedLineRequest> lines) {
+        return runWithKey(token, key, List.of(), (target, id) -> target.buy(lines, DETAILS, id));
     }
 
     private Change closeSales(String token, String key) {
