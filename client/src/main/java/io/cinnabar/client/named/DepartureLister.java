@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.inventory.DepartureFilter;
+import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DeparturePage;
 import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.protocol.inventory.Query;
@@ -44,8 +45,22 @@ public final class DepartureLister {
                         unused -> rows.stream().sorted(BY_DATE_AND_TRAIN).toList());
     }
 
-    /** Returns the next {@code maxCount} departures that match, in the order of the cursor; fewer on the last page. */
+    /** Is {@link #scanPage}, but a page of up to {@link Envelope#MAX_KEY_COUNT} rows is from one log position. */
     public CompletableFuture<Page> listPage(DepartureFilter filter, long cursor, int maxCount) {
+        return scanPage(filter, cursor, maxCount).thenCompose(page -> {
+            if (!shouldReread(page.departures().size())) {
+                return completedFuture(page);
+            }
+            return readSummaries(page.departures().stream()
+                            .map(row -> new DepartureId(row.train(), row.date()))
+                            .toList())
+                    .thenApply(rows -> new Page(
+                            rows.stream().map(NamedDepartureSummary::from).toList(), page.nextCursor()));
+        });
+    }
+
+    /** Returns the next {@code maxCount} departures that match, in the order of the cursor; fewer on the last page. */
+    public CompletableFuture<Page> scanPage(DepartureFilter filter, long cursor, int maxCount) {
         if (maxCount < 1) {
             throw new IllegalArgumentException("maxCount=%d is below 1".formatted(maxCount));
         }
@@ -59,15 +74,17 @@ public final class DepartureLister {
      * Envelope#MAX_KEY_COUNT}, the limit of one read.
      */
     public CompletableFuture<List<DepartureSummary>> rereadRows(List<DepartureSummary> rows) {
-        if (rows.size() < 2 || rows.size() > Envelope.MAX_KEY_COUNT) {
-            return completedFuture(rows);
-        }
-        return submitter
-                .submit(
-                        new Query.GetSummaries(
-                                rows.stream().map(DepartureSummary::id).toList()),
-                        null)
-                .thenApply(Result::getValue);
+        return shouldReread(rows.size())
+                ? readSummaries(rows.stream().map(DepartureSummary::id).toList())
+                : completedFuture(rows);
+    }
+
+    private static boolean shouldReread(int rowCount) {
+        return rowCount > 1 && rowCount <= Envelope.MAX_KEY_COUNT;
+    }
+
+    private CompletableFuture<List<DepartureSummary>> readSummaries(List<DepartureId> departures) {
+        return submitter.submit(new Query.GetSummaries(departures), null).thenApply(Result::getValue);
     }
 
     /** Returns the cursor of the row after the {@code maxCount} visited ones, if there is one. */

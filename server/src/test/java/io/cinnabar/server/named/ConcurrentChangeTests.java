@@ -14,9 +14,11 @@ import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Operation;
+import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureFilter;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.DeparturePage;
 import io.cinnabar.protocol.inventory.KeyedCommand;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Rejection;
@@ -192,6 +194,37 @@ class ConcurrentChangeTests extends NamedInventoryTestBase {
     }
 
     @Test
+    void aRejectedExchangeDoesNotApplyItsUncompletedLinesOnceTheVersionMatches() {
+        BookingReference reference = parseReference(buy(createLine("1", "first", 2)));
+        AtomicInteger commandCount = new AtomicInteger();
+        NamedInventory inventory = createInventory(operation -> {
+            if (operation.isCommand() && commandCount.getAndIncrement() == 0) {
+                first.update(new Command.EraseDetails(reference, 1), null)
+                        .join()
+                        .requireValue();
+            }
+        });
+        assertThat(inventory
+                        .exchange(reference, 2, Command.ALL_LINES, List.of(createLine("1")), DETAILS, UUID.randomUUID())
+                        .join()
+                        .rejection()
+                        .cause())
+                .isEqualTo(Cause.VERSION_MISMATCH);
+        assertThat(first.getBooking(reference).join().requireValue().version()).isEqualTo(2);
+    }
+
+    @Test
+    void aShortPageOfDeparturesIsReadAtOneLogPosition() {
+        assertPageHasOneLogPosition(Envelope.MAX_KEY_COUNT);
+    }
+
+    @Test
+    @ExpectedToFail("one read covers 64 departures, and the Java client cannot send several at one log position")
+    void aLongPageOfDeparturesIsReadAtOneLogPosition() {
+        assertPageHasOneLogPosition(Envelope.MAX_KEY_COUNT + 1);
+    }
+
+    @Test
     void aShortListOfDeparturesIsReadAtOneLogPosition() {
         assertListHasOneLogPosition(Envelope.MAX_KEY_COUNT);
     }
@@ -202,22 +235,35 @@ class ConcurrentChangeTests extends NamedInventoryTestBase {
         assertListHasOneLogPosition(Envelope.MAX_KEY_COUNT + 1);
     }
 
+    private void assertPageHasOneLogPosition(int departureCount) {
+        AtomicInteger readCount = new AtomicInteger();
+        DepartureLister.Page page = createDelayingLister(departureCount + 1, readCount)
+                .listPage(DepartureFilter.ALL, DeparturePage.FIRST_CURSOR, departureCount)
+                .join();
+        assertThat(page.nextCursor()).isNotNull();
+        assertThat(page.departures()).hasSize(departureCount).allMatch(row -> row.delayMinutes() == readCount.get());
+    }
+
     private void assertListHasOneLogPosition(int departureCount) {
         AtomicInteger readCount = new AtomicInteger();
-        List<DepartureId> departures = IntStream.rangeClosed(1, departureCount)
-                .mapToObj(number -> new DepartureId(Integer.toString(number), DATE))
-                .toList();
-        departures.forEach(departure -> load(departure.getTrain()));
-        // Whenever a read executes, all departures have the same delay.
-        DepartureLister lister = new DepartureLister(createSubmitter(_ -> {
-            int delayMinutes = readCount.incrementAndGet();
-            departures.forEach(departure -> operate(new Command.SetDelay(departure, delayMinutes)));
-        }));
+        DepartureLister lister = createDelayingLister(departureCount, readCount);
         assertThat(lister.listAll(DepartureFilter.ALL)
                         .thenCompose(lister::rereadRows)
                         .join())
                 .hasSize(departureCount)
                 .allMatch(row -> row.state().delayMinutes() == readCount.get());
+    }
+
+    /** Loads departures whose delay is {@code readCount} whenever a read of the lister executes. */
+    private DepartureLister createDelayingLister(int departureCount, AtomicInteger readCount) {
+        List<DepartureId> departures = IntStream.rangeClosed(1, departureCount)
+                .mapToObj(number -> new DepartureId(Integer.toString(number), DATE))
+                .toList();
+        departures.forEach(departure -> load(departure.getTrain()));
+        return new DepartureLister(createSubmitter(_ -> {
+            int delayMinutes = readCount.incrementAndGet();
+            departures.forEach(departure -> operate(new Command.SetDelay(departure, delayMinutes)));
+        }));
     }
 
     private void replaceDefinition(String train) {

@@ -20,6 +20,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -134,6 +135,35 @@ class DepartureListTests {
             assertThat(delays).isSorted();
         } while (!writer.isDone());
         writer.join();
+    }
+
+    @Test
+    void aPageShowsTheStateOfItsLastBatchOfReads() {
+        LocalDate date = FIRST_DATE.plusYears(5);
+        List<DepartureId> departures = IntStream.range(0, 200)
+                .mapToObj(index -> new DepartureId("batched" + index, date))
+                .toList();
+        loadAll(departures.stream());
+        AtomicInteger batchCount = new AtomicInteger();
+        // Runs on another thread than the client's callbacks, because it blocks.
+        DepartureListEndpoint endpoint = new DepartureListEndpoint(
+                lister,
+                reads -> CompletableFuture.supplyAsync(() -> {
+                    int delayMinutes = batchCount.incrementAndGet();
+                    departures.stream()
+                            .map(departure -> client.submit(new Command.SetDelay(departure, delayMinutes)))
+                            .toList()
+                            .forEach(change -> change.join().getValue());
+                    return reads.stream()
+                            .map(read -> client.submit(read).join())
+                            .toList();
+                }));
+
+        assertThat(endpoint.readPage(new DepartureFilter(date, date, null), DeparturePage.FIRST_CURSOR, 1000)
+                        .join()
+                        .departures())
+                .hasSize(departures.size())
+                .allMatch(row -> row.delayMinutes() == 1);
     }
 
     @Test
