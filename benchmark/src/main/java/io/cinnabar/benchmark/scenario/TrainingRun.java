@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.DoubleConsumer;
+import java.util.function.LongSupplier;
 
 /**
  * Runs a small cluster inside this JVM through every kind of rejoin, so that the JVM can record an AOT cache of the
@@ -33,6 +35,8 @@ public final class TrainingRun implements AutoCloseable {
     private static final int TLS_SIZE_DIVISOR = 10;
 
     private static final double COMMANDS_PER_SECOND_PER_CORE = 2500;
+    private static final double MIN_COMMANDS_PER_SECOND = 100;
+    private static final Duration BACKOFF_INTERVAL = Duration.ofSeconds(3);
     private static final double READ_SHARE = 0.1;
     private static final Duration OUTAGE = Duration.ofMillis(200);
 
@@ -99,8 +103,21 @@ public final class TrainingRun implements AutoCloseable {
         }
         EpochClock.sleep(OUTAGE);
         startReplica(replicaId, route);
-        run.getObserver().waitUntilAllServe();
+        run.getObserver()
+                .waitUntilAllServe(
+                        createLoadBackoff(run.getSettings().commandRate(), EpochClock::getNanos, run::setRate));
         EpochClock.sleep(OUTAGE);
+    }
+
+    /** On a busy machine the load can exceed what a replica executes, and the rejoin would not end. */
+    static Runnable createLoadBackoff(double initialRate, LongSupplier nanoClock, DoubleConsumer rateListener) {
+        long startNanos = nanoClock.getAsLong();
+        return () -> {
+            long halvingCount = (nanoClock.getAsLong() - startNanos) / BACKOFF_INTERVAL.toNanos();
+            if (halvingCount > 0) {
+                rateListener.accept(Math.max(MIN_COMMANDS_PER_SECOND, initialRate / Math.pow(2, halvingCount)));
+            }
+        };
     }
 
     private void startReplica(int replicaId, RouteChoice route) throws IOException {

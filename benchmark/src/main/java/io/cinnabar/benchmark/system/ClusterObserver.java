@@ -87,13 +87,18 @@ public final class ClusterObserver {
     }
 
     public void waitUntilAllServe() {
-        waitUntil(
-                "every replica serves and votes",
-                RECOVERY_TIMEOUT,
-                () -> fetchStatuses().stream()
-                                .filter(status -> status.isFullMember())
-                                .count()
-                        == system.getReplicaCount());
+        waitUntilAllServe(() -> {});
+    }
+
+    /** Runs {@code pollListener} before each poll. */
+    public void waitUntilAllServe(Runnable pollListener) {
+        waitUntil("every replica serves and votes", RECOVERY_TIMEOUT, () -> {
+            pollListener.run();
+            return fetchStatuses().stream()
+                            .filter(status -> status.isFullMember())
+                            .count()
+                    == system.getReplicaCount();
+        });
     }
 
     /** Polls {@code condition} slowly enough not to load the replicas, and fails at once if one of them crashes. */
