@@ -115,7 +115,8 @@ public final class TrainingRun implements AutoCloseable {
         return () -> {
             long halvingCount = (nanoClock.getAsLong() - startNanos) / BACKOFF_INTERVAL.toNanos();
             if (halvingCount > 0) {
-                rateListener.accept(Math.max(MIN_COMMANDS_PER_SECOND, initialRate / Math.pow(2, halvingCount)));
+                rateListener.accept(
+                        Math.max(MIN_COMMANDS_PER_SECOND, initialRate / Math.pow(2, (double) halvingCount)));
             }
         };
     }
