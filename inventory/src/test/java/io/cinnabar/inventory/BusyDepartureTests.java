@@ -2,6 +2,8 @@ package io.cinnabar.inventory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.engine.image.Image;
+import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.BookingStatus;
@@ -63,6 +65,43 @@ class BusyDepartureTests extends InventoryTestBase {
             if (step % 2500 == 0) {
                 inventory.reloadImages();
             }
+        }
+    }
+
+    /** Extensions are admitted at the memory limit. 254 holds fill the block of the expiry queue. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 195, 254})
+    void extensionsDoNotGrowTheImage(int holdCount) {
+        load(new DepartureDefinition(TRAIN_A, STOPS, List.of(Coach.createNumbered("1", "standard", holdCount))));
+        int holdMillis = 3_600_000;
+        for (int index = 0; index < holdCount; index++) {
+            bookings.add(accept(new Command.Hold(createBookingId(), List.of(requestBest(TRAIN_A, 1)), holdMillis)));
+        }
+        Image image = inventory
+                .engine
+                .getState()
+                .getPartition(Partition.getNumber(TRAIN_A.getSegmentKey()))
+                .getImage();
+        int initialLength = image.getLength();
+
+        SplittableRandom random = new SplittableRandom(holdCount);
+        for (int step = 0; step < 10 * holdCount; step++) {
+            // The stored results expire, and later ones reuse their blocks.
+            inventory.now += 1000;
+            int index = random.nextInt(holdCount);
+            bookings.set(index, accept(new Command.Extend(bookings.get(index).reference(), 0, holdMillis)));
+        }
+        assertThat(image.getLength()).isEqualTo(initialLength);
+
+        long[] expiryTimes =
+                bookings.stream().mapToLong(Receipt::expiryTime).sorted().toArray();
+        for (long expiryTime : expiryTimes) {
+            inventory.now = expiryTime;
+            inventory.engine.sweepAll(expiryTime);
+            assertThat((long) countFreeSeats(TRAIN_A))
+                    .isEqualTo(Arrays.stream(expiryTimes)
+                            .filter(time -> time <= expiryTime)
+                            .count());
         }
     }
 

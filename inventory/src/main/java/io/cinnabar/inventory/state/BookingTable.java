@@ -145,7 +145,13 @@ public final class BookingTable {
         int oldDetailsLength = ShareCodec.getDetailsLength(image, share);
         SlotPool.freeExtensions(image, getPool(), ShareCodec.getExtension(image, share));
         writeShare(share, booking, oldDetailsLength);
-        if (booking.expiryTime != oldExpiryTime) {
+        if (booking.expiryTime == oldExpiryTime) {
+            return;
+        }
+        if (booking.isHeld() && departure.hasFifthRules()) {
+            // An extension is admitted at the memory limit, so it must not grow the queue.
+            expiryQueue.replace(share, oldExpiryTime, booking.expiryTime);
+        } else {
             if (booking.isHeld()) {
                 // Adding first keeps the queue's block.
                 expiryQueue.add(share, booking.expiryTime);

@@ -117,6 +117,16 @@ final class TimeQueue {
 
     /** Removes an entry, which the predicate must already reject. */
     void remove(int slot, long time) {
+        remove(slot, time, MAX_SEARCHED_ENTRIES);
+    }
+
+    /** Changes the time of an entry, which the predicate must already reject. No stale entry remains to grow the queue. */
+    void replace(int slot, long oldTime, long newTime) {
+        remove(slot, oldTime, Integer.MAX_VALUE);
+        add(slot, newTime);
+    }
+
+    private void remove(int slot, long time, int maxSearchedCount) {
         Image image = departure.image;
         int block = getBlock();
         if (block == Image.NULL) {
@@ -125,7 +135,7 @@ final class TimeQueue {
         }
         int count = image.getInt(block);
         long entry = packEntry(slot, time);
-        for (int index = count - 1; index >= Math.max(0, count - MAX_SEARCHED_ENTRIES); index--) {
+        for (int index = count - 1; index >= Math.max(0, count - maxSearchedCount); index--) {
             if (image.getLong(locateEntry(block, index)) == entry) {
                 removeAt(block, index);
                 return;
