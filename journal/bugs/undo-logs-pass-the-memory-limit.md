@@ -7,7 +7,7 @@
 **Cause:** A snapshot retains the undo logs of all later ones, and only the leases of transfers were limited.
 
 **Fix:** Above the limit, `StateHolder.limitUndoBytes` ends the checkpoint's pacing. Above the limit plus the images, which is the most that one
-snapshot saves, it abandons the checkpoint and the digests.
+snapshot saves, it abandons the digests, and [then](digests-starve-checkpoints.md) the checkpoint.
 
 **Test:** `StateHolderTests.checkpointIsNotPacedOnceItsUndoLogsExceedTheLimit` and `checkpointAndDigestEndOnceTheyRetainMoreThanTheLimitAndTheImages`.
 

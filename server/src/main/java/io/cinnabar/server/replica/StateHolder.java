@@ -49,6 +49,9 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     /** Peers have a digest to compare with only at a marker. */
     private boolean isCheckpointAtMarker;
 
+    /** Whether a running checkpoint could not retain the undo log of one more snapshot. */
+    private boolean isUndoMemoryShort;
+
     /** Calls {@code damageListener} on core if the state is damaged or differs from the majority's. */
     StateHolder(
             ReplicaEnvironment environment,
@@ -148,9 +151,13 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         checkpointer.expedite();
     }
 
-    /** Computes the digest at the entry that was just dispatched, from every byte of the images. */
+    /** Computes the digest at the entry that was just dispatched, from every byte of the images, unless it is skipped. */
     void startDigest() {
-        if (digestSnapshots.size() < MAX_RUNNING_DIGESTS) {
+        if (isUndoMemoryShort && checkpointer.isRunning()) {
+            LOGGER.info(
+                    "skipped the digest at index={}: the running checkpoint needs the memory for undo logs",
+                    engine.getDispatchedPoint().index());
+        } else if (digestSnapshots.size() < MAX_RUNNING_DIGESTS) {
             Snapshot snapshot = engine.openSnapshot();
             digestSnapshots.add(snapshot);
             snapshot.whenReady(() -> environment.executors().background().execute(() -> computeDigest(snapshot)));
@@ -160,18 +167,24 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     /**
      * Bounds the undo logs of checkpoints and digests. One snapshot saves each line at most once, so it may exceed
      * {@code maxUndoBytes} by the images, and a checkpoint ends however slow the disk is. But it also retains the undo
-     * logs of all later snapshots.
+     * logs of all later snapshots, so digests are skipped and abandoned first.
      */
     void limitUndoBytes(MemoryUsage usage, long maxUndoBytes) {
+        // The other half is for the line numbers and the unused ends of blocks in the last undo log.
+        isUndoMemoryShort = usage.undoBytes() > maxUndoBytes / 2;
         long excessBytes = usage.undoBytes() - maxUndoBytes;
         if (excessBytes > usage.getImageBytes() && (checkpointer.isRunning() || !digestSnapshots.isEmpty())) {
             LOGGER.warn(
-                    "abandoned the running checkpoint and digests: undoBytes={} exceeds maxUndoBytes={} plus imageBytes={}",
+                    "abandoned the running {}: undoBytes={} exceeds maxUndoBytes={} plus imageBytes={}",
+                    digestSnapshots.isEmpty() ? "checkpoint" : "digests",
                     usage.undoBytes(),
                     maxUndoBytes,
                     usage.getImageBytes());
-            checkpointer.cancelCheckpoint();
-            cancelDigests();
+            if (digestSnapshots.isEmpty()) {
+                checkpointer.cancelCheckpoint();
+            } else {
+                cancelDigests();
+            }
         } else if (excessBytes > 0) {
             checkpointer.stopPacing();
         }

@@ -91,6 +91,7 @@ class StateHolderTests implements PeerTransport {
             state.startCheckpoint();
             state.startDigest();
 
+            state.limitUndoBytes(createUsage(MAX_UNDO_BYTES + IMAGE_BYTES + 1), MAX_UNDO_BYTES);
             limitUndoBytes(state, MAX_UNDO_BYTES + IMAGE_BYTES + 1);
             dispatchCommands(state, new Command.Buy(new BookingId(3, 4), Samples.BUY.lines(), new byte[0]));
             runTasks();
@@ -103,6 +104,48 @@ class StateHolderTests implements PeerTransport {
             state.storeCheckpointNow();
             runTasks();
             assertThat(store.getPoint().index()).isEqualTo(2);
+            assertThat(state.getDigestMonitor().getLocalDigests()).hasSize(1);
+        }
+    }
+
+    @Test
+    void digestIsAbandonedBeforeTheCheckpoint() {
+        MemoryFileSystem fileSystem = new MemoryFileSystem(1);
+        try (CheckpointStore store = CheckpointStore.open(fileSystem, StoreSettings.DEFAULT, tasks::add);
+                StateHolder state = createStateHolder(fileSystem, store);
+                Checkpoint empty = store.acquire()) {
+            startInventory(state, empty);
+            state.startDigest();
+            dispatchCommands(state, new Command.Buy(new BookingId(3, 4), Samples.BUY.lines(), new byte[0]));
+            state.startCheckpoint();
+
+            limitUndoBytes(state, MAX_UNDO_BYTES + IMAGE_BYTES + 1);
+            assertThat(state.getDigestMonitor().getLocalDigests()).isEmpty();
+
+            limitUndoBytes(state, MAX_UNDO_BYTES + IMAGE_BYTES);
+            assertThat(store.getPoint().index()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void digestIsSkippedWhileACheckpointRetainsHalfOfTheLimit() {
+        MemoryFileSystem fileSystem = new MemoryFileSystem(1);
+        try (CheckpointStore store = CheckpointStore.open(fileSystem, StoreSettings.DEFAULT, tasks::add);
+                StateHolder state = createStateHolder(fileSystem, store);
+                Checkpoint empty = store.acquire()) {
+            startInventory(state, empty);
+            state.tick(0, /* isServingTransfer= */ true);
+            state.startCheckpoint();
+
+            limitUndoBytes(state, MAX_UNDO_BYTES / 2 + 1);
+            state.startDigest();
+            runTasks();
+            assertThat(state.getDigestMonitor().getLocalDigests()).isEmpty();
+
+            limitUndoBytes(state, MAX_UNDO_BYTES / 2);
+            state.startDigest();
+            runTasks();
+            assertThat(state.isCheckpointing()).isTrue();
             assertThat(state.getDigestMonitor().getLocalDigests()).hasSize(1);
         }
     }
@@ -135,9 +178,13 @@ class StateHolderTests implements PeerTransport {
 
     /** No time passes, so a paced checkpoint makes no progress. */
     private void limitUndoBytes(StateHolder state, long undoBytes) {
-        state.limitUndoBytes(new MemoryUsage(IMAGE_BYTES, 0, 0, undoBytes, IMAGE_BYTES + undoBytes, 0), MAX_UNDO_BYTES);
+        state.limitUndoBytes(createUsage(undoBytes), MAX_UNDO_BYTES);
         state.tick(0, /* isServingTransfer= */ true);
         runTasks();
+    }
+
+    private static MemoryUsage createUsage(long undoBytes) {
+        return new MemoryUsage(IMAGE_BYTES, 0, 0, undoBytes, IMAGE_BYTES + undoBytes, 0);
     }
 
     private void runTasks() {
