@@ -16,3 +16,7 @@ and another `trip_id` equals a new train, and loads.
 `asksAboutADistantNamesakeOfACancelledTrainWithOrWithoutItsRow` and `asksAboutACancelledTrainThatReturnsFarAcrossMidnight`.
 
 **Cost.** An extra run of a line needs a row if a booked run of that line is cancelled within a day.
+
+**Follow-up.** A model-run review suspected, and unit tests showed, that `100/101` and `100-2` with a new `trip_id` did not count
+as 100. Now any number counts that shares a whole number and is not evidently different. The test is
+`asksAboutADistantNamesakeOfACancelledTrainWithOrWithoutItsRow`.

@@ -13,4 +13,4 @@ after `--reset-omitted`.
 `findsOmittedInputsAfterEmptyDatesUntilAnImportResetsThem` and `findsAnOmittedFeedNameAfterEmptyDates`.
 
 **Cost.** An import that creates departures lists all of the cluster's once more. Dropping a flag needs `--reset-omitted`
-after a gap too.
+after a gap too. `import-omitted-merge-identity.md` revises which departure is the nearest.

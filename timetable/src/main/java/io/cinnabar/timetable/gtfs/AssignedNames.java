@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -110,6 +111,16 @@ public final class AssignedNames {
     /** Returns whether the row for all separate departures exists with {@code date}, or without a date if it is null. */
     public boolean hasWildcard(@Nullable LocalDate date) {
         return statuses.containsKey(new DepartureKey(WILDCARD, date));
+    }
+
+    /** Returns the names that rows without a date give to several trips. */
+    public Set<String> findSharedNames() {
+        Set<String> names = new HashSet<>();
+        return rows.entrySet().stream()
+                .filter(entry -> entry.getKey().date() == null)
+                .map(entry -> entry.getValue().assignment().name())
+                .filter(name -> !names.add(name))
+                .collect(Collectors.toSet());
     }
 
     @Nullable

@@ -218,7 +218,7 @@ final class OverlappingTrips {
         if (isDeclared) {
             return alignment.merge().filter(merged -> !areDifferentDaysRuns(alignment) && !merged.hasDecreasingTimes());
         }
-        return alignment.getShiftSeconds() == 0 ? alignment.merge() : Optional.empty();
+        return alignment.getShiftSeconds() == 0 && !alignment.hasShiftedLeg() ? alignment.merge() : Optional.empty();
     }
 
     private void requireNoAmbiguity() {

@@ -92,6 +92,11 @@ public final class Train {
                                 && !assignment.departureDate().equals(otherAssignment.departureDate())));
     }
 
+    /** Returns whether the feed's calendar has its trip on {@code otherDate}, which is at most a week from its own. */
+    public boolean runsOnDate(LocalDate otherDate) {
+        return run.runsOnDate().test(otherDate);
+    }
+
     public Merge getMerge() {
         return merge;
     }

@@ -1,5 +1,6 @@
 package io.cinnabar.timetable.gtfs;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.cinnabar.protocol.inventory.Limits;
@@ -65,10 +66,10 @@ final class TripReader {
 
     List<Run> readRuns(ImportSettings settings, DateRange dates) {
         Map<String, CsvRow> addedServices = new LinkedHashMap<>();
-        readTrips(
-                readRoutes(settings.trainColumn()),
-                ServiceCalendar.readServices(feed, dates, warnings, addedServices),
-                settings);
+        Map<String, Route> routes = readRoutes(settings.trainColumn());
+        Map<String, ServiceCalendar.Service> services =
+                ServiceCalendar.readServices(feed, dates, warnings, addedServices);
+        readTrips(routes, services, settings);
         Set<String> usedServices = trips.values().stream().map(Trip::serviceId).collect(Collectors.toSet());
         SimilarIds similarServices = new SimilarIds("trips.txt", usedServices);
         addedServices.keySet().removeAll(usedServices);
@@ -82,7 +83,7 @@ final class TripReader {
         List<Run> runs = new ArrayList<>();
         trips.forEach((tripId, trip) -> {
             if (!trip.days().isEmpty()) {
-                addRuns(tripId, trip, runs);
+                addRuns(tripId, trip, requireNonNull(services.get(trip.serviceId())), runs);
             }
         });
         settings.assignedNames().requireKnownStarts(runs);
@@ -124,7 +125,8 @@ final class TripReader {
         return route.number();
     }
 
-    private void readTrips(Map<String, Route> routes, Map<String, BitSet> services, ImportSettings settings) {
+    private void readTrips(
+            Map<String, Route> routes, Map<String, ServiceCalendar.Service> services, ImportSettings settings) {
         BitSet noDays = new BitSet();
         SimilarIds similarServices = new SimilarIds("the calendar", services.keySet());
         feed.readFile("trips.txt", List.of("route_id", "service_id", "trip_id"), row -> {
@@ -141,8 +143,10 @@ final class TripReader {
             if (hasImportedType) {
                 number = Labels.toLabel(readNumber(row, route, settings.trainColumn()));
                 trainNumbers.add(number.isEmpty() ? Labels.toLabel(tripId) : TrainNumbers.joinGroups(number));
-                days = services.getOrDefault(serviceId, noDays);
-                if (!services.containsKey(serviceId)) {
+                ServiceCalendar.Service service = services.get(serviceId);
+                if (service != null) {
+                    days = service.days();
+                } else {
                     similarServices.requireNoSimilarId(row, "service_id");
                     warnings.add(
                             row.getLocation(), "service_id", serviceId, "is in no calendar, so the trip never runs");
@@ -248,7 +252,7 @@ final class TripReader {
         }
     }
 
-    private void addRuns(String tripId, Trip trip, List<Run> runs) {
+    private void addRuns(String tripId, Trip trip, ServiceCalendar.Service service, List<Run> runs) {
         List<StopTime> stopTimes = sortStopTimes(stopTimesByTrip.getOrDefault(tripId, new ArrayList<>()));
         stopTimesByTrip.remove(tripId);
         if (stopTimes.size() > Limits.MAX_STOPS) {
@@ -281,6 +285,7 @@ final class TripReader {
                     TrainNumbers.toKey(trip.number()),
                     new NumberDigits(trip.number()),
                     trip.days(),
+                    service.runsOnDate(),
                     calls,
                     startTime - firstDeparture,
                     startTimes != null));

@@ -25,6 +25,7 @@ public final class Alignment {
     private int timedPairCount;
     private boolean hasCommonLeg;
     private boolean isSimultaneous;
+    private boolean hasShiftedLeg;
     private long totalShiftSeconds;
     private long minSectionShiftSeconds = UNRELATED;
     private long minHeadwaySeconds = UNRELATED;
@@ -36,6 +37,7 @@ public final class Alignment {
         Pair previous = new Pair(-1, -1);
         boolean hasLeftTogether = false;
         long previousShift = UNRELATED;
+        Pair previousTimed = null;
         for (Pair pair : pairs) {
             boolean hasOwnRoutes =
                     pair.firstIndex() > previous.firstIndex() + 1 && pair.secondIndex() > previous.secondIndex() + 1;
@@ -56,6 +58,10 @@ public final class Alignment {
                 hasLeftTogether = shift == 0;
                 minSectionShiftSeconds = Math.min(minSectionShiftSeconds, Math.max(previousShift, shift));
                 previousShift = shift;
+                hasShiftedLeg |= previousTimed != null
+                        && computeHeadway(previousTimed, Call::departureSeconds) > 0
+                        && computeHeadway(pair, Call::arrivalSeconds) > 0;
+                previousTimed = pair;
             }
             previous = pair;
         }
@@ -78,6 +84,14 @@ public final class Alignment {
     /** Returns whether both run from one station to another at the same times, and not by different routes. */
     public boolean isSimultaneous() {
         return isSimultaneous;
+    }
+
+    /**
+     * Returns whether they differ in both the departure from a timed common call and the arrival at the next. The shift
+     * is still 0 if their stays intersect.
+     */
+    public boolean hasShiftedLeg() {
+        return hasShiftedLeg;
     }
 
     public boolean hasSameStations() {

@@ -66,7 +66,7 @@ public final class StopMapping {
                 }
             }
         }
-        return nextIndex < after.calls().size();
+        return nextIndex < after.calls().size() || new Alignment(before, after).hasShiftedLeg();
     }
 
     /** Returns whether both have the same calls at the same times. */

@@ -3,6 +3,7 @@ package io.cinnabar.timetable.load;
 import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.timetable.csv.TrainNumbers;
+import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.gtfs.LineNumbers;
 import io.cinnabar.timetable.gtfs.Timetable;
 import io.cinnabar.timetable.gtfs.Train;
@@ -11,26 +12,36 @@ import io.cinnabar.timetable.itinerary.ItineraryIndex;
 import io.cinnabar.timetable.match.ImportRecord;
 import io.cinnabar.timetable.match.ImportRecord.Input;
 import io.cinnabar.timetable.match.Matching;
+import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The import records of the cluster's departures on any date, because a train need not run on the adjacent dates. */
 final class ImportHistory {
-    private static final Comparator<Entry> BY_DISTANCE = Comparator.comparingLong(Entry::distanceDays);
+    private static final int DAYS_PER_WEEK = 7;
 
-    /** {@code distanceDays} counts from the imported dates, and is 0 on them. */
-    private record Entry(String name, long distanceDays, ImportRecord record) {
+    private record Entry(String name, LocalDate date, TripKey tripKey, ImportRecord record) {
         boolean isMerged() {
             return record.inputs().contains(Input.TRAIN_NAMES);
+        }
+
+        /** A row that merged nothing is no evidence, because the other trip may not run on that date. */
+        boolean isConclusive() {
+            return isMerged() || !record.inputs().contains(Input.ASSIGNED_NAME);
         }
     }
 
@@ -39,90 +50,162 @@ final class ImportHistory {
     private record TripKey(String numberKey, long tripHash) {}
 
     private final Timetable timetable;
-    private final String feedName;
+    private final DateRange dates;
     private final Set<String> lineKeys;
 
-    /** Sorted by distance, like each list of {@link #entriesByKey}. */
-    private final List<Entry> entries = new ArrayList<>();
+    /** The nearest entry of each trip, whatever its feed. */
+    private final Map<TripKey, Entry> nearestEntriesByTrip = new HashMap<>();
+
+    /** This and the following fields cover only this feed. */
+    private final List<Entry> entries;
 
     /** A key is a departure's name, a {@link NumberKey} or a {@link TripKey}. */
     private final Map<Object, List<Entry>> entriesByKey = new HashMap<>();
 
+    private final Set<Object> mergedKeys = new HashSet<>();
+    private final NavigableSet<LocalDate> loadedDates = new TreeSet<>();
+    private final Set<DayOfWeek> loadedWeekdays = EnumSet.noneOf(DayOfWeek.class);
+
     ImportHistory(Timetable timetable, String feedName, List<DepartureSummary> summaries) {
         this.timetable = timetable;
-        this.feedName = feedName;
+        dates = timetable.settings().dates();
         lineKeys = summaries.isEmpty() ? Set.of() : LineNumbers.findKeys(timetable.trains());
+        List<Entry> allEntries = new ArrayList<>();
         for (DepartureSummary summary : summaries) {
             DepartureState state = summary.state();
             ImportRecord record = ImportRecord.parse(state.importSource());
             if (record != null && !state.removedFromTimetable() && state.status() != DepartureState.Status.RETIRED) {
-                LocalDate date = summary.id().getServiceDate();
-                long distanceDays = Math.max(
-                        ChronoUnit.DAYS.between(
-                                date, timetable.settings().dates().first()),
-                        ChronoUnit.DAYS.between(timetable.settings().dates().last(), date));
-                entries.add(new Entry(summary.id().getTrain(), Math.max(0, distanceDays), record));
+                TripKey tripKey = new TripKey(TrainNumbers.toKey(record.number()), record.tripHash());
+                allEntries.add(new Entry(summary.id().getTrain(), summary.id().getServiceDate(), tripKey, record));
             }
         }
-        entries.sort(BY_DISTANCE);
+        allEntries.sort(Comparator.comparingLong(this::computeImportDistance));
+        allEntries.forEach(entry -> nearestEntriesByTrip.putIfAbsent(entry.tripKey(), entry));
+        entries = selectFeedEntries(allEntries, feedName);
         for (Entry entry : entries) {
-            String numberKey = TrainNumbers.toKey(entry.record().number());
-            Stream.<Object>of(
-                            entry.name(),
-                            new NumberKey(numberKey),
-                            new TripKey(numberKey, entry.record().tripHash()))
-                    .forEach(key -> entriesByKey
-                            .computeIfAbsent(key, _ -> new ArrayList<>())
-                            .add(entry));
+            loadedDates.add(entry.date());
+            loadedWeekdays.add(entry.date().getDayOfWeek());
+            for (Object key :
+                    List.of(entry.name(), new NumberKey(entry.tripKey().numberKey()), entry.tripKey())) {
+                entriesByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(entry);
+                if (entry.isMerged()) {
+                    mergedKeys.add(key);
+                }
+            }
         }
     }
 
     /** Returns the records of this feed's nearest loaded date. */
     List<ImportRecord> listNearestRecords() {
-        List<Entry> ownEntries = entries.stream().filter(this::belongsToFeed).toList();
-        return ownEntries.stream()
-                .takeWhile(
-                        entry -> entry.distanceDays() == ownEntries.getFirst().distanceDays())
+        return entries.stream()
+                .takeWhile(entry -> computeImportDistance(entry) == computeImportDistance(entries.getFirst()))
                 .map(Entry::record)
                 .toList();
     }
 
     /** Returns the nearest record, of any feed, that has both the number and the trip id of {@code train}. */
     Optional<ImportRecord> findTripRecord(Train train) {
-        return Optional.ofNullable(entriesByKey.get(createTripKey(train)))
-                .map(found -> found.getFirst().record());
+        return Optional.ofNullable(nearestEntriesByTrip.get(createTripKey(train)))
+                .map(Entry::record);
     }
 
-    /** Returns whether a train of {@code newTrains} has no row, although rows merged it, or a train that it runs with. */
+    /** Returns whether a train of {@code newTrains} has no row, although it may be a trip that rows merged. */
     boolean hasOmittedMerge(List<Train> newTrains) {
-        if (entries.stream().noneMatch(Entry::isMerged)) {
+        if (mergedKeys.isEmpty()) {
             return false;
         }
         List<Train> mergedTrains = Stream.concat(
                         newTrains.stream(),
-                        timetable.trains().stream()
-                                .filter(train -> !timetable.settings().dates().contains(train.getDate())))
-                .filter(train -> findNearestEntry(train, Entry::isMerged).isPresent())
+                        timetable.trains().stream().filter(train -> !dates.contains(train.getDate())))
+                .filter(this::hasMergedKey)
                 .toList();
         ItineraryIndex<Train> mergedIndex = new ItineraryIndex<>(mergedTrains, Train::getItinerary);
-        return newTrains.stream().anyMatch(this::hasLostRow)
-                || newTrains.stream()
-                        .filter(train -> train.getAssignedName() == null)
-                        .anyMatch(train ->
-                                mergedIndex.findAlong(train.getItinerary(), Matching.MAX_SHIFT_SECONDS).stream()
-                                        .anyMatch(merged -> mayBeListingOf(train, merged)));
+        Set<Entry> droppedMerges = findDroppedMerges();
+        NavigableSet<LocalDate> droppedDates =
+                droppedMerges.stream().map(Entry::date).collect(Collectors.toCollection(TreeSet::new));
+        return newTrains.stream()
+                .filter(train -> train.getAssignedName() == null)
+                .anyMatch(train -> hasLostRow(train, droppedMerges)
+                        || followsDroppedMerge(train, droppedDates)
+                        || mergedIndex.findAlong(train.getItinerary(), Matching.MAX_SHIFT_SECONDS).stream()
+                                .anyMatch(merged -> mayBeListingOf(train, merged)));
     }
 
-    /** Skips the departures whose row merged nothing, because the other trip may not run on their dates. */
-    private boolean hasLostRow(Train train) {
-        return train.getAssignedName() == null
-                && train.getMerge() == Train.Merge.NONE
-                && findNearestEntry(
-                                train,
-                                entry -> entry.isMerged()
-                                        || !entry.record().inputs().contains(Input.ASSIGNED_NAME))
-                        .filter(Entry::isMerged)
-                        .isPresent();
+    /**
+     * A departure without a feed name belongs to every feed. It counts for a trip that this feed has not loaded under its
+     * name, and for the first import of the name, unless that is compared with unnamed departures on its own dates.
+     */
+    private List<Entry> selectFeedEntries(List<Entry> allEntries, String feedName) {
+        Set<TripKey> unloadedTrips = new HashSet<>();
+        if (!feedName.isEmpty() && !allEntries.isEmpty()) {
+            timetable.trains().forEach(train -> unloadedTrips.add(createTripKey(train)));
+        }
+        boolean includesUnnamed = true;
+        for (Entry entry : allEntries) {
+            if (entry.record().feedName().equals(feedName)) {
+                unloadedTrips.remove(entry.tripKey());
+                includesUnnamed = false;
+            } else if (entry.record().feedName().isEmpty() && dates.contains(entry.date())) {
+                includesUnnamed = false;
+            }
+        }
+        List<Entry> feedEntries = new ArrayList<>();
+        for (Entry entry : allEntries) {
+            String name = entry.record().feedName();
+            if (name.equals(feedName)
+                    || (name.isEmpty() && (includesUnnamed || unloadedTrips.contains(entry.tripKey())))) {
+                feedEntries.add(entry);
+            }
+        }
+        return feedEntries;
+    }
+
+    /** Returns the merged departures that this import's rows do not repeat, unless their trip has run alone since. */
+    private Set<Entry> findDroppedMerges() {
+        Set<Object> repeatedKeys =
+                new HashSet<>(timetable.settings().assignedNames().findSharedNames());
+        timetable.trains().stream()
+                .filter(train -> train.getMerge() != Train.Merge.NONE && dates.contains(train.getDate()))
+                .forEach(train -> repeatedKeys.addAll(List.of(train.getName(), createTripKey(train))));
+        return entries.stream()
+                .filter(entry -> entry.isMerged()
+                        && !repeatedKeys.contains(entry.name())
+                        && !repeatedKeys.contains(entry.tripKey())
+                        && listEntries(entry.tripKey()).stream()
+                                .noneMatch(other -> other.isConclusive()
+                                        && !other.isMerged()
+                                        && other.date().isAfter(entry.date())))
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns whether rows merged the train's nearest departure. A name or number alone may be another train's. */
+    private boolean hasLostRow(Train train, Set<Entry> droppedMerges) {
+        if (train.getMerge() != Train.Merge.NONE || !hasMergedKey(train)) {
+            return false;
+        }
+        boolean isKnownTrip = entriesByKey.containsKey(createTripKey(train));
+        return findNearestEntry(train, streamOwnEntries(train).filter(Entry::isConclusive))
+                        .filter(entry -> entry.isMerged() && (isKnownTrip || hasSameWeekday(entry, train)))
+                        .isPresent()
+                || (!isKnownTrip
+                        && findNearestEntry(train, streamNamesakes(train).filter(Entry::isConclusive))
+                                .filter(droppedMerges::contains)
+                                .isPresent());
+    }
+
+    /**
+     * Returns whether {@code train} is on a new date, and has had no departure since a dropped merge of the nearest loaded
+     * week. A record has only one trip of a merge, and an edition may change every identifier, so any train may be one.
+     */
+    private boolean followsDroppedMerge(Train train, NavigableSet<LocalDate> droppedDates) {
+        LocalDate date = train.getDate();
+        if (droppedDates.isEmpty() || loadedDates.contains(date) || !dates.contains(date)) {
+            return false;
+        }
+        long droppedDistance = computeNearestDistance(droppedDates, date);
+        return droppedDistance < computeNearestDistance(loadedDates, date) + DAYS_PER_WEEK
+                && listEntries(createTripKey(train)).stream()
+                        .noneMatch(entry -> computeDistance(entry.date(), date) < droppedDistance);
     }
 
     /** Returns whether both run together, and {@code train} has had no departure since rows first merged the other. */
@@ -130,28 +213,76 @@ final class ImportHistory {
         if (train.equals(merged) || !new Alignment(train.getItinerary(), merged.getItinerary()).isSimultaneous()) {
             return false;
         }
-        return findNearestEntry(train, entry -> !entry.isMerged())
-                .flatMap(own -> findNearestEntry(
-                        merged, entry -> entry.isMerged() && entry.distanceDays() >= own.distanceDays()))
-                .isEmpty();
+        long ownDistance = streamOwnEntries(train)
+                .filter(entry -> !entry.isMerged())
+                .mapToLong(entry -> computeDistance(entry.date(), train.getDate()))
+                .min()
+                .orElse(Long.MAX_VALUE);
+        return Stream.concat(listEntries(createTripKey(merged)).stream(), streamNamesakes(merged))
+                .noneMatch(entry -> entry.isMerged() && computeDistance(entry.date(), train.getDate()) >= ownDistance);
     }
 
-    /** At equal distances, a name outranks a trip id, and that outranks a number. A line's number identifies no train. */
-    private Optional<Entry> findNearestEntry(Train train, Predicate<Entry> isAccepted) {
+    /** Returns the entries of the train's trip, or else those of its name or number, on its weekday if that is loaded. */
+    private Stream<Entry> streamOwnEntries(Train train) {
+        List<Entry> tripEntries = listEntries(createTripKey(train));
+        return tripEntries.isEmpty()
+                ? streamNamesakes(train)
+                        .filter(entry -> hasSameWeekday(entry, train)
+                                || !loadedWeekdays.contains(train.getDate().getDayOfWeek()))
+                : tripEntries.stream();
+    }
+
+    private Stream<Entry> streamNamesakes(Train train) {
+        return listNameKeys(train).stream().flatMap(key -> listEntries(key).stream());
+    }
+
+    private boolean hasMergedKey(Train train) {
+        return mergedKeys.contains(createTripKey(train))
+                || listNameKeys(train).stream().anyMatch(mergedKeys::contains);
+    }
+
+    /** A line's number identifies no train. */
+    private List<Object> listNameKeys(Train train) {
         String numberKey = train.getNumberKey();
-        return Stream.<Object>concat(
-                        Stream.of(train.getName(), createTripKey(train)),
-                        numberKey.isEmpty() || lineKeys.contains(numberKey)
-                                ? Stream.empty()
-                                : Stream.of(new NumberKey(numberKey)))
-                .flatMap(key -> entriesByKey.getOrDefault(key, List.of()).stream()
-                        .filter(entry -> isAccepted.test(entry) && belongsToFeed(entry))
-                        .limit(1))
-                .min(BY_DISTANCE);
+        return numberKey.isEmpty() || lineKeys.contains(numberKey)
+                ? List.of(train.getName())
+                : List.of(train.getName(), new NumberKey(numberKey));
     }
 
-    private boolean belongsToFeed(Entry entry) {
-        return entry.record().feedName().equals(feedName);
+    private List<Entry> listEntries(Object key) {
+        return entriesByKey.getOrDefault(key, List.of());
+    }
+
+    /** At equal distances, the train's name has priority, and then a merged departure. */
+    private static Optional<Entry> findNearestEntry(Train train, Stream<Entry> candidates) {
+        return candidates.min(Comparator.comparingLong((Entry entry) -> computeDistance(entry.date(), train.getDate()))
+                .thenComparing(entry -> !entry.name().equals(train.getName()))
+                .thenComparing(entry -> !entry.isMerged()));
+    }
+
+    private static boolean hasSameWeekday(Entry entry, Train train) {
+        return entry.date().getDayOfWeek().equals(train.getDate().getDayOfWeek());
+    }
+
+    /** Returns the number of days from the imported dates, which is 0 on them. */
+    private long computeImportDistance(Entry entry) {
+        return Math.max(
+                0,
+                Math.max(
+                        ChronoUnit.DAYS.between(entry.date(), dates.first()),
+                        ChronoUnit.DAYS.between(dates.last(), entry.date())));
+    }
+
+    private static long computeNearestDistance(NavigableSet<LocalDate> candidates, LocalDate date) {
+        return Stream.of(candidates.floor(date), candidates.ceiling(date))
+                .filter(Objects::nonNull)
+                .mapToLong(candidate -> computeDistance(candidate, date))
+                .min()
+                .orElseThrow();
+    }
+
+    private static long computeDistance(LocalDate first, LocalDate second) {
+        return Math.abs(first.toEpochDay() - second.toEpochDay());
     }
 
     private static TripKey createTripKey(Train train) {

@@ -87,7 +87,7 @@ final class ImportPlan {
         this.options = options;
         timetable = scope.timetable();
         dates = timetable.settings().dates();
-        confirmation = new Confirmation(scope, matching);
+        confirmation = new Confirmation(scope, matching, date -> reader.listDepartures(new DateRange(date, date)));
         List<Replacement> replacements = new ArrayList<>();
         matching.matches().stream().filter(match -> match.isIn(dates)).forEach(match -> planMatch(match, replacements));
         Pipeline.run(

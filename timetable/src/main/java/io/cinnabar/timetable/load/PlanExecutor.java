@@ -11,10 +11,12 @@ import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.timetable.itinerary.Alignment;
+import io.cinnabar.timetable.itinerary.Itinerary;
 import io.cinnabar.timetable.itinerary.ItineraryIndex;
 import io.cinnabar.timetable.load.Difference.Kind;
 import io.cinnabar.timetable.load.ImportPlan.Load;
 import io.cinnabar.timetable.match.FeedScope;
+import io.cinnabar.timetable.match.ImportRecord;
 import io.cinnabar.timetable.match.LoadedDeparture;
 import io.cinnabar.timetable.match.Matching;
 import io.cinnabar.timetable.match.Matching.Match;
@@ -212,12 +214,14 @@ final class PlanExecutor {
             Set<LocalDate> adjacentDates = blockers.stream()
                     .flatMap(blocker -> blocker.listAdjacentDates().stream())
                     .collect(Collectors.toSet());
+            Set<Long> tripHashes =
+                    blockers.stream().map(LoadedDeparture::getTripHash).collect(Collectors.toSet());
             blockers = new ArrayList<>();
             for (Load load : List.copyOf(pendingLoads)) {
                 LoadedDeparture blocker = findBlocker(load.match(), blockersByDate, index);
                 if (blocker == null
                         && !Collections.disjoint(adjacentDates, load.match().listDates())) {
-                    blocker = findAdjacentBlocker(load.match(), index);
+                    blocker = findAdjacentBlocker(load.match(), index, tripHashes);
                 }
                 if (blocker != null) {
                     pendingLoads.remove(load);
@@ -245,32 +249,53 @@ final class PlanExecutor {
                 .orElse(null);
     }
 
-    /** Returns a departure on the adjacent dates whose section the match may take over, whatever their times. */
-    private static @Nullable LoadedDeparture findAdjacentBlocker(Match match, ItineraryIndex<LoadedDeparture> index) {
+    /**
+     * Returns a departure on the adjacent dates whose section the match may take over, whatever their times.
+     *
+     * @param tripHashes those of the departures in {@code index}
+     */
+    private static @Nullable LoadedDeparture findAdjacentBlocker(
+            Match match, ItineraryIndex<LoadedDeparture> index, Set<Long> tripHashes) {
+        Itinerary itinerary = match.train().getItinerary();
+        LoadedDeparture own = findIdentifiedDeparture(match, tripHashes);
+        Predicate<LoadedDeparture> mayTakeSection;
+        if (own == null) {
+            mayTakeSection = blocker -> new Alignment(itinerary, blocker.getItinerary()).hasCommonSection();
+        } else {
+            Alignment ownAlignment = new Alignment(itinerary, own.getItinerary());
+            // A closer blocker would be within the window of findBlocker at two calls.
+            if (ownAlignment.countCommonCalls() == itinerary.calls().size()
+                    && 2 * ownAlignment.getShiftSeconds() <= Matching.MAX_SHIFT_SECONDS) {
+                return null;
+            }
+            mayTakeSection = blocker -> {
+                Alignment alignment = new Alignment(itinerary, blocker.getItinerary());
+                return alignment.hasCommonSection()
+                        && (ownAlignment.getShiftSeconds() >= alignment.getShiftSeconds()
+                                || new Alignment(own.getItinerary(), blocker.getItinerary()).countCommonCalls()
+                                        < alignment.countCommonCalls());
+            };
+        }
         List<LocalDate> dates = match.listDates();
         return index
                 .findAlong(
-                        match.train().getItinerary().withTimeBounds(),
+                        itinerary.withTimeBounds(),
                         Duration.ofDays(NeighborHashes.MARGIN_DAY_COUNT).toSeconds())
                 .stream()
                 .filter(blocker ->
-                        !Collections.disjoint(dates, blocker.listAdjacentDates()) && mayTakeSection(match, blocker))
+                        !Collections.disjoint(dates, blocker.listAdjacentDates()) && mayTakeSection.test(blocker))
                 .findFirst()
                 .orElse(null);
     }
 
-    /** Returns whether both share a section, unless the match's own departure has those calls and is closer in time. */
-    private static boolean mayTakeSection(Match match, LoadedDeparture blocker) {
-        Alignment alignment = new Alignment(match.train().getItinerary(), blocker.getItinerary());
+    /** Returns the match's departure, or null if its train may be new, or has the trip id of a blocker instead. */
+    private static @Nullable LoadedDeparture findIdentifiedDeparture(Match match, Set<Long> blockerTripHashes) {
         LoadedDeparture own = match.loaded();
-        return alignment.hasCommonSection()
-                && (own == null
-                        || own.isWithdrawn()
-                        || own.isRetired()
-                        || new Alignment(own.getItinerary(), blocker.getItinerary()).countCommonCalls()
-                                < alignment.countCommonCalls()
-                        || new Alignment(match.train().getItinerary(), own.getItinerary()).getShiftSeconds()
-                                >= alignment.getShiftSeconds());
+        if (own == null || own.isWithdrawn() || own.isRetired() || match.reusesName()) {
+            return null;
+        }
+        long tripHash = ImportRecord.hashTripId(match.train().getTripId());
+        return own.getTripHash() != tripHash && blockerTripHashes.contains(tripHash) ? null : own;
     }
 
     private void recordResult(Load load, Result<Change> result) {

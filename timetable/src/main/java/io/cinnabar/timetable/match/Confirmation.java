@@ -2,6 +2,7 @@ package io.cinnabar.timetable.match;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.timetable.gtfs.Timetable;
 import io.cinnabar.timetable.gtfs.Train;
 import io.cinnabar.timetable.itinerary.Alignment;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,10 +54,16 @@ public final class Confirmation {
     private final ItineraryIndex<Train> changedIndex;
     private final ItineraryIndex<LoadedDeparture> unmatchedIndex;
 
+    private final Function<LocalDate, List<DepartureSummary>> listDepartures;
+    private final Map<LocalDate, List<ImportRecord>> recordsByDate = new HashMap<>();
+
     /** Built on first use, because most imports confirm every departure without it. */
     private @Nullable Map<Identifier, List<Train>> trainsByIdentifier;
 
-    public Confirmation(FeedScope scope, Matching matching) {
+    /** {@code listDepartures} returns the cluster's departures of any date. */
+    public Confirmation(
+            FeedScope scope, Matching matching, Function<LocalDate, List<DepartureSummary>> listDepartures) {
+        this.listDepartures = listDepartures;
         this.scope = scope;
         timetable = scope.timetable();
         stations = timetable.trains().stream()
@@ -215,7 +223,10 @@ public final class Confirmation {
     }
 
     private static boolean sharesIdentifier(Candidate rival) {
-        return rival.hasSameTripId() || rival.departure().mayHaveNumberOf(rival.train());
+        LoadedDeparture departure = rival.departure();
+        return rival.hasSameTripId()
+                || departure.mayHaveNumberOf(rival.train())
+                || (departure.sharesWholeNumber(rival.train()) && !departure.hasOtherNumber(rival.train()));
     }
 
     /** Returns whether the rival's train has another date than its departure, and recurs unchanged. */
@@ -229,7 +240,27 @@ public final class Confirmation {
         return isRecurring(train)
                 || streamIdentifiedTrains(rival.departure(), date)
                         .map(Train::getItinerary)
-                        .anyMatch(itinerary::hasCallsOf);
+                        .anyMatch(itinerary::hasCallsOf)
+                || RECURRENCE_DAY_COUNTS.stream().anyMatch(dayCount -> recursAfter(train, dayCount));
+    }
+
+    /** Returns whether the calendar or the cluster has {@code train} unchanged {@code dayCount} days later. */
+    private boolean recursAfter(Train train, int dayCount) {
+        LocalDate date = train.getDate().plusDays(dayCount);
+        if (train.runsOnDate(date)) {
+            return true;
+        }
+        int stopsHash = DefinitionPart.hashStops(shiftDate(train, dayCount).toStops());
+        return recordsByDate.computeIfAbsent(date, this::listRecords).stream()
+                .anyMatch(record -> record.getPartHash(DefinitionPart.STOPS) == stopsHash);
+    }
+
+    private List<ImportRecord> listRecords(LocalDate date) {
+        return listDepartures.apply(date).stream()
+                .filter(summary -> !summary.state().removedFromTimetable())
+                .flatMap(summary ->
+                        Stream.ofNullable(ImportRecord.parse(summary.state().importSource())))
+                .toList();
     }
 
     /** Returns whether {@code train} gains a section, has no row, and resembles no departure of its own. */

@@ -91,6 +91,11 @@ public record ImportRecord(String feedName, String number, long tripHash, List<I
                 inputs);
     }
 
+    @SuppressWarnings("EnumOrdinal") // The hashes are listed by ordinal.
+    int getPartHash(DefinitionPart part) {
+        return partHashes.get(part.ordinal());
+    }
+
     public String format() {
         return "v1 feed=" + feedName + " trip=" + HEX.toHexDigits(tripHash) + " parts="
                 + partHashes.stream().map(hash -> HEX.toHexDigits((int) hash)).collect(Collectors.joining(","))

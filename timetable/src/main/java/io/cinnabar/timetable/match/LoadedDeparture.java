@@ -243,7 +243,7 @@ public final class LoadedDeparture {
         return numbers.stream().map(NumberDigits::new).anyMatch(train.getDigits()::sharesWholeNumber);
     }
 
-    long getTripHash() {
+    public long getTripHash() {
         return record != null ? record.tripHash() : ImportRecord.hashTripId(getId().getTrain());
     }
 

@@ -22,9 +22,17 @@ public record Matching(List<Match> matches, List<LoadedDeparture> unmatched, Lis
     /** The largest shift of a train that has changed its number or its service date, or is known by its trip id. */
     public static final long MAX_SHIFT_SECONDS = 3 * 3600;
 
-    /** A train and its departure, which is new if {@code loaded} is null. */
+    /**
+     * A train and its departure, which is new if {@code loaded} is null.
+     *
+     * @param reusesName whether the train replaces {@code loaded} only because it needs its name
+     */
     public record Match(
-            Train train, DepartureId id, @Nullable LoadedDeparture loaded) {
+            Train train, DepartureId id, @Nullable LoadedDeparture loaded, boolean reusesName) {
+        Match(Train train, DepartureId id, @Nullable LoadedDeparture loaded) {
+            this(train, id, loaded, false);
+        }
+
         /** Returns whether an import of {@code dates} loads it. */
         public boolean isIn(DateRange dates) {
             return dates.contains(train.getDate()) || dates.contains(id.getServiceDate());

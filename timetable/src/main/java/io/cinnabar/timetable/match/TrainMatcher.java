@@ -331,7 +331,7 @@ public final class TrainMatcher {
             if (usedIds.add(id)) {
                 matches.add(new Match(train, id, null));
             } else if (namesake != null && isReplaceable(namesake) && remainingDepartures.remove(namesake)) {
-                matches.add(new Match(train, id, namesake));
+                matches.add(new Match(train, id, namesake, true));
             } else {
                 displacedTrains.add(train);
             }

@@ -119,7 +119,12 @@ class ConfirmationTests extends ImportTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"u IC100 A=12:00 B=12:30", "u 100 A=12:00 B=12:30; v 100 A=18:00 B=18:30"})
+    @CsvSource({
+        "u IC100 A=12:00 B=12:30",
+        "u 100/101 A=18:00 B=18:30",
+        "u 100-2 A=0:10 B=0:40",
+        "u 100 A=12:00 B=12:30; v 100 A=18:00 B=18:30"
+    })
     void asksAboutADistantNamesakeOfACancelledTrainWithOrWithoutItsRow(String trips) {
         cancelBookedTrain(TRIP, OTHER_TRIP);
         assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips.split("; ", -1));
@@ -142,6 +147,27 @@ class ConfirmationTests extends ImportTestBase {
         harness.secondServiceTripId = "t";
         harness.calendarDateRows = "n,%s,1".formatted(DATE.plusDays(1));
         assertThat(load(TRIP, laterTrip).createdCount()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, true"})
+    void asksNothingAboutAWeeklyTrainAfterACancelledOne(boolean isInCalendar, boolean isInCluster) {
+        String weeklyTrip = "u 100 A=8:15 B=8:45";
+        if (isInCluster) {
+            selectEdition(-6);
+            load(weeklyTrip);
+        }
+        selectEdition(0);
+        load(TRIP, OTHER_TRIP);
+        sell("100", "A", "B");
+        harness.setDecisions(",100,%s,cancelled,".formatted(DATE));
+        load(CLOSE_WITHDRAWN, OTHER_TRIP);
+        harness.setDecisions();
+        selectEdition(1);
+        if (isInCalendar) {
+            harness.calendarDateRows = "s,%s,1".formatted(DATE.plusDays(8));
+        }
+        assertThat(load(weeklyTrip).createdCount()).isOne();
     }
 
     private void cancelBookedTrain(String trip, String remainingTrip) {

@@ -42,7 +42,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Imports feeds into the real state machine. A trip is written as {@code "ID NUMBER A=8:00 B=9:00"}, with {@code -} for
- * no number, and runs daily.
+ * no number, and runs daily. A call with two times is {@code B=9:00-9:20}.
  */
 final class ImportHarness implements OperationSubmitter, AutoCloseable {
     static final LocalDate DATE = LocalDate.of(2030, 3, 4);
@@ -162,7 +162,7 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
     /** A tilde in a train number stands for a space. */
     Timetable readTimetable(String... trips) {
         StringBuilder tripRows = new StringBuilder("route_id,service_id,trip_id,trip_short_name,run_code\n");
-        StringBuilder stopTimes = new StringBuilder("trip_id,stop_sequence,stop_id,arrival_time\n");
+        StringBuilder stopTimes = new StringBuilder("trip_id,stop_sequence,stop_id,arrival_time,departure_time\n");
         for (String trip : trips) {
             String[] fields = trip.split(" ", -1);
             tripRows.append("%s,%s,%s,%s,X%s\n"
@@ -173,8 +173,10 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
                             fields[1].equals("-") ? "" : fields[1].replace('~', ' '),
                             fields[0]));
             for (int index = 2; index < fields.length; index++) {
-                stopTimes.append(
-                        "%s,%d,%s%s\n".formatted(fields[0], index, stopIdPrefix, fields[index].replace('=', ',')));
+                String[] call = fields[index].split("=", -1);
+                String times = call.length > 1 ? call[1].replace('-', ',') : "";
+                stopTimes.append("%s,%d,%s%s,%s\n"
+                        .formatted(fields[0], index, stopIdPrefix, call[0], times.contains(",") ? times : times + ","));
             }
         }
         StringBuilder stops = new StringBuilder("stop_id,stop_name\n");

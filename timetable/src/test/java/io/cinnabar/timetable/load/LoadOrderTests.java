@@ -16,6 +16,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No train gains a section before the departure that had it has lost it. */
@@ -70,6 +71,28 @@ class LoadOrderTests extends ImportTestBase {
                 .filteredOn(summary -> summary.id().getServiceDate().equals(DATE.plusDays(2)))
                 .extracting(summary -> summary.id().getTrain())
                 .containsExactly("100", "7");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"t, 5:00, 6:00", "u, 5:00, 6:00", "t, 15:00, 16:00"})
+    void defersAMovedTrainThatTakesTheNumberOfAnotherDeparture(String tripId, String startTime, String endTime) {
+        selectEdition(2);
+        load("v 102 A=5:00 B=6:00");
+        selectEdition(1);
+        load("t 100 A=22:00 B=23:00");
+        selectEdition(0);
+        load("x 7 E=8:00 F=9:00 G=10:00");
+        sell("7", "E", "G");
+        harness.dates = new DateRange(DATE, DATE.plusDays(2));
+        harness.serviceDates = new DateRange(DATE.plusDays(2), DATE.plusDays(2));
+        harness.secondServiceTripId = "k";
+        harness.calendarDateRows = "n,%s,1".formatted(DATE.plusDays(1));
+        harness.importTrips(
+                SKIP_CONFLICTS,
+                tripId + " 102 A=2:00 B=3:00",
+                "v 104 A=%s B=%s".formatted(startTime, endTime),
+                "k 100 C=8:00 D=9:00");
+        assertOnSale("7 EFG 08:00", "100 AB 22:00", "102 AB 05:00");
     }
 
     @Test

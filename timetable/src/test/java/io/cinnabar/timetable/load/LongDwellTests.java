@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Two listings of one train with one time per stop differ by the dwell time, so they agree at one call or at none. */
 class LongDwellTests extends ImportTestBase {
+    private static final String LONG_STAYS = "A=7:50-8:10 B=8:40-9:00 C=9:30-9:50";
     private static final LoadOptions FIRST_FEED = new LoadOptions("first", Policy.APPLY_FEED, Policy.STOP, false);
     private static final LoadOptions OTHER_FEED = new LoadOptions("other", Policy.APPLY_FEED, Policy.STOP, false);
 
@@ -54,6 +55,26 @@ class LongDwellTests extends ImportTestBase {
         };
         assertThat(load(trips).createdCount()).isEqualTo(6);
         assertThat(load(trips).createdCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"A=7:40-8:00 B=8:30-8:50 C=9:20-9:40", "A=8:00 B=8:45 C=9:40", "B=8:30-8:50 C=9:40 D=10:30"})
+    void refusesToMergeTripsWhoseStaysOnlyIntersect(String calls) {
+        assertThatThrownBy(() -> load("t - " + LONG_STAYS, "u - " + calls))
+                .hasMessageContainingAll("'t'", "'u'", "--train-names");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"A=7:50 B=8:40 C=9:30", "A=8:10 B=9:00 C=9:50", "B=9:00 C=9:30"})
+    void mergesAListingWithOneTimeOfEachStay(String calls) {
+        assertThat(load("t - " + LONG_STAYS, "u - " + calls).createdCount()).isOne();
+    }
+
+    @Test
+    void asksAboutAnotherTripWhoseStaysIntersectThoseOfABookedDeparture() {
+        load("t - " + LONG_STAYS);
+        sell("t", "A", "C");
+        assertRefused(ImportHarness.CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "u - A=7:40-8:00 B=8:30-8:50 C=9:20-9:40");
     }
 
     @Test

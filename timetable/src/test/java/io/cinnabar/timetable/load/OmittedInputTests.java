@@ -103,8 +103,79 @@ class OmittedInputTests extends ImportTestBase {
         assertThat(listOmittedInputs("x 100 E=8:00 F=9:00")).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"t, u, 8:30", "t, u, 8:31", "p, q, 8:30", "p, q, 8:31"})
+    void findsOmittedMergingRowsBehindOtherTripsOfTheirNumbers(String firstTripId, String secondTripId, String time) {
+        harness.setDecisions("t,100,,,", "u,100,,,");
+        load(LISTINGS);
+        harness.setDecisions();
+        selectEdition(6);
+        load("w 100 A=10:00 B=10:30", "x 200 B=14:30 C=15:00");
+        selectEdition(7);
+        String[] trips = {
+            firstTripId + " 100 A=8:00 B=8:30 C=9:00", "%s 200 B=%s C=9:00 D=9:30".formatted(secondTripId, time)
+        };
+        assertThat(listOmittedInputs(trips)).containsExactly("TRAIN_NAMES");
+        harness.setDecisions(firstTripId + ",100,,,");
+        assertThat(listOmittedInputs(trips)).containsExactly("TRAIN_NAMES");
+        harness.setDecisions(firstTripId + ",100,,,", secondTripId + ",100,,,");
+        assertThat(listOmittedInputs(trips)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"w", "z"})
+    void acceptsAnUnmergedTripThatHasTheNumberOfAMergedTrain(String tripId) {
+        String calls = " 100 A=10:00 B=10:30";
+        selectEdition(-1);
+        load("w" + calls);
+        selectEdition(5);
+        harness.setDecisions("t,100,,,", "u,100,,,");
+        load(LISTINGS);
+        harness.dates = new DateRange(DATE.plusDays(5), DATE.plusDays(6));
+        harness.secondServiceTripId = tripId;
+        harness.calendarDateRows = "n,%s,1".formatted(DATE.plusDays(6));
+        assertThat(listOmittedInputs(LISTINGS[0], LISTINGS[1], tripId + calls)).isEmpty();
+    }
+
+    @Test
+    void findsOmittedMergingRowsOfAnEditionWithoutKnownIdentifiersUntilAnImportResetsThem() {
+        harness.setDecisions("t,Morning,,,", "u,Morning,,,");
+        load("t - A=8:00 B=8:30 C=9:00", "u - B=8:33 C=9:03 D=9:30");
+        harness.setDecisions();
+        selectEdition(1);
+        load("x - E=8:00 F=9:00");
+        selectEdition(3);
+        String[] trips = {"p - A=8:00 B=8:30 C=9:00", "q - B=8:33 C=9:03 D=9:30", "y - E=8:00 F=9:00"};
+        harness.setDecisions("p,Morning,,,", "q,Morning,,,");
+        assertThat(listOmittedInputs(trips)).isEmpty();
+        harness.setDecisions();
+        assertThat(listOmittedInputs(trips)).containsExactly("TRAIN_NAMES");
+        load(trips);
+        selectEdition(4);
+        assertThat(listOmittedInputs(trips)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"t 100, u 200", "p 110, q 210"})
+    void findsTheInputsOfUnnamedDeparturesWithTheFirstFeedName(String firstTrip, String secondTrip) {
+        LoadOptions options = new LoadOptions("main", LoadOptions.Policy.STOP, LoadOptions.Policy.STOP, false);
+        harness.setDecisions("t,100,,,", "u,100,,,");
+        load(LISTINGS);
+        harness.setDecisions();
+        harness.compositions = null;
+        assertThat(listOmittedInputs(options, "x 7 E=8:00 F=9:00")).isEmpty();
+        selectEdition(3);
+        assertThat(listOmittedInputs(
+                        options, firstTrip + " A=8:00 B=8:30 C=9:00", secondTrip + " B=8:30 C=9:00 D=9:30"))
+                .containsExactly("COMPOSITIONS", "TRAIN_NAMES");
+    }
+
     private List<String> listOmittedInputs(String... trips) {
-        return harness.compare(DEFAULTS, trips).findOmittedInputs().stream()
+        return listOmittedInputs(DEFAULTS, trips);
+    }
+
+    private List<String> listOmittedInputs(LoadOptions options, String... trips) {
+        return harness.compare(options, trips).findOmittedInputs().stream()
                 .map(Enum::name)
                 .toList();
     }
