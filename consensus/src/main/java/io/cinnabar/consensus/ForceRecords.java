@@ -11,47 +11,63 @@ import java.util.TreeMap;
  * The forced votes that any replica has used. Replicas store and exchange them, so that an image of a forced disk cannot
  * use its force again. {@code consensus/model/force.pml} checks the rules.
  *
- * @param startIds by force id, the random id of the first start with that force, or {@link #ENDED}
+ * @param starts by force id, the first start with that force, or {@link #ENDED}
  */
-public record ForceRecords(SortedMap<Long, Long> startIds) {
+public record ForceRecords(SortedMap<Long, Start> starts) {
     static final ForceRecords NONE = new ForceRecords(new TreeMap<>());
 
-    /** The forced replica has caught up or was forced again, or two disks have started with this force. */
-    static final long ENDED = 0;
+    /** The disk has caught up or was forced again, two disks have started with it, or another disk has counted. */
+    static final Start ENDED = new Start(Raft.NO_REPLICA, 0);
+
+    /** The replica that was forced, and the random id of its first start with that force. */
+    public record Start(int replicaId, long startId) {}
 
     public ForceRecords {
-        startIds = Collections.unmodifiableSortedMap(new TreeMap<>(startIds));
+        starts = Collections.unmodifiableSortedMap(new TreeMap<>(starts));
     }
 
-    static ForceRecords create(long forceId, long startId) {
-        return new ForceRecords(new TreeMap<>(Map.of(forceId, startId)));
+    static ForceRecords create(long forceId, Start start) {
+        return new ForceRecords(new TreeMap<>(Map.of(forceId, start)));
     }
 
     boolean hasStarted(long forceId) {
-        return startIds.containsKey(forceId);
+        return starts.containsKey(forceId);
     }
 
     boolean hasEnded(long forceId) {
-        return Long.valueOf(ENDED).equals(startIds.get(forceId));
+        return ENDED.equals(starts.get(forceId));
+    }
+
+    /** Returns whether {@link #endForces} would change anything. */
+    boolean hasOtherForce(int replicaId, long keptForceId) {
+        return !starts.isEmpty() && !endForces(replicaId, keptForceId).equals(this);
+    }
+
+    /** Returns these records with every force of {@code replicaId} ended, except {@code keptForceId}. */
+    ForceRecords endForces(int replicaId, long keptForceId) {
+        SortedMap<Long, Start> ended = new TreeMap<>(starts);
+        ended.replaceAll((forceId, start) -> start.replicaId() == replicaId && forceId != keptForceId ? ENDED : start);
+        return new ForceRecords(ended);
     }
 
     ForceRecords merge(ForceRecords other) {
-        SortedMap<Long, Long> merged = new TreeMap<>(startIds);
-        other.startIds.forEach((forceId, startId) ->
-                merged.merge(forceId, startId, (first, second) -> first.equals(second) ? first : ENDED));
+        SortedMap<Long, Start> merged = new TreeMap<>(starts);
+        other.starts.forEach((forceId, start) ->
+                merged.merge(forceId, start, (first, second) -> first.equals(second) ? first : ENDED));
         return new ForceRecords(merged);
     }
 
     static ForceRecords decode(ByteReader reader) {
-        SortedMap<Long, Long> startIds = new TreeMap<>();
-        for (int count = reader.readCount(2 * Long.BYTES); count > 0; count--) {
-            startIds.put(reader.readLong(), reader.readLong());
+        SortedMap<Long, Start> starts = new TreeMap<>();
+        for (int count = reader.readCount(2 * Long.BYTES + 1); count > 0; count--) {
+            starts.put(reader.readLong(), new Start(reader.readUnsignedByte(), reader.readLong()));
         }
-        return new ForceRecords(startIds);
+        return new ForceRecords(starts);
     }
 
     void encode(ByteWriter writer) {
-        writer.writeInt(startIds.size());
-        startIds.forEach((forceId, startId) -> writer.writeLong(forceId).writeLong(startId));
+        writer.writeInt(starts.size());
+        starts.forEach((forceId, start) ->
+                writer.writeLong(forceId).writeByte(start.replicaId()).writeLong(start.startId()));
     }
 }

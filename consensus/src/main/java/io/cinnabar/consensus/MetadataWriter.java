@@ -17,11 +17,14 @@ final class MetadataWriter {
     private long writeStartMillis;
     private long writtenCounter;
     private long durableCounter;
+    private long writtenCounterMillis;
+    private long durableCounterMillis;
 
     MetadataWriter(RaftMetadata metadata, RaftOutput output) {
         this.metadata = metadata;
         this.output = output;
         durableCounter = metadata.counter;
+        durableCounterMillis = metadata.counterMillis;
     }
 
     long getTerm() {
@@ -83,14 +86,33 @@ final class MetadataWriter {
         isSaveRequested = true;
     }
 
+    long getCounterMillis() {
+        return metadata.counterMillis;
+    }
+
+    long getDurableCounterMillis() {
+        return durableCounterMillis;
+    }
+
+    void setCounterMillis(long counterMillis) {
+        metadata.counterMillis = counterMillis;
+        isSaveRequested = true;
+    }
+
+    long getWitnessedMillis(int peerId) {
+        return metadata.witnessedMillis[peerId];
+    }
+
     long getWitnessedCounter(int peerId) {
         return metadata.witnessedCounters[peerId];
     }
 
     /** Records a peer's counter. It reaches the disk with the next write, or after {@link #saveWitnesses}. */
-    void witnessCounter(int peerId, long counter) {
+    void witnessCounter(int peerId, long counter, long counterMillis) {
         if (counter > metadata.witnessedCounters[peerId]) {
             metadata.witnessedCounters[peerId] = counter;
+            // The last time instead of the highest, so that a clock that was ahead has no lasting effect.
+            metadata.witnessedMillis[peerId] = counterMillis;
             hasUnsavedWitness = true;
         }
     }
@@ -108,6 +130,7 @@ final class MetadataWriter {
             isSaveRequested = false;
             hasUnsavedWitness = false;
             writtenCounter = metadata.counter;
+            writtenCounterMillis = metadata.counterMillis;
             writeStartMillis = nowMillis;
             output.saveMetadata(++writtenSequence, metadata.encode());
         }
@@ -124,5 +147,6 @@ final class MetadataWriter {
         }
         syncedSequence = sequence;
         durableCounter = writtenCounter;
+        durableCounterMillis = writtenCounterMillis;
     }
 }

@@ -129,11 +129,13 @@ public final class RaftMessageCodec {
                         .encode(writeHeader(writer, Type.PROBE_RESPONSE, message)
                                 .writeLong(response.nonce())
                                 .writeLong(response.witnessedCounter())
+                                .writeLong(response.witnessedMillis())
                                 .writeBoolean(response.hasOldCheckpoint()));
             case CounterUpdate update ->
                 update.forceRecords()
                         .encode(writeHeader(writer, Type.COUNTER_UPDATE, message)
-                                .writeLong(update.counter()));
+                                .writeLong(update.counter())
+                                .writeLong(update.counterMillis()));
         }
     }
 
@@ -195,8 +197,14 @@ public final class RaftMessageCodec {
             case PROBE_REQUEST -> new ProbeRequest(term, reader.readLong(), ForceRecords.decode(reader));
             case PROBE_RESPONSE ->
                 new ProbeResponse(
-                        term, reader.readLong(), reader.readLong(), reader.readBoolean(), ForceRecords.decode(reader));
-            case COUNTER_UPDATE -> new CounterUpdate(term, reader.readLong(), ForceRecords.decode(reader));
+                        term,
+                        reader.readLong(),
+                        reader.readLong(),
+                        reader.readLong(),
+                        reader.readBoolean(),
+                        ForceRecords.decode(reader));
+            case COUNTER_UPDATE ->
+                new CounterUpdate(term, reader.readLong(), reader.readLong(), ForceRecords.decode(reader));
         };
         reader.requireEnd();
         return message;

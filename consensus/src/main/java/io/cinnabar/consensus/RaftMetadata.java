@@ -7,7 +7,7 @@ import java.security.SecureRandom;
 
 /** The persistent state of a replica apart from its log, and the two ways to create it offline. */
 public final class RaftMetadata {
-    /** Still written while no vote has been forced. */
+    /** Of earlier releases. It has neither forces nor the times of counters. */
     private static final int VERSION_WITHOUT_FORCES = 1;
 
     private static final int VERSION = 2;
@@ -35,6 +35,12 @@ public final class RaftMetadata {
     /** The highest counter received from each peer, by replica id. */
     final long[] witnessedCounters;
 
+    /** The wall time of the last force or counter of this disk, or a later one that a peer has witnessed. */
+    long counterMillis;
+
+    /** The wall time that came with each of {@link #witnessedCounters}. */
+    final long[] witnessedMillis;
+
     /** The random id of the last force of this disk. It is 0 without one, and for that of an earlier release. */
     long forceId;
 
@@ -43,6 +49,7 @@ public final class RaftMetadata {
     private RaftMetadata(int replicaCount, DiskState diskState) {
         this.diskState = diskState;
         witnessedCounters = new long[replicaCount + 1];
+        witnessedMillis = new long[replicaCount + 1];
     }
 
     /** Returns the metadata of a replica of a new cluster. It must never be written to a replica that has run. */
@@ -54,20 +61,24 @@ public final class RaftMetadata {
      * Returns {@code metadata} (empty for an empty disk) changed so that the replica votes although it is stale. This
      * is the operator's last resort when a majority of the disks is lost. It <b>loses every acknowledged command that
      * is on none of the replicas in the next election</b>, so force only as many replicas as a majority lacks.
+     *
+     * @param wallMillis the current time; the force ends if a peer has witnessed a later counter of the replica
      */
-    public static byte[] forceVoting(byte[] metadata, int replicaCount) {
+    public static byte[] forceVoting(byte[] metadata, int replicaCount, long wallMillis) {
         RaftMetadata forced = decode(metadata, replicaCount);
         forced.diskState = DiskState.FORCED;
         if (forced.forceId != 0) {
             forced.forceRecords = forced.forceRecords.merge(ForceRecords.create(forced.forceId, ForceRecords.ENDED));
         }
         forced.forceId = new SecureRandom().nextLong();
+        forced.counterMillis = Math.max(forced.counterMillis, wallMillis);
         return forced.encode();
     }
 
     /** Returns whether {@code metadata} is from {@link #forceVoting}, and its replica has not caught up since. */
     public static boolean isForced(byte[] metadata, int replicaCount) {
-        return decode(metadata, replicaCount).diskState == DiskState.FORCED;
+        RaftMetadata decoded = decode(metadata, replicaCount);
+        return decoded.diskState == DiskState.FORCED && decoded.forceId != 0;
     }
 
     static RaftMetadata decode(byte[] bytes, int replicaCount) {
@@ -91,6 +102,10 @@ public final class RaftMetadata {
             metadata.witnessedCounters[replicaId] = reader.readLong();
         }
         if (version > VERSION_WITHOUT_FORCES) {
+            metadata.counterMillis = reader.readLong();
+            for (int replicaId = 1; replicaId <= replicaCount; replicaId++) {
+                metadata.witnessedMillis[replicaId] = reader.readLong();
+            }
             metadata.forceId = reader.readLong();
             metadata.forceRecords = ForceRecords.decode(reader);
         }
@@ -99,9 +114,8 @@ public final class RaftMetadata {
     }
 
     byte[] encode() {
-        boolean hasForces = forceId != 0 || !forceRecords.equals(ForceRecords.NONE);
         ByteWriter writer = new ByteWriter()
-                .writeByte(hasForces ? VERSION : VERSION_WITHOUT_FORCES)
+                .writeByte(VERSION)
                 .writeByte(witnessedCounters.length - 1)
                 .writeLong(term)
                 .writeByte(votedFor)
@@ -110,9 +124,11 @@ public final class RaftMetadata {
         for (int replicaId = 1; replicaId < witnessedCounters.length; replicaId++) {
             writer.writeLong(witnessedCounters[replicaId]);
         }
-        if (hasForces) {
-            forceRecords.encode(writer.writeLong(forceId));
+        writer.writeLong(counterMillis);
+        for (int replicaId = 1; replicaId < witnessedMillis.length; replicaId++) {
+            writer.writeLong(witnessedMillis[replicaId]);
         }
+        forceRecords.encode(writer.writeLong(forceId));
         return writer.finish();
     }
 }

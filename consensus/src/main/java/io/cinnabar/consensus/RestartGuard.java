@@ -4,6 +4,7 @@ import io.cinnabar.consensus.RaftMessage.CounterUpdate;
 import io.cinnabar.consensus.RaftMessage.ProbeRequest;
 import io.cinnabar.consensus.RaftMessage.ProbeResponse;
 import io.cinnabar.consensus.RaftMetadata.DiskState;
+import java.time.Instant;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,8 +30,10 @@ final class RestartGuard {
     private final boolean[] hasAnswered;
     private final long[] peerNonces;
 
-    /** The id of this disk's last force. The replica id stands in for that of an earlier release, which stored none. */
     private final long forceId;
+
+    /** The latest time that a peer can have from a forced disk when it answers the probe. */
+    private final long expectedMillis;
 
     private final boolean hasOldCheckpoint;
     private boolean hasPeerWithOldCheckpoint;
@@ -52,6 +55,7 @@ final class RestartGuard {
     private long nextProbeMillis;
     private long nextCounterMillis;
     private long announcedCounter;
+    private long announcedMillis;
 
     RestartGuard(RaftContext context, RestartState restartState) {
         this.context = context;
@@ -65,7 +69,8 @@ final class RestartGuard {
         peerNonces = new long[context.replicaCount + 1];
 
         hasOldCheckpoint = restartState.oldCheckpoint().index() > 0;
-        forceId = metadata.getForceId() != 0 ? metadata.getForceId() : context.replicaId;
+        forceId = metadata.getForceId();
+        expectedMillis = metadata.getCounterMillis();
 
         DiskState diskState = metadata.getDiskState();
         if (restartState.metadata().length == 0 && restartState.baseIndex() > 0) {
@@ -78,8 +83,11 @@ final class RestartGuard {
             setStale(DiskState.COPY, "its metadata file is a copy");
         } else if (restartState.isCopy() && diskState == DiskState.FORCED) {
             setStale(DiskState.STALE, "it is a copy of a forced directory, and force-vote holds only where it ran");
+        } else if (diskState == DiskState.FORCED && forceId == 0) {
+            setStale(DiskState.STALE, "an earlier release forced it, and no peer can tell whether that force was used");
         } else if (diskState == DiskState.FORCED && !metadata.getForceRecords().hasStarted(forceId)) {
-            metadata.mergeForceRecords(ForceRecords.create(forceId, context.createUniqueId()));
+            metadata.mergeForceRecords(
+                    ForceRecords.create(forceId, new ForceRecords.Start(context.replicaId, context.createUniqueId())));
         }
         switch (metadata.getDiskState()) {
             case INTACT -> pendingClaim = ClaimKind.RESUME;
@@ -192,8 +200,15 @@ final class RestartGuard {
             metadata.saveWitnesses();
             if (getVotingState().isVoting()) {
                 metadata.raiseCounter(metadata.getCounter() + 1);
+                updateCounterMillis();
             }
         }
+    }
+
+    /** The time of a forced disk always rises, so it exposes an image of that disk whatever the clock does. */
+    private void updateCounterMillis() {
+        long minMillis = metadata.getDiskState() == DiskState.FORCED ? metadata.getCounterMillis() + 1 : 0;
+        metadata.setCounterMillis(Math.max(minMillis, context.getWallMillis()));
     }
 
     void probeIfUnanswered(int peerId) {
@@ -214,6 +229,7 @@ final class RestartGuard {
                         metadata.getTerm(),
                         request.nonce(),
                         metadata.getWitnessedCounter(from),
+                        metadata.getWitnessedMillis(from),
                         hasOldCheckpoint,
                         metadata.getForceRecords()));
     }
@@ -226,6 +242,7 @@ final class RestartGuard {
         hasAnswered[from] = true;
         answerCount++;
         hasPeerWithOldCheckpoint |= response.hasOldCheckpoint();
+        checkWitnessedMillis(from, response.witnessedMillis());
         long witnessedCounter = response.witnessedCounter();
         highestWitnessedCounter = Math.max(highestWitnessedCounter, witnessedCounter);
         if (witnessedCounter > expectedCounters[from]) {
@@ -239,14 +256,44 @@ final class RestartGuard {
 
     void handleCounterUpdate(int from, CounterUpdate update) {
         mergeForceRecords(update.forceRecords());
-        metadata.witnessCounter(from, update.counter());
+        metadata.witnessCounter(from, update.counter(), update.counterMillis());
     }
 
     private void mergeForceRecords(ForceRecords records) {
         metadata.mergeForceRecords(records);
         if (metadata.getDiskState() == DiskState.FORCED
                 && metadata.getForceRecords().hasEnded(forceId)) {
-            becomeStale(DiskState.STALE, "it is an image of a forced disk, and that force-vote has been used already");
+            becomeStale(DiskState.STALE, "its force-vote has been used already, or another disk has replaced it since");
+        }
+        endOtherForces();
+    }
+
+    /** A disk that counts may acknowledge entries that every other forced disk of its replica lacks. */
+    private void endOtherForces() {
+        long keptForceId = metadata.getDiskState() == DiskState.FORCED ? forceId : 0;
+        ForceRecords records = metadata.getForceRecords();
+        if (getVotingState().isVoting() && records.hasOtherForce(context.replicaId, keptForceId)) {
+            metadata.mergeForceRecords(records.endForces(context.replicaId, keptForceId));
+            for (int peerId : context.peerIds) {
+                announceCounter(peerId);
+            }
+        }
+    }
+
+    /** Only the time tells a force that no peer has a record of from a new one. */
+    private void checkWitnessedMillis(int witnessId, long witnessedMillis) {
+        if (metadata.getDiskState() == DiskState.FORCED && witnessedMillis > expectedMillis) {
+            becomeStale(
+                    DiskState.STALE,
+                    "replica %d has seen it vote at time=%s, but its forced disk is from time=%s; if this disk is to vote nevertheless, stop it and run force-vote again"
+                            .formatted(
+                                    witnessId,
+                                    Instant.ofEpochMilli(witnessedMillis),
+                                    Instant.ofEpochMilli(expectedMillis)));
+        }
+        if (witnessedMillis > metadata.getCounterMillis()) {
+            // The next force of this disk then succeeds even with a clock that is behind.
+            metadata.setCounterMillis(witnessedMillis);
         }
     }
 
@@ -268,6 +315,7 @@ final class RestartGuard {
             graceDeadlineMillis = context.getNowMillis() + context.settings.graceMillis();
         }
         isProbeComplete = answerCount == context.replicaCount || context.getNowMillis() >= graceDeadlineMillis;
+        endOtherForces();
     }
 
     /** Reports that this replica durably holds the leader's log through the join index of its incarnation. */
@@ -289,10 +337,9 @@ final class RestartGuard {
                     context.replicaId,
                     metadata.getTerm());
             restoreCounter();
-            if (metadata.getForceRecords().hasStarted(forceId)) {
-                metadata.mergeForceRecords(ForceRecords.create(forceId, ForceRecords.ENDED));
-            }
             metadata.setDiskState(DiskState.INTACT);
+            updateCounterMillis();
+            endOtherForces();
         }
     }
 
@@ -333,6 +380,7 @@ final class RestartGuard {
     void onMetadataSynced() {
         if (metadata.getDurableCounter() > announcedCounter) {
             announcedCounter = metadata.getDurableCounter();
+            announcedMillis = metadata.getDurableCounterMillis();
             for (int peerId : context.peerIds) {
                 announceCounter(peerId);
             }
@@ -344,6 +392,9 @@ final class RestartGuard {
         context.send(
                 peerId,
                 new CounterUpdate(
-                        metadata.getTerm(), hasAnswered[peerId] ? announcedCounter : 0, metadata.getForceRecords()));
+                        metadata.getTerm(),
+                        hasAnswered[peerId] ? announcedCounter : 0,
+                        announcedMillis,
+                        metadata.getForceRecords()));
     }
 }

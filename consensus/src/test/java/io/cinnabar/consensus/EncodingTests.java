@@ -29,8 +29,13 @@ class EncodingTests {
                 new RaftMessage.ReadIndexRequest(1, 2, 3),
                 new RaftMessage.ReadIndexResponse(1, 2, 3, 4),
                 new RaftMessage.ProbeRequest(1, 2, ForceRecords.NONE),
-                new RaftMessage.ProbeResponse(1, 2, 3, true, ForceRecords.create(4, 5)),
-                new RaftMessage.CounterUpdate(1, 2, ForceRecords.create(3, 4).merge(ForceRecords.create(5, 6))));
+                new RaftMessage.ProbeResponse(1, 2, 3, 4, true, ForceRecords.create(5, new ForceRecords.Start(6, 7))),
+                new RaftMessage.CounterUpdate(
+                        1,
+                        2,
+                        3,
+                        ForceRecords.create(4, new ForceRecords.Start(5, 6))
+                                .merge(ForceRecords.create(7, ForceRecords.ENDED))));
     }
 
     @ParameterizedTest

@@ -7,10 +7,13 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A disk from between {@code force-vote} and its start is deployed again, after the cluster has recovered. */
+/** A disk on which {@code force-vote} has run returns, after its replica has counted with another. */
 final class ForcedCopyTests {
+    private static final long HOUR_MILLIS = 3_600_000;
+
     @Test
     void copyOfAForcedDirectoryDoesNotVote() {
         checkRedeployment(TestDisk::createCopy);
@@ -27,19 +30,19 @@ final class ForcedCopyTests {
         TestCluster cluster = new TestCluster(3);
         TestReplica forced =
                 cluster.getOthers(List.of(cluster.waitUntilStable())).getFirst();
-        TestDisk image = createForcedDisk();
+        TestDisk image = cluster.forceVoting(forced, new TestDisk());
         cluster.restart(forced, image.createImage());
         if (isImagedAfterStart) {
             cluster.runUntil(() -> RaftMetadata.decode(forced.disk.metadata, 3)
                             .forceRecords
-                            .startIds()
+                            .starts()
                             .size()
                     == 1);
             image = forced.disk.createImage();
             assertThat(RaftMetadata.decode(image.metadata, 3).diskState).isEqualTo(RaftMetadata.DiskState.FORCED);
         }
         cluster.waitUntilStable();
-        cluster.restart(forced, createForcedDisk());
+        cluster.restart(forced, cluster.forceVoting(forced, new TestDisk()));
         for (TestReplica replica : cluster.replicas) {
             cluster.waitUntilStable();
             cluster.run(500);
@@ -55,7 +58,7 @@ final class ForcedCopyTests {
         TestCluster cluster = new TestCluster(3);
         TestReplica forced =
                 cluster.getOthers(List.of(cluster.waitUntilStable())).getFirst();
-        TestDisk source = createForcedDisk();
+        TestDisk source = cluster.forceVoting(forced, new TestDisk());
 
         assertThat(restartWithoutLeader(cluster, forced, source.createImage())).isEqualTo(VotingState.UNCONFIRMED);
         assertThat(restartWithoutLeader(cluster, forced, source.createImage())).isEqualTo(VotingState.STALE);
@@ -66,9 +69,9 @@ final class ForcedCopyTests {
         TestCluster cluster = new TestCluster(3);
         TestReplica forced =
                 cluster.getOthers(List.of(cluster.waitUntilStable())).getFirst();
-        TestDisk disk = createForcedDisk();
+        TestDisk disk = cluster.forceVoting(forced, new TestDisk());
         TestDisk image = disk.createImage();
-        disk.metadata = RaftMetadata.forceVoting(disk.metadata, 3);
+        cluster.forceVoting(forced, disk);
 
         assertThat(restartWithoutLeader(cluster, forced, disk)).isEqualTo(VotingState.UNCONFIRMED);
         assertThat(restartWithoutLeader(cluster, forced, image)).isEqualTo(VotingState.STALE);
@@ -80,17 +83,109 @@ final class ForcedCopyTests {
         TestCluster cluster = new TestCluster(3);
         TestReplica forced =
                 cluster.getOthers(List.of(cluster.waitUntilStable())).getFirst();
-        TestDisk disk = createForcedDisk();
+        TestDisk disk = cluster.forceVoting(forced, new TestDisk());
         if (isForcedByEarlierRelease) {
             disk.metadata = HexFormat.of().parseHex("0103" + "00".repeat(9) + "03" + "00".repeat(32));
+            assertThat(RaftMetadata.isForced(disk.metadata, 3)).isFalse();
+            assertThat(restartWithoutLeader(cluster, forced, disk)).isEqualTo(VotingState.STALE);
+            cluster.forceVoting(forced, disk);
         }
         TestDisk image = disk.createImage();
 
         assertThat(restartWithoutLeader(cluster, forced, disk)).isEqualTo(VotingState.UNCONFIRMED);
         assertThat(restartWithoutLeader(cluster, forced, disk)).isEqualTo(VotingState.UNCONFIRMED);
         assertThat(restartWithoutLeader(cluster, forced, image)).isEqualTo(VotingState.STALE);
-        image.metadata = RaftMetadata.forceVoting(image.metadata, 3);
+        cluster.forceVoting(forced, image);
         assertThat(restartWithoutLeader(cluster, forced, image)).isEqualTo(VotingState.UNCONFIRMED);
+    }
+
+    enum Successor {
+        ERASED,
+        FORCED,
+        /** Votes, but finds no leader to catch up with. */
+        FORCED_WITHOUT_LEADER;
+
+        void start(TestCluster cluster, TestReplica replica) {
+            TestDisk disk = this == ERASED ? new TestDisk() : cluster.forceVoting(replica, new TestDisk());
+            restartWithoutLeader(cluster, replica, disk);
+            if (this != FORCED_WITHOUT_LEADER) {
+                cluster.hold(_ -> false);
+                cluster.waitUntilStable();
+                cluster.run(500);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void abandonedDiskIsStaleAfterItsSuccessorHasCountedWhateverTheClocksShow(Successor successor) {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica forced =
+                cluster.getOthers(List.of(cluster.waitUntilStable())).getFirst();
+        TestDisk abandoned = cluster.forceVoting(forced, new TestDisk());
+        assertThat(restartWithoutLeader(cluster, forced, abandoned)).isEqualTo(VotingState.UNCONFIRMED);
+        successor.start(cluster, forced);
+        RaftMetadata metadata = RaftMetadata.decode(abandoned.metadata, 3);
+        metadata.counterMillis += HOUR_MILLIS;
+        abandoned.metadata = metadata.encode();
+
+        assertThat(restartWithoutLeader(cluster, forced, abandoned)).isEqualTo(VotingState.STALE);
+        cluster.forceVoting(forced, abandoned);
+        assertThat(restartWithoutLeader(cluster, forced, abandoned)).isEqualTo(VotingState.UNCONFIRMED);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void diskThatNeverStartedIsStaleAfterItsSuccessorHasCounted(Successor successor) {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica forced =
+                cluster.getOthers(List.of(cluster.waitUntilStable())).getFirst();
+        TestDisk abandoned = cluster.forceVoting(forced, new TestDisk());
+        successor.start(cluster, forced);
+
+        assertThat(restartWithoutLeader(cluster, forced, abandoned)).isEqualTo(VotingState.STALE);
+    }
+
+    @Test
+    void imageOfARunningForcedDiskIsStaleAlthoughTheClockWentBack() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica forced =
+                cluster.getOthers(List.of(cluster.waitUntilStable())).getFirst();
+        restartWithoutLeader(cluster, forced, cluster.forceVoting(forced, new TestDisk()));
+        TestDisk image = forced.disk.createImage();
+        forced.wallOffsetMillis = -HOUR_MILLIS;
+        cluster.run(1_000);
+
+        assertThat(restartWithoutLeader(cluster, forced, forced.disk)).isEqualTo(VotingState.UNCONFIRMED);
+        assertThat(restartWithoutLeader(cluster, forced, image)).isEqualTo(VotingState.STALE);
+    }
+
+    @Test
+    void forceWithAClockThatIsBehindSucceedsWhenItIsRepeated() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica forced =
+                cluster.getOthers(List.of(cluster.waitUntilStable())).getFirst();
+        cluster.run(500);
+        forced.wallOffsetMillis = -HOUR_MILLIS;
+        TestDisk disk = cluster.forceVoting(forced, new TestDisk());
+
+        assertThat(restartWithoutLeader(cluster, forced, disk)).isEqualTo(VotingState.STALE);
+        cluster.forceVoting(forced, disk);
+        assertThat(restartWithoutLeader(cluster, forced, disk)).isEqualTo(VotingState.UNCONFIRMED);
+    }
+
+    @Test
+    void clockThatWasAheadDoesNotHinderALaterForce() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica forced =
+                cluster.getOthers(List.of(cluster.waitUntilStable())).getFirst();
+        forced.wallOffsetMillis = HOUR_MILLIS;
+        cluster.run(1_000);
+        forced.wallOffsetMillis = 0;
+        cluster.run(1_000);
+
+        assertThat(restartWithoutLeader(cluster, forced, cluster.forceVoting(forced, new TestDisk())))
+                .isEqualTo(VotingState.UNCONFIRMED);
     }
 
     /** Restarts all replicas while no election can succeed, and returns the state that {@code forced} reaches. */
@@ -104,18 +199,12 @@ final class ForcedCopyTests {
         return forced.raft.getVotingState();
     }
 
-    private static TestDisk createForcedDisk() {
-        TestDisk disk = new TestDisk();
-        disk.metadata = RaftMetadata.forceVoting(disk.metadata, 3);
-        return disk;
-    }
-
     private static void checkRedeployment(UnaryOperator<TestDisk> copier) {
         TestCluster cluster = new TestCluster(3);
         TestReplica leader = cluster.waitUntilStable();
         TestReplica forced = cluster.getOthers(List.of(leader)).getFirst();
         TestReplica lagging = cluster.getOthers(List.of(leader)).getLast();
-        TestDisk source = createForcedDisk();
+        TestDisk source = cluster.forceVoting(forced, new TestDisk());
         cluster.restart(forced, source.createImage());
         cluster.runUntil(forced::isConfirmed);
         cluster.run(500);

@@ -26,7 +26,7 @@ class OldCheckpointTests {
             holder.disk.oldCheckpoint = new SkipPoint(entry.index(), entry.term(), entry.logTime());
         }
         if (isForced) {
-            lagging.disk.metadata = RaftMetadata.forceVoting(lagging.disk.metadata, 3);
+            cluster.forceVoting(lagging, lagging.disk);
         }
         lagging.isSkipEnabled = true;
         lagging.isPullEnabled = false;
@@ -48,7 +48,7 @@ class OldCheckpointTests {
         for (int count = 0; count < 50; count++) {
             cluster.commit(leader);
         }
-        forced.disk.metadata = RaftMetadata.forceVoting(forced.disk.metadata, 3);
+        cluster.forceVoting(forced, forced.disk);
         forced.isPullEnabled = false;
 
         cluster.restart(forced);

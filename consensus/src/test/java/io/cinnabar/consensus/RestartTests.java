@@ -339,7 +339,7 @@ class RestartTests {
         assertThat(cluster.getLeader()).isNull();
 
         TestReplica forced = victims.getFirst();
-        forced.disk.metadata = RaftMetadata.forceVoting(forced.disk.metadata, 5);
+        cluster.forceVoting(forced, forced.disk);
         cluster.restart(forced);
 
         cluster.commit(cluster.waitUntilStable());

@@ -140,6 +140,13 @@ final class TestCluster {
         restart(replica, replica.disk);
     }
 
+    /** Runs {@code force-vote} on {@code disk}, with the wall clock of {@code replica}. */
+    TestDisk forceVoting(TestReplica replica, TestDisk disk) {
+        long wallMillis = START_WALL_MILLIS + nowMillis + replica.wallOffsetMillis;
+        disk.metadata = RaftMetadata.forceVoting(disk.metadata, replicas.size(), wallMillis);
+        return disk;
+    }
+
     List<TestReplica> getOthers(List<TestReplica> excluded) {
         return replicas.stream().filter(replica -> !excluded.contains(replica)).toList();
     }

@@ -51,7 +51,7 @@ public final class ForceVoteCommand implements Callable<Integer> {
         DirectoryIdentity identity = replica.getCluster().getIdentity(replica.replicaId);
         String outcome = "will vote when it starts, unless its directory is copied first";
         if (!discardsGap) {
-            ReplicaStorage.forceVoting(fileSystem, identity);
+            ReplicaStorage.forceVoting(fileSystem, identity, System.currentTimeMillis());
         } else if (ReplicaStorage.discardGap(fileSystem, identity)) {
             outcome = "is back at its checkpoint, or at the last entry before the damage in its log";
         } else {

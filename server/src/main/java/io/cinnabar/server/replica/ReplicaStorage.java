@@ -40,7 +40,7 @@ public record ReplicaStorage(
     }
 
     /** Lets a stopped replica vote whatever its disk has lost; see {@link RaftMetadata#forceVoting}. */
-    public static void forceVoting(FileSystem fileSystem, DirectoryIdentity identity) {
+    public static void forceVoting(FileSystem fileSystem, DirectoryIdentity identity, long wallMillis) {
         try (DataDirectory directory = DataDirectory.open(fileSystem, identity)) {
             if (directory.needsConversion()) {
                 throw new StorageException(
@@ -56,7 +56,8 @@ public record ReplicaStorage(
                 Log.format(fileSystem);
             }
             distrustCheckpoint(fileSystem);
-            directory.writeMetadata(RaftMetadata.forceVoting(directory.getMetadata(), identity.replicaCount()));
+            directory.writeMetadata(
+                    RaftMetadata.forceVoting(directory.getMetadata(), identity.replicaCount(), wallMillis));
         }
     }
 

@@ -90,7 +90,9 @@ class FormatFuzzTests {
                         bytes -> new EncodedEntries(1, 1, bytes).decode()),
                 new Format("SnapshotMarker", new SnapshotMarker(1, 2).encode(), SnapshotMarker::decode),
                 new Format(
-                        "RaftMetadata", RaftMetadata.createFormatted(5), bytes -> RaftMetadata.forceVoting(bytes, 5)));
+                        "RaftMetadata",
+                        RaftMetadata.createFormatted(5),
+                        bytes -> RaftMetadata.forceVoting(bytes, 5, 0)));
     }
 
     static List<Named<Operation<?>>> listOperations() {

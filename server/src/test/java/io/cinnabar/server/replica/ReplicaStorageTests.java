@@ -71,7 +71,7 @@ class ReplicaStorageTests {
         if (discardsGap) {
             ReplicaStorage.discardGap(fileSystem, IDENTITY);
         } else {
-            ReplicaStorage.forceVoting(fileSystem, IDENTITY);
+            ReplicaStorage.forceVoting(fileSystem, IDENTITY, 0);
         }
 
         fileSystem.losePower();
@@ -141,7 +141,7 @@ class ReplicaStorageTests {
     @ValueSource(ints = {1, 2, 17, 38, 39, 40})
     void forcedLogKeepsBothSidesOfItsDamageUntilTheGapIsDiscarded(int damagedIndex) {
         writeEntries();
-        ReplicaStorage.forceVoting(fileSystem, IDENTITY);
+        ReplicaStorage.forceVoting(fileSystem, IDENTITY, 0);
         damageEntry(damagedIndex);
         // The last entry is not known to be committed.
         boolean isFollowedByCommit = damagedIndex < ENTRY_COUNT - 1;
@@ -180,7 +180,7 @@ class ReplicaStorageTests {
                 }
             }
         }
-        ReplicaStorage.forceVoting(fileSystem, IDENTITY);
+        ReplicaStorage.forceVoting(fileSystem, IDENTITY, 0);
         writeLog(log -> checkReadableRange(log, Math.max(18, log.getFirstIndex()), ENTRY_COUNT - 1));
 
         assertThat(ReplicaStorage.discardGap(fileSystem, IDENTITY)).isTrue();
@@ -196,7 +196,7 @@ class ReplicaStorageTests {
     @ExpectedToFail("only a commit shows that the entries after the damage continue a peer's state")
     void forcedLogKeepsAnUncommittedEntryAfterItsDamage() {
         writeEntries();
-        ReplicaStorage.forceVoting(fileSystem, IDENTITY);
+        ReplicaStorage.forceVoting(fileSystem, IDENTITY, 0);
         damageEntry(ENTRY_COUNT - 1);
 
         assertThat(restart().tail()).extracting(LogEntry::index).contains((long) ENTRY_COUNT);

@@ -241,6 +241,46 @@ class ForcedVoteScenarioTests {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void abandonedForcedDiskCompletesNoMajorityUntilItIsForcedAgain(boolean hasStarted) {
+        try (Scenario scenario = new Scenario(3)) {
+            SimulatedMachine forced = scenario.getLeader();
+            SimulatedMachine lagging = scenario.listFollowers().getFirst();
+            SimulatedMachine holder = scenario.listFollowers().getLast();
+            scenario.getMachines().forEach(SimulatedMachine::kill);
+            forced.getDisk().erase();
+            holder.getDisk().erase();
+            forced.forceVoting();
+            if (hasStarted) {
+                forced.start();
+                holder.start();
+                scenario.runMillis(2000);
+                forced.kill();
+                holder.kill();
+            }
+            MemoryFileSystem.Image abandoned = forced.getDisk().copy();
+            forced.getDisk().erase();
+            forced.forceVoting();
+            scenario.startAll();
+            scenario.checkProgress();
+            lagging.kill();
+            Command.Buy purchase = scenario.buySeat(holder, 0);
+            scenario.getMachines().forEach(SimulatedMachine::kill);
+
+            forced.getDisk().restore(abandoned, MemoryFileSystem.RestoreMode.ROLL_BACK_BLOCKS);
+            forced.start();
+            lagging.start();
+            scenario.checkUnavailable(List.of(forced, lagging));
+
+            scenario.getMachines().forEach(SimulatedMachine::kill);
+            lagging.getDisk().erase();
+            forced.forceVoting();
+            scenario.startAll();
+            scenario.checkPurchased(purchase);
+        }
+    }
+
     @Test
     void repairedReplicaCanBeForced() {
         try (Scenario scenario = new Scenario(3, new TestProfile().setCheckpointMillis(600_000))) {

@@ -200,7 +200,11 @@ public final class SimulatedMachine {
 
     /** Is {@code cinnabar force-vote}. No process may be running. */
     public void forceVoting() {
-        ReplicaStorage.forceVoting(disk, identity);
+        ReplicaStorage.forceVoting(disk, identity, getWallMillis());
+    }
+
+    private long getWallMillis() {
+        return START_WALL_MILLIS + wallOffsetMillis + context.events().getNanos() / EventQueue.MILLISECOND;
     }
 
     public void pause() {
@@ -281,8 +285,7 @@ public final class SimulatedMachine {
         SimulatedThreads threads = new SimulatedThreads(context, profile, disk, this::runTask);
         Supplier<StateMachine> stateMachines =
                 () -> new InterceptedStateMachine(InventoryStateMachine.create(), this::interceptCommand);
-        LongSupplier wallClock =
-                () -> START_WALL_MILLIS + wallOffsetMillis + events.getNanos() / EventQueue.MILLISECOND;
+        LongSupplier wallClock = this::getWallMillis;
         long incarnation = context.random().nextLong();
         Executor background = threads.getExecutors().background();
         ReplicaStorage storage = ReplicaStorage.open(disk, identity, profile.settings(), stateMachines, background);
