@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Starts five replicas of release 0.1.2 that were killed. Replicas 1 to 3 have a checkpoint of 40 bookings and a log of
@@ -113,6 +114,46 @@ class UpgradeTests {
                 .assertExitCode(0);
 
         assertUpgrades();
+    }
+
+    @Test
+    void discardGapKeepsAForcedLogThatContinuesAnOldCheckpoint() throws IOException, InterruptedException {
+        forceFirstReplica();
+
+        Invocation invocation = Invocation.run(
+                "force-vote", directory.resolve("replica-1").toString(), "--accept-data-loss", "--discard-gap");
+
+        invocation.assertExitCode(0);
+        assertThat(invocation.out()).contains("is unchanged");
+        assertUpgrades();
+    }
+
+    @Test
+    @ExpectedToFail("a forced replica without a state does not campaign, and its peers send none before a commit")
+    void forcedLogContinuesTheStateOfAPeerThatIsStillConverting() throws IOException {
+        Files.delete(directory.resolve("replica-1/data/checkpoint.manifest"));
+        forceFirstReplica();
+
+        try (EmbeddedCluster cluster = new EmbeddedCluster(directory, InventoryStateMachine::create).startAll();
+                CinnabarClient client =
+                        CinnabarClient.connect(ClientSettings.load(cluster.getClientPropertiesFile()).toBuilder()
+                                .requestTimeout(Duration.ofSeconds(15))
+                                .build())) {
+            SoldSeats.assertSoldExactly(client, BOOKING_COUNT);
+        }
+    }
+
+    /** Leaves the last 20 bookings only to replica 1, whose log lacks its first entries, and forces it. */
+    private void forceFirstReplica() throws IOException {
+        Path replicaDirectory = directory.resolve("replica-1");
+        Files.delete(replicaDirectory.resolve("data/log-0000000001"));
+        Directories.clear(directory.resolve("replica-2/data"));
+        Directories.clear(directory.resolve("replica-3/data"));
+        try (EmbeddedCluster cluster = new EmbeddedCluster(directory, InventoryStateMachine::create)) {
+            cluster.start(1, replicaDirectory);
+        }
+        Invocation.run("force-vote", replicaDirectory.toString(), "--accept-data-loss")
+                .assertExitCode(0);
     }
 
     private static String formatFreeAddresses(int replicaCount) throws IOException {

@@ -1,6 +1,7 @@
 package io.cinnabar.cli.server;
 
 import com.sun.security.auth.module.UnixSystem;
+import io.cinnabar.server.migration.InventoryMigration;
 import io.cinnabar.server.replica.ReplicaStorage;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
@@ -52,7 +53,7 @@ public final class ForceVoteCommand implements Callable<Integer> {
         String outcome = "will vote when it starts, unless its directory is copied first";
         if (!discardsGap) {
             ReplicaStorage.forceVoting(fileSystem, identity, System.currentTimeMillis());
-        } else if (ReplicaStorage.discardGap(fileSystem, identity)) {
+        } else if (ReplicaStorage.discardGap(fileSystem, identity, InventoryMigration::new)) {
             outcome = "is back at its checkpoint, or at the last entry before the damage in its log";
         } else {
             outcome = "has no gap, and is unchanged";

@@ -66,10 +66,12 @@ public record ReplicaStorage(
      * win elections although no remaining disk can close the gap. A forced replica whose log is damaged after its
      * checkpoint loses the entries from that damage on. Returns false, with nothing changed, for any other replica.
      */
-    public static boolean discardGap(FileSystem fileSystem, DirectoryIdentity identity) {
+    public static boolean discardGap(
+            FileSystem fileSystem, DirectoryIdentity identity, Function<FileSystem, Migration> migrationFactory) {
         try (DataDirectory directory = DataDirectory.open(fileSystem, identity);
-                CheckpointStore checkpoints = CheckpointStore.open(fileSystem, StoreSettings.DEFAULT, _ -> {})) {
-            LogPoint checkpoint = checkpoints.getPoint();
+                CheckpointStore checkpoints = CheckpointStore.open(fileSystem, StoreSettings.DEFAULT, _ -> {});
+                Migration migration = migrationFactory.apply(fileSystem)) {
+            LogPoint checkpoint = getPoint(checkpoints, migration);
             boolean hasDamagedRange = isForced(directory, identity) && needsLaterCheckpoint(fileSystem, checkpoint);
             OpenedLog opened = hasDamagedRange
                     ? Log.openIntactPrefix(fileSystem, LogSettings.DEFAULT, checkpoint)
@@ -77,7 +79,9 @@ public record ReplicaStorage(
             try (Log log = opened.log()) {
                 boolean hasGap = opened.gapEnd().index() > 0;
                 // A log that only lacks its checkpoint may continue the state of a peer that discards its gap.
-                if (!hasGap && (!hasDamagedRange || (opened.getLastIndex() == 0 && checkpoints.getDamage() != null))) {
+                if (!hasGap
+                        && (!hasDamagedRange
+                                || (opened.getLastIndex() == 0 && getDamage(checkpoints, migration) != null))) {
                     return false;
                 }
                 distrustCheckpoint(fileSystem);
@@ -92,6 +96,17 @@ public record ReplicaStorage(
                 return true;
             }
         }
+    }
+
+    /** Returns the point of the checkpoint that the log continues, which may be of an earlier release. */
+    private static LogPoint getPoint(CheckpointStore checkpoints, Migration migration) {
+        return checkpoints.getPoint().index() > 0 ? checkpoints.getPoint() : migration.getPoint();
+    }
+
+    private static @Nullable DamagedFileException getDamage(CheckpointStore checkpoints, Migration migration) {
+        return checkpoints.getPoint().index() > 0 || checkpoints.getDamage() != null
+                ? checkpoints.getDamage()
+                : migration.getDamage();
     }
 
     private static boolean isForced(DataDirectory directory, DirectoryIdentity identity) {
@@ -157,7 +172,7 @@ public record ReplicaStorage(
             }
             CheckpointStore checkpoints = CheckpointStore.open(fileSystem, settings.store(), background);
             boolean hasCheckpoint = checkpoints.getPoint().index() > 0;
-            LogPoint point = hasCheckpoint ? checkpoints.getPoint() : migration.getPoint();
+            LogPoint point = getPoint(checkpoints, migration);
             OpenedLog log = openLog(fileSystem, settings.log(), point, isForced(directory, identity));
             if (hasCheckpoint) {
                 // A crash may have interrupted their deletion.
@@ -166,8 +181,7 @@ public record ReplicaStorage(
             if (directory.isOutdated()) {
                 upgradeDirectory(directory, migration, log);
             }
-            DamagedFileException damage =
-                    hasCheckpoint || checkpoints.getDamage() != null ? checkpoints.getDamage() : migration.getDamage();
+            DamagedFileException damage = getDamage(checkpoints, migration);
             return new ReplicaStorage(
                     directory,
                     checkpoints,

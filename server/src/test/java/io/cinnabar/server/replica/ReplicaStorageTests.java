@@ -49,7 +49,8 @@ class ReplicaStorageTests {
         }
         assertThat(restart().gapEnd()).isEqualTo(GAP_END);
 
-        assertThat(ReplicaStorage.discardGap(fileSystem, IDENTITY)).isTrue();
+        assertThat(ReplicaStorage.discardGap(fileSystem, IDENTITY, _ -> Migration.NONE))
+                .isTrue();
 
         RestartState state = restart();
         assertThat(state.gapEnd()).isEqualTo(SkipPoint.NONE);
@@ -69,7 +70,7 @@ class ReplicaStorageTests {
         }
 
         if (discardsGap) {
-            ReplicaStorage.discardGap(fileSystem, IDENTITY);
+            ReplicaStorage.discardGap(fileSystem, IDENTITY, _ -> Migration.NONE);
         } else {
             ReplicaStorage.forceVoting(fileSystem, IDENTITY, 0);
         }
@@ -85,7 +86,8 @@ class ReplicaStorageTests {
     void discardGapKeepsALogWithoutAGap() {
         writeLog(log -> log.append(1, List.of(new LogEntry(1, 1, 0, EntryType.TIME, new byte[0])), 0));
 
-        assertThat(ReplicaStorage.discardGap(fileSystem, IDENTITY)).isFalse();
+        assertThat(ReplicaStorage.discardGap(fileSystem, IDENTITY, _ -> Migration.NONE))
+                .isFalse();
 
         assertThat(restart().tail()).hasSize(1);
     }
@@ -154,7 +156,8 @@ class ReplicaStorageTests {
                 }
             });
         }
-        assertThat(ReplicaStorage.discardGap(fileSystem, IDENTITY)).isEqualTo(isFollowedByCommit);
+        assertThat(ReplicaStorage.discardGap(fileSystem, IDENTITY, _ -> Migration.NONE))
+                .isEqualTo(isFollowedByCommit);
 
         RestartState state = restart();
         assertThat(state.isDamaged()).isFalse();
@@ -183,7 +186,8 @@ class ReplicaStorageTests {
         ReplicaStorage.forceVoting(fileSystem, IDENTITY, 0);
         writeLog(log -> checkReadableRange(log, Math.max(18, log.getFirstIndex()), ENTRY_COUNT - 1));
 
-        assertThat(ReplicaStorage.discardGap(fileSystem, IDENTITY)).isTrue();
+        assertThat(ReplicaStorage.discardGap(fileSystem, IDENTITY, _ -> Migration.NONE))
+                .isTrue();
 
         RestartState state = restart();
         // A truncated file remains, since it holds a part of the prefix.
