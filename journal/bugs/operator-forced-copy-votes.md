@@ -19,7 +19,7 @@ and forcing the disk again. A forced replica that learns that its force has ende
 | Keep only each peer's last force | A later force, or new disks on the peers, would make an older image valid again. |
 | Spread the counters of a force | A counter that returns through a third replica would make the real disk look rolled back. |
 
-**Limit.** As with any block-level rollback, one peer that knows must answer. A force that no replica ever started with stays valid.
+**Limit.** As with any block-level rollback, one peer that knows must answer. [A later fix](abandoned-forced-disk-votes.md) covers abandoned forces.
 
 **Tests.** `ForcedCopyTests`, `ForcedVoteScenarioTests.blockImageOfAForcedDiskCompletesNoMajorityWhenItIsDeployedAgain`, and `consensus/model/force.pml`.
 
