@@ -22,4 +22,4 @@ Refusing `--no-tls` itself was rejected: it is the only way to drop TLS, and mos
 `aRetrySurvivesARestoreThatRemovesTlsOrIsRefused`; `DisasterRecoveryTests.restoreOmitsTlsOnlyOnRequestOrIfTheSourceHadNone`.
 
 **Cost:** On a restored cluster with TLS or `had-tokens`, one more small log entry and round trip for each key that is not a random
-UUID. Not measured. After `--no-tls`, such a key without a token gets 400 until the operator deletes the file.
+UUID. Not measured. After `--no-tls`, such a key without a token gets 400, [permanently](clients4-had-tokens-removal-sells-twice.md).

@@ -103,7 +103,7 @@ class DisasterRecoveryTests {
         Path successor = root.resolve("successor");
         ReplicaReplacer.replace(plain, 1, ClusterFile.read(plain).getAddress(1), successor);
         assertThat(FormerTokensMarker.isPresent(successor.resolve("security"))).isTrue();
-        // Its keys still belong to tokens, until the operator declares that their retries have ended.
+        // Its keys belong to tokens, unless the operator declares that no request has had one.
         assertThat(restoreStoredState(plain, "second").resolve("replica-1/security/tokens"))
                 .exists();
 
