@@ -14,3 +14,6 @@ running digests, and the checkpoint only if the bound is still exceeded at the n
 `checkpointAndDigestEndOnceTheyRetainMoreThanTheLimitAndTheImages` now reports the excess at two ticks, with the same assertions.
 
 **Cost:** During such a checkpoint, `verify digests` lacks that replica's answer, and a divergence is found only by the checkpoint's digest or a later one.
+
+**Measured:** The same case stored two checkpoints in 420 s and abandoned none, also without the [fix of extensions](extensions-exceed-memory-limit.md).
+While they ran, undo logs still took the allocated memory to about 1.4 times the limit, which their bound permits.
