@@ -31,9 +31,7 @@ final class LogClock {
     /** The first round that started after all clocks in {@link #isAhead} had been seen ahead. */
     private long confirmationRound;
 
-    /** The first round after this replica's wall clock jumped ahead, until a majority has decided the jump; else 0. */
-    private long jumpRound;
-
+    private final ClockCheck check;
     private final ClockDrift drift;
     private double pendingDriftMillis;
     private double timeMillis;
@@ -44,6 +42,7 @@ final class LogClock {
         wallReadings = new long[context.replicaCount];
         readingRounds = new long[context.replicaCount];
         isAhead = new boolean[context.replicaCount];
+        check = new ClockCheck(context);
         drift = new ClockDrift(context);
     }
 
@@ -54,6 +53,7 @@ final class LogClock {
             readingRounds[replicaId - 1] = round;
         }
         if (replicaId != context.replicaId) {
+            check.recordResponse(replicaId);
             drift.observeWallClock(replicaId, wallMillis, round);
         }
     }
@@ -62,12 +62,26 @@ final class LogClock {
     void start() {
         timeMillis = (double) Math.max(context.getExtrapolatedLogTime(), selectStartReading());
         lastNanos = context.getMonotonicNanos();
+        long agreeingCount = Arrays.stream(wallReadings)
+                .filter(reading -> reading != 0 && !isAheadOfLogTime(reading))
+                .count();
+        if (agreeingCount < context.quorumSize || hasOwnClockJumped(0)) {
+            check.startCheck(/* nextRound= */ 1);
+        }
         if (Arrays.stream(wallReadings).anyMatch(this::isFarFromLogTime)) {
             LOGGER.warn(
                     "wall clocks differ from logTime={}: wallMillis={} by replica id, 0 if unknown",
                     getLogTime(),
                     Arrays.toString(wallReadings));
         }
+    }
+
+    private boolean isAheadOfLogTime(long reading) {
+        return reading - getLogTime() > STEP_THRESHOLD_MILLIS;
+    }
+
+    private boolean hasOwnClockJumped(double elapsedMillis) {
+        return context.getWallMillis() - wallReadings[context.replicaId - 1] - elapsedMillis > STEP_THRESHOLD_MILLIS;
     }
 
     private boolean isFarFromLogTime(long reading) {
@@ -102,10 +116,8 @@ final class LogClock {
         double driftMillis = Math.clamp(pendingDriftMillis, -maxDriftMillis, maxDriftMillis);
         pendingDriftMillis -= driftMillis;
         timeMillis += elapsedMillis + driftMillis;
-        // A clock that was already ahead is known to be wrong, and must not stop sales by jumping again and again.
-        double jumpMillis = context.getWallMillis() - wallReadings[context.replicaId - 1] - elapsedMillis;
-        if (jumpMillis > STEP_THRESHOLD_MILLIS && !isAhead[context.replicaId - 1] && !isStepPending()) {
-            jumpRound = nextRound;
+        if (hasOwnClockJumped(elapsedMillis)) {
+            check.startCheck(nextRound);
         }
         observeWallClock(context.replicaId, context.getWallMillis(), Long.MAX_VALUE);
         long stepMillis = findConfirmedWallMillis(nextRound) - getLogTime();
@@ -114,25 +126,27 @@ final class LogClock {
             LOGGER.warn("a majority of wall clocks is ahead, so log time advances by stepMillis={}", stepMillis);
             timeMillis += (double) stepMillis;
             pendingDriftMillis = 0;
+            check.resetRateLimit();
         } else {
             double errorMillis = context.getQuorumValue(wallReadings.clone()) - timeMillis;
             double maxSlewMillis = MAX_SLEW_RATE * elapsedMillis;
             timeMillis += Math.clamp(errorMillis, -maxSlewMillis, maxSlewMillis);
         }
-        if (isStepPending()
-                && context.getQuorumValue(readingRounds.clone()) >= jumpRound
-                && (context.replicaCount == 1
-                        || context.getQuorumValue(selectReadings(jumpRound)) - getLogTime() <= STEP_THRESHOLD_MILLIS)) {
-            jumpRound = 0;
+        if (check.isPending()) {
+            boolean[] isStillAhead = new boolean[wallReadings.length];
+            for (int offset = 0; offset < wallReadings.length; offset++) {
+                isStillAhead[offset] = isAheadOfLogTime(wallReadings[offset]);
+            }
+            check.countReadings(readingRounds, isStillAhead);
         }
     }
 
     /**
      * Returns whether log time may be about to step. A suspension of all machines stops their monotonic clocks, and looks
-     * to the leader like a jump of its own wall clock until a majority has answered.
+     * to the leader like a jump of its own wall clock. After an outage, a slow voter looks like fast ones beside it.
      */
     boolean isStepPending() {
-        return jumpRound != 0;
+        return check.isPending();
     }
 
     long getLogTime() {
@@ -146,7 +160,7 @@ final class LogClock {
     private long findConfirmedWallMillis(long nextRound) {
         for (int offset = 0; offset < wallReadings.length; offset++) {
             boolean wasAhead = isAhead[offset];
-            isAhead[offset] = wallReadings[offset] - getLogTime() > STEP_THRESHOLD_MILLIS;
+            isAhead[offset] = isAheadOfLogTime(wallReadings[offset]);
             if (isAhead[offset] && !wasAhead) {
                 confirmationRound = nextRound;
             }

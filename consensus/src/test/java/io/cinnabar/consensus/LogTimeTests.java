@@ -140,7 +140,7 @@ class LogTimeTests {
         cluster.replicas.get(1).wallOffsetMillis = -HOUR_MILLIS;
 
         cluster.replicas.subList(0, 3).forEach(cluster::restart);
-        cluster.commit(cluster.waitUntilStable());
+        commitFirstCommand(cluster, cluster.waitUntilStable());
 
         assertThat(getErrorMillis(cluster)).isBetween(-500L, 0L);
     }
@@ -197,7 +197,7 @@ class LogTimeTests {
 
         cluster.kill(leader);
         cluster.runUntil(() -> cluster.getLeader() == successor);
-        cluster.commit(successor);
+        commitFirstCommand(cluster, successor);
 
         assertThat(getErrorMillis(cluster)).isBetween(-400L, 0L);
     }
@@ -255,6 +255,109 @@ class LogTimeTests {
         assertThat(getErrorMillis(restartBareMajority(5, 0, -40_000))).isBetween(-500L, 0L);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, 2000, 0", "3, -3600000, 0", "3, 0, -90000", "3, 0, -10000", "5, 0, -90000", "5, 2000, -90000"})
+    void firstCommandAfterASuspensionHasTheCurrentTimeBesideAWrongClock(
+            int replicaCount, long leaderOffsetMillis, long followerOffsetMillis) {
+        TestCluster cluster = new TestCluster(replicaCount);
+        TestReplica leader = cluster.waitUntilStable();
+        List<TestReplica> followers = cluster.getOthers(List.of(leader));
+        leader.wallOffsetMillis = leaderOffsetMillis;
+        cluster.run(500);
+
+        cluster.nowMillis += 90_000;
+        cluster.replicas.forEach(replica -> replica.monotonicOffsetMillis -= 90_000);
+        followers.getFirst().wallOffsetMillis = followerOffsetMillis;
+        followers.subList(replicaCount / 2, replicaCount - 1).forEach(follower -> follower.isPaused = true);
+
+        assertFirstCommandHasTheCurrentTime(cluster, leader);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0", "3, 1", "5, 0", "5, 2"})
+    void firstCommandAfterAnOutageHasTheCurrentTimeBesideASlowVoter(int replicaCount, int slowIndex) {
+        TestCluster cluster = new TestCluster(replicaCount);
+        cluster.commit(cluster.waitUntilStable());
+        cluster.replicas.forEach(cluster::kill);
+        cluster.nowMillis += 300_000;
+        cluster.replicas.get(slowIndex).wallOffsetMillis = -290_000;
+        cluster.replicas.forEach(cluster::restart);
+        cluster.replicas.subList(replicaCount / 2 + 1, replicaCount).forEach(replica -> replica.isPaused = true);
+        cluster.runUntil(() -> cluster.getLeader() != null);
+
+        assertFirstCommandHasTheCurrentTime(cluster, cluster.getLeader());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "20, false", "20, true", "500, false", "500, true"})
+    void leaderClockThatJumpsRepeatedlyRarelyDelaysCommands(int intervalMillis, boolean isFollowerDown) {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica leader = cluster.waitUntilStable();
+        if (isFollowerDown) {
+            cluster.kill(cluster.getOthers(List.of(leader)).getFirst());
+        }
+        cluster.run(1_000);
+
+        int refusalCount = 0;
+        for (int elapsedMillis = 0; elapsedMillis < 20_000; elapsedMillis++) {
+            leader.wallOffsetMillis += elapsedMillis % intervalMillis == 0 ? 2_000 : 0;
+            cluster.step();
+            refusalCount += cluster.propose(leader) == Raft.REFUSED ? 1 : 0;
+        }
+
+        assertThat(refusalCount).isLessThan(50);
+        assertThat(getErrorMillis(cluster)).isBetween(-250L, 250L);
+    }
+
+    @Test
+    void fastFollowerThatStopsBeforeItConfirmsAJumpDoesNotStopCommands() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica leader = cluster.waitUntilStable();
+        TestReplica fast = cluster.getOthers(List.of(leader)).getFirst();
+        leader.wallOffsetMillis = HOUR_MILLIS;
+        fast.wallOffsetMillis = HOUR_MILLIS;
+        cluster.run(2);
+        cluster.kill(fast);
+
+        assertThat(cluster.runUntil(() -> cluster.propose(leader) != Raft.REFUSED))
+                .isLessThan(600);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1, 220", "-1, 220"})
+    void newLeaderWaitsForAKilledReplicaOnlyBesideAWrongClock(int offsetHours, long maxWaitMillis) {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica leader = cluster.waitUntilStable();
+        cluster.getOthers(List.of(leader)).getLast().wallOffsetMillis = offsetHours * HOUR_MILLIS;
+        cluster.kill(leader);
+        cluster.runUntil(() -> cluster.getLeader() != null);
+
+        assertThat(cluster.runUntil(() -> cluster.propose(cluster.getLeader()) != Raft.REFUSED))
+                .isLessThanOrEqualTo(maxWaitMillis);
+    }
+
+    /** Beside a wrong clock, a new leader first waits for the clocks of the missing replicas. */
+    private static void commitFirstCommand(TestCluster cluster, TestReplica leader) {
+        assertThat(cluster.runUntil(() -> cluster.propose(leader) != Raft.REFUSED))
+                .isLessThanOrEqualTo(220);
+        cluster.commit(leader);
+    }
+
+    /** Proposes in every step, and resumes the paused replicas after 100 ms. */
+    private static void assertFirstCommandHasTheCurrentTime(TestCluster cluster, TestReplica leader) {
+        long resumeMillis = cluster.nowMillis + 100;
+        long index = Raft.REFUSED;
+        while (index == Raft.REFUSED) {
+            assertThat(cluster.nowMillis).isLessThan(resumeMillis + 100);
+            cluster.replicas.forEach(replica -> replica.isPaused &= cluster.nowMillis < resumeMillis);
+            cluster.step();
+            index = cluster.propose(leader);
+        }
+        long proposalMillis = TestCluster.START_WALL_MILLIS + cluster.nowMillis;
+        cluster.commit(leader);
+        assertThat(cluster.history.getEntry(index).logTime() - proposalMillis).isBetween(-50L, 0L);
+    }
+
     /** Returns a cluster that was down for 50 s, and of which only a majority has returned and committed. */
     private static TestCluster restartBareMajority(int replicaCount, int wrongIndex, long offsetMillis) {
         TestCluster cluster = new TestCluster(replicaCount);
@@ -263,7 +366,7 @@ class LogTimeTests {
         cluster.run(50_000);
         cluster.replicas.get(wrongIndex).wallOffsetMillis = offsetMillis;
         cluster.replicas.subList(0, replicaCount / 2 + 1).forEach(cluster::restart);
-        cluster.commit(cluster.waitUntilStable());
+        commitFirstCommand(cluster, cluster.waitUntilStable());
         return cluster;
     }
 
