@@ -286,14 +286,14 @@ public final class Replica implements RequestHandler, AutoCloseable {
 
     /**
      * After a pause, requests can precede the next tick, and would run at the log time before the pause. Only the wall
-     * clock shows a suspension of the machine, after which a follower must not report its former reading either.
+     * clock shows a suspension of the machine. After either, a follower must not report its former reading.
      */
     private void refreshLogTime() {
         long ageNanos = environment.getNanos() - raftTickNanos;
         long wallAgeMillis =
                 raftTickWallMillis == 0 ? 0 : environment.wallClock().getAsLong() - raftTickWallMillis;
         if ((raft.getRole() == Role.LEADER && ageNanos > MAX_LOG_TIME_AGE_NANOS)
-                || wallAgeMillis > (ageNanos + MAX_LOG_TIME_AGE_NANOS) / 1_000_000) {
+                || wallAgeMillis > MAX_LOG_TIME_AGE_NANOS / 1_000_000) {
             tickRaft(environment.getNanos());
         }
     }

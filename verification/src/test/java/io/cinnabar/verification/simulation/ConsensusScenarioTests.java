@@ -153,6 +153,35 @@ class ConsensusScenarioTests {
         assertHoldExpiresDuringPause(replicaCount, 0, 3_000);
     }
 
+    /** Only the leader sees a jump on resumption. The followers were merely paused, and must not report old readings. */
+    @ForEachClusterSize
+    void pausedFollowersDoNotRefuteASuspension(int replicaCount) {
+        try (Scenario scenario = new Scenario(replicaCount)) {
+            // The first request and the first tick race on each follower.
+            for (int trial = 1; trial <= 40; trial++) {
+                long wallOffsetMillis = trial * 3_000L;
+                SimulatedMachine leader = scenario.getLeader();
+                List<SimulatedMachine> followers = scenario.listFollowers();
+                Command.Hold hold = new Command.Hold(scenario.createBookingId(), Scenario.createLines(0), 4_500);
+                BookingReference reference =
+                        scenario.execute(leader, hold).getValue().reference();
+                leader.pause();
+                scenario.getMachines().forEach(machine -> machine.setWallOffsetMillis(wallOffsetMillis));
+                scenario.runMillis(50);
+                followers.forEach(SimulatedMachine::pause);
+                scenario.runMillis(3_000);
+                Command.Purchase purchase = new Command.Purchase(reference, new byte[0]);
+                Attempt attempt = scenario.send(leader, scenario.track(purchase));
+                leader.resume();
+                scenario.runMillis(50);
+                followers.forEach(SimulatedMachine::resume);
+                scenario.waitUntil(attempt::hasResults);
+                assertThat(attempt.decodeResult(0, purchase).isAccepted()).isFalse();
+                scenario.runMillis(1_000);
+            }
+        }
+    }
+
     private static void assertHoldExpiresDuringPause(int replicaCount, int pauseMillis, int wallStepMillis) {
         try (Scenario scenario = new Scenario(replicaCount)) {
             SimulatedMachine leader = scenario.getLeader();
