@@ -336,6 +336,18 @@ class LogTimeTests {
                 .isLessThanOrEqualTo(maxWaitMillis);
     }
 
+    @Test
+    @ExpectedToFail("no clock of the leader shows the suspension, so only a round before every command could detect it")
+    void firstCommandAfterASuspensionThatStopsTheLeadersWallClockHasTheCurrentTime() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica leader = cluster.waitUntilStable();
+        cluster.nowMillis += 90_000;
+        cluster.replicas.forEach(replica -> replica.monotonicOffsetMillis -= 90_000);
+        leader.wallOffsetMillis = -90_000;
+
+        assertFirstCommandHasTheCurrentTime(cluster, leader);
+    }
+
     /** Beside a wrong clock, a new leader first waits for the clocks of the missing replicas. */
     private static void commitFirstCommand(TestCluster cluster, TestReplica leader) {
         assertThat(cluster.runUntil(() -> cluster.propose(leader) != Raft.REFUSED))
