@@ -63,6 +63,7 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [A source's own sales come first](rejoin-survivors.md)
 - [The first rejoins with images](rejoin-images.md)
 - [The measurements of release 0.1.2](release-0.1.2-figures.md)
+- [Measurements that later ones replaced](figures-before-0.2.0.md)
 
 ## Requests and interfaces
 
