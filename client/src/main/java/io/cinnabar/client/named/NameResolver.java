@@ -150,12 +150,18 @@ final class NameResolver {
         return found;
     }
 
-    /** Returns the index of the last call at which {@code line} may start; the last but one if it names no stop. */
+    /**
+     * Returns the index of the call at which {@code line} starts. If its range does not resolve, returns the last call
+     * at which it may start; the last but one if it names no stop.
+     */
     int findLatestFromStop(CompletedLine line) {
+        List<Integer> fromStops = List.of(stops.size() - 2);
         try {
-            return Collections.max(findFromStops(line.request().from(), line.from()));
+            fromStops = findFromStops(line.request().from(), line.from());
+            return selectRange(fromStops, findToStops(line.request().to(), line.to()))
+                    .fromStop();
         } catch (UnresolvedNameException e) {
-            return stops.size() - 2;
+            return Collections.max(fromStops);
         }
     }
 

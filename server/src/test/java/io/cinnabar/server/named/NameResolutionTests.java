@@ -155,6 +155,23 @@ class NameResolutionTests extends NamedInventoryTestBase {
     }
 
     @Test
+    void closedSalesOfTheSelectedCallPrecedeAnUnknownClass() {
+        Instant start = Instant.ofEpochMilli(logTime);
+        List<String> codes = List.of("A", "B", "A", "C");
+        load(
+                "1",
+                IntStream.range(0, codes.size())
+                        .mapToObj(index -> new Stop(
+                                codes.get(index), "", null, start.plus(Duration.ofHours(1 + index)), true, true))
+                        .toList(),
+                COACHES);
+        advanceTime(Duration.ofMinutes(90));
+        assertRejected(Cause.SALES_CLOSED, 0, new NamedLineRequest("1", DATE, "A", "B", null, "unknown", null));
+        assertRejected(Cause.CLASS_NOT_FOUND, 0, new NamedLineRequest("1", DATE, "A", "C", null, "unknown", null));
+        assertRejected(Cause.STOP_NOT_FOUND, 0, createRangeLine("1", "A", "Genf"));
+    }
+
+    @Test
     void aDepartedStopWithoutPickupHasClosedSales() {
         Instant start = Instant.ofEpochMilli(logTime);
         load(
