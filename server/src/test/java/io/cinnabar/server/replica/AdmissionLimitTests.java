@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.protocol.Refusal;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -90,6 +91,27 @@ class AdmissionLimitTests {
         }
 
         assertThat(refusedClient.outstandingBytes).isPositive();
+    }
+
+    @Test
+    void longestRefusedClientIsAdmittedFirst() {
+        List<Client> admittedClients =
+                Stream.generate(Client::new).limit(MAX_BYTES / BATCH_COST).toList();
+        assertThat(admittedClients).allMatch(Client::trySubmit);
+        Client longestRefusedClient = new Client();
+        assertThat(longestRefusedClient.trySubmit()).isFalse();
+        nowNanos += TimeUnit.SECONDS.toNanos(2);
+
+        // The later clients outnumber the reserve, and all retry before the longest-refused one does.
+        List<Client> laterClients = Stream.generate(Client::new).limit(100).toList();
+        assertThat(laterClients).noneMatch(Client::trySubmit);
+        nowNanos += TimeUnit.SECONDS.toNanos(1);
+        List<Client> stillRefusedClients =
+                laterClients.stream().filter(client -> !client.trySubmit()).toList();
+
+        assertThat(stillRefusedClients).isNotEmpty();
+        assertThat(longestRefusedClient.trySubmit()).isTrue();
+        assertThat(stillRefusedClients).noneMatch(Client::trySubmit);
     }
 
     @Test
