@@ -12,13 +12,16 @@ import io.cinnabar.server.config.ReplicaAddress;
 import io.cinnabar.server.runtime.ProcessOutput;
 import io.cinnabar.verification.faults.workload.Polling;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import javax.management.ObjectName;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -125,6 +128,75 @@ class BlockedOutputTests {
         Files.createFile(directory.resolve("marker"));
 
         assertThat(process.inputReader(UTF_8).readLine()).contains("OutOfMemoryError");
+    }
+
+    @Test
+    void logOfTheJvmDoesNotBlockAThreadDump() throws Exception {
+        startJava(List.of(ThreadDump.class.getName(), directory.toString(), "what=safepoint"));
+
+        Polling.waitUntil("the JVM runs after the dump", () -> Files.exists(directory.resolve("dumped")));
+    }
+
+    @Test
+    void eventAfterACutThreadDumpStartsALine() throws Exception {
+        startJava(List.of(ThreadDump.class.getName(), directory.toString()));
+        Polling.waitUntil("the dump has ended", () -> Files.exists(directory.resolve("dumped")));
+        // The pipe's content ends inside a line, as after a dump of which only a part fitted.
+        assertThat(process.getInputStream().readNBytes(process.getInputStream().available()))
+                .endsWith(0);
+
+        Files.createFile(directory.resolve("marker"));
+
+        assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).isEqualTo("\nfirst\nsecond\n");
+    }
+
+    /**
+     * Dumps its threads, creates {@code dumped} in the directory {@code arguments[0]}, and writes two lines once
+     * {@code marker} exists there. Any further arguments enable the JVM's log before the dump.
+     */
+    static final class ThreadDump {
+        private ThreadDump() {}
+
+        public static void main(String[] arguments) throws Exception {
+            ProcessOutput.install();
+            if (arguments.length > 1) {
+                ManagementFactory.getPlatformMBeanServer()
+                        .invoke(
+                                new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                                "vmLog",
+                                new Object[] {Arrays.copyOfRange(arguments, 1, arguments.length)},
+                                new String[] {String[].class.getName()});
+                System.gc();
+                // The JVM's log is written by another thread, which reports no progress.
+                Thread.sleep(500);
+            }
+            // One thread handles the signals in turn, so this hook starts after the dump.
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                try {
+                    Files.createFile(Path.of(arguments[0], "dumped"));
+                    while (!Files.exists(Path.of(arguments[0], "marker"))) {
+                        Thread.sleep(10);
+                    }
+                } catch (IOException | InterruptedException e) {
+                    throw new IllegalStateException(e);
+                }
+                System.err.print("first\n");
+                System.err.print("second\n");
+                ProcessOutput.flushOrExit(0);
+            }));
+            long signalThreadId = Thread.getAllStackTraces().keySet().stream()
+                    .filter(thread -> thread.getName().equals("Signal Dispatcher"))
+                    .findFirst()
+                    .orElseThrow()
+                    .threadId();
+            long idleCpuNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(signalThreadId);
+            new ProcessBuilder("bash", "-c", "kill -QUIT $PPID").start();
+            while (ManagementFactory.getThreadMXBean().getThreadCpuTime(signalThreadId) == idleCpuNanos) {
+                Thread.sleep(10);
+            }
+            new ProcessBuilder("bash", "-c", "kill -TERM $PPID").start();
+            Thread.sleep(TIMEOUT);
+        }
     }
 
     /** Writes a line, and exhausts its heap once the file {@code arguments[0]} exists. */

@@ -18,14 +18,17 @@ public final class ProcessOutput {
     private static final int CAPACITY_BYTES = 1024 * 1024;
     private static final Duration BLOCKED_TIMEOUT = Duration.ofMillis(500);
     private static final int STANDARD_OUTPUT_DESCRIPTOR = 1;
-    private static final String STANDARD_OUTPUT_PATH = "/proc/self/fd/1";
+    private static final int STANDARD_ERROR_DESCRIPTOR = 2;
+    private static final Path STANDARD_OUTPUT_PATH = Path.of("/proc/self/fd/1");
+    private static final Path STANDARD_ERROR_PATH = Path.of("/proc/self/fd/2");
     private static final int O_WRONLY = 0x1;
     private static final int O_NONBLOCK = 0x800;
     private static final int S_IFMT = 0xF000;
     private static final int S_IFIFO = 0x1000;
 
+    private static final StandardErrorStream STANDARD_ERROR = new StandardErrorStream();
     private static final NonBlockingOutput OUTPUT = new NonBlockingOutput(
-            new FileOutputStream(FileDescriptor.err),
+            STANDARD_ERROR,
             CAPACITY_BYTES,
             count -> LoggerFactory.getLogger(ProcessOutput.class)
                     .warn("droppedCount={} log events, because standard error did not take them", count));
@@ -37,10 +40,17 @@ public final class ProcessOutput {
         PrintStream stream = new PrintStream(OUTPUT, false, UTF_8);
         System.setErr(stream);
         System.setOut(stream);
-        OUTPUT.start();
-        if (isStandardOutputAPipe()) {
-            reopenStandardOutput();
+        if (isPipe(STANDARD_OUTPUT_PATH)) {
+            reopenNonBlocking(STANDARD_OUTPUT_PATH, STANDARD_OUTPUT_DESCRIPTOR);
+            if (isOutputShared()) {
+                STANDARD_ERROR.enableLineBreakAfterThreadDumps();
+            }
+            // The JVM reports a failed write of its log on descriptor 2, and holds a lock that a thread dump needs.
+            if (isPipe(STANDARD_ERROR_PATH) && STANDARD_ERROR.tryReopenPipe(STANDARD_ERROR_PATH)) {
+                reopenNonBlocking(STANDARD_ERROR_PATH, STANDARD_ERROR_DESCRIPTOR);
+            }
         }
+        OUTPUT.start();
         Thread.ofPlatform().name("log-watchdog").daemon().start(ProcessOutput::discardJvmOutputWhileBlocked);
     }
 
@@ -62,9 +72,17 @@ public final class ProcessOutput {
         }
     }
 
-    private static boolean isStandardOutputAPipe() {
+    private static boolean isOutputShared() {
         try {
-            return ((int) Files.getAttribute(Path.of(STANDARD_OUTPUT_PATH), "unix:mode") & S_IFMT) == S_IFIFO;
+            return Files.isSameFile(STANDARD_OUTPUT_PATH, STANDARD_ERROR_PATH);
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private static boolean isPipe(Path path) {
+        try {
+            return ((int) Files.getAttribute(path, "unix:mode") & S_IFMT) == S_IFIFO;
         } catch (IOException | UnsupportedOperationException _) {
             return false;
         }
@@ -74,11 +92,11 @@ public final class ProcessOutput {
      * Makes the JVM's writes to a full pipe fail instead of block. Other processes share the flags of the inherited
      * descriptor, so the pipe is opened again. That fails if it belongs to another user.
      */
-    private static void reopenStandardOutput() {
+    private static void reopenNonBlocking(Path path, int standardDescriptor) {
         try (Arena arena = Arena.ofConfined()) {
-            int descriptor = Libc.callFunction("open", arena.allocateFrom(STANDARD_OUTPUT_PATH), O_WRONLY | O_NONBLOCK);
+            int descriptor = Libc.callFunction("open", arena.allocateFrom(path.toString()), O_WRONLY | O_NONBLOCK);
             if (descriptor >= 0) {
-                Libc.callFunction("dup2", descriptor, STANDARD_OUTPUT_DESCRIPTOR);
+                Libc.callFunction("dup2", descriptor, standardDescriptor);
                 Libc.callFunction("close", descriptor);
             }
         }
