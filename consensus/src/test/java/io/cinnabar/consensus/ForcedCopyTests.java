@@ -50,7 +50,8 @@ final class ForcedCopyTests {
         }
         cluster.waitUntilStable();
 
-        assertThat(restartWithoutLeader(cluster, forced, image)).isEqualTo(VotingState.STALE);
+        assertThat(restartWithoutLeader(cluster, forced, advanceCounterMillis(image)))
+                .isEqualTo(VotingState.STALE);
     }
 
     @Test
@@ -61,7 +62,8 @@ final class ForcedCopyTests {
         TestDisk source = cluster.forceVoting(forced, new TestDisk());
 
         assertThat(restartWithoutLeader(cluster, forced, source.createImage())).isEqualTo(VotingState.UNCONFIRMED);
-        assertThat(restartWithoutLeader(cluster, forced, source.createImage())).isEqualTo(VotingState.STALE);
+        assertThat(restartWithoutLeader(cluster, forced, advanceCounterMillis(source.createImage())))
+                .isEqualTo(VotingState.STALE);
     }
 
     @Test
@@ -74,7 +76,8 @@ final class ForcedCopyTests {
         cluster.forceVoting(forced, disk);
 
         assertThat(restartWithoutLeader(cluster, forced, disk)).isEqualTo(VotingState.UNCONFIRMED);
-        assertThat(restartWithoutLeader(cluster, forced, image)).isEqualTo(VotingState.STALE);
+        assertThat(restartWithoutLeader(cluster, forced, advanceCounterMillis(image)))
+                .isEqualTo(VotingState.STALE);
     }
 
     @ParameterizedTest
@@ -94,7 +97,8 @@ final class ForcedCopyTests {
 
         assertThat(restartWithoutLeader(cluster, forced, disk)).isEqualTo(VotingState.UNCONFIRMED);
         assertThat(restartWithoutLeader(cluster, forced, disk)).isEqualTo(VotingState.UNCONFIRMED);
-        assertThat(restartWithoutLeader(cluster, forced, image)).isEqualTo(VotingState.STALE);
+        assertThat(restartWithoutLeader(cluster, forced, advanceCounterMillis(image)))
+                .isEqualTo(VotingState.STALE);
         cluster.forceVoting(forced, image);
         assertThat(restartWithoutLeader(cluster, forced, image)).isEqualTo(VotingState.UNCONFIRMED);
     }
@@ -186,6 +190,14 @@ final class ForcedCopyTests {
 
         assertThat(restartWithoutLeader(cluster, forced, cluster.forceVoting(forced, new TestDisk())))
                 .isEqualTo(VotingState.UNCONFIRMED);
+    }
+
+    /** Puts the time of {@code disk} ahead of every witness, so that only a force record can expose it. */
+    private static TestDisk advanceCounterMillis(TestDisk disk) {
+        RaftMetadata metadata = RaftMetadata.decode(disk.metadata, 3);
+        metadata.counterMillis += HOUR_MILLIS;
+        disk.metadata = metadata.encode();
+        return disk;
     }
 
     /** Restarts all replicas while no election can succeed, and returns the state that {@code forced} reaches. */
