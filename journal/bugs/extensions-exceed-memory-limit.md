@@ -7,7 +7,7 @@
 **Cause:** An extension added an entry to the departure's expiry queue, and left the old one as stale. Queues doubled twice, and the blocks that they
 freed were too small for the next queue. Extensions are admitted at the limit.
 
-**Fix:** From format version 5, an extension removes its old entry first (`TimeQueue.replace`). The same load now allocates 0.93 times the limit.
+**Fix:** From format version 5, an extension adds no entry (`TimeQueue.postpone`). The same load now allocates 0.93 times the limit.
 
 **Rejected:** Refusing extensions at the limit breaks a promise, and a partition with small free blocks would still have admitted them.
 
@@ -21,4 +21,4 @@ freed were too small for the next queue. Extensions are admitted at the limit.
 
 **Test:** `BusyDepartureTests.extensionsDoNotGrowTheImage`.
 
-**Cost:** An extension searches its departure's queue linearly, 8 bytes for each hold. Speed not measured.
+**Cost:** The first fix searched the queue linearly: see `extension-search-stalls.md`.

@@ -17,6 +17,9 @@ import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatMap;
+import io.cinnabar.protocol.inventory.Stop;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -24,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -103,6 +107,80 @@ class BusyDepartureTests extends InventoryTestBase {
                             .filter(time -> time <= expiryTime)
                             .count());
         }
+    }
+
+    /** A linear search of 262,144 entries costs about a hundred times as much as the rest of an extension. */
+    @Test
+    void extensionCostDoesNotDependOnTheHoldCount() {
+        int legCount = 32;
+        int coachCount = 32;
+        load(new DepartureDefinition(
+                TRAIN_A,
+                IntStream.rangeClosed(0, legCount)
+                        .mapToObj(index -> new Stop("S" + index, "Stop " + index))
+                        .toList(),
+                IntStream.range(0, coachCount)
+                        .mapToObj(index -> Coach.createNumbered("C" + index, "standard", 256))
+                        .toList()));
+        int holdCount = legCount * coachCount * 256;
+        for (int index = 0; index < holdCount; index++) {
+            inventory.now++;
+            int leg = index % legCount;
+            LineRequest line = new LineRequest.BestAvailable(TRAIN_A, leg, leg + 1, 0, 1);
+            bookings.add(accept(new Command.Hold(createBookingId(), List.of(line), 1_000_000)));
+        }
+        for (int firstIndex : new int[] {0, holdCount / 2, holdCount - 2000}) {
+            long unchangedExpiryNanos = measureExtensionNanos(firstIndex, 1);
+            assertThat(measureExtensionNanos(firstIndex, 3_600_000)).isLessThan(10 * unchangedExpiryNanos);
+        }
+    }
+
+    /** The released holds leave stale entries with the slot of the hold that is then extended. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void extendedHoldInReusedSlotExpiresOnTime(boolean reloadsImages) {
+        load(new DepartureDefinition(TRAIN_A, STOPS, List.of(Coach.createNumbered("1", "standard", 100))));
+        List<LineRequest> lines = List.of(requestBest(TRAIN_A, 1));
+        for (int index = 0; index < 99; index++) {
+            accept(new Command.Hold(createBookingId(), lines, 3_600_000));
+        }
+        Receipt hold = accept(new Command.Hold(createBookingId(), lines, 1000));
+        for (int index = 0; index < 20; index++) {
+            inventory.now++;
+            accept(new Command.Release(hold.reference()));
+            hold = accept(new Command.Hold(createBookingId(), lines, 1000));
+        }
+        for (int index = 0; index < 5; index++) {
+            hold = accept(new Command.Extend(hold.reference(), 0, 2000));
+            if (reloadsImages) {
+                inventory.reloadImages();
+            }
+            inventory.now = hold.expiryTime() - 1;
+            assertThat(countFreeSeats(TRAIN_A)).isZero();
+            inventory.engine.sweepAll(inventory.now);
+            assertThat(countFreeSeats(TRAIN_A)).isZero();
+        }
+        inventory.now++;
+        assertThat(countFreeSeats(TRAIN_A)).isEqualTo(1);
+        accept(new Command.Hold(createBookingId(), lines, 1000));
+        assertThat(countFreeSeats(TRAIN_A)).isZero();
+        inventory.now += 3_600_000;
+        inventory.engine.sweepAll(inventory.now);
+        assertThat(countFreeSeats(TRAIN_A)).isEqualTo(100);
+    }
+
+    /** Extends 2,000 holds, and returns the least CPU time of a batch of 100, which excludes the warm-up. */
+    private long measureExtensionNanos(int firstIndex, int holdMillis) {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        long minNanos = Long.MAX_VALUE;
+        for (int batchStart = firstIndex; batchStart < firstIndex + 2000; batchStart += 100) {
+            long startNanos = threads.getCurrentThreadCpuTime();
+            for (Receipt hold : bookings.subList(batchStart, batchStart + 100)) {
+                accept(new Command.Extend(hold.reference(), 0, holdMillis));
+            }
+            minNanos = Math.min(minNanos, threads.getCurrentThreadCpuTime() - startNanos);
+        }
+        return minNanos;
     }
 
     private void createRandomHold(SplittableRandom random) {

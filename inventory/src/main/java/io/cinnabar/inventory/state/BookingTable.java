@@ -29,9 +29,10 @@ public final class BookingTable {
         expiryQueue = new TimeQueue(
                 departure,
                 RootLayout.EXPIRY_QUEUE_OFFSET,
-                (share, time) ->
-                        getKind(share) == ShareCodec.HELD && ShareCodec.getExpiryTime(departure.image, share) == time);
-        discardQueue = new TimeQueue(departure, RootLayout.DISCARD_QUEUE_OFFSET, (share, time) -> true);
+                (share, time) -> getKind(share) == ShareCodec.HELD
+                        ? ShareCodec.getExpiryTime(departure.image, share)
+                        : TimeQueue.NOT_QUEUED);
+        discardQueue = new TimeQueue(departure, RootLayout.DISCARD_QUEUE_OFFSET, (share, time) -> time);
     }
 
     /** Returns the purchased, held or remembered share with the id, or {@link #NOT_FOUND}. The segment must exist. */
@@ -148,9 +149,9 @@ public final class BookingTable {
         if (booking.expiryTime == oldExpiryTime) {
             return;
         }
-        if (booking.isHeld() && departure.hasFifthRules()) {
+        if (booking.isHeld() && booking.expiryTime > oldExpiryTime && departure.hasFifthRules()) {
             // An extension is admitted at the memory limit, so it must not grow the queue.
-            expiryQueue.replace(share, oldExpiryTime, booking.expiryTime);
+            expiryQueue.postpone(booking.expiryTime);
         } else {
             if (booking.isHeld()) {
                 // Adding first keeps the queue's block.

@@ -19,13 +19,18 @@ import java.util.stream.IntStream;
  * </pre>
  *
  * Times are compared modulo 2^38 ms, so those of one queue must be within four years of each other.
+ *
+ * <p>From format version 5, a postponed slot keeps its entry, which moves to the slot's due time when it is polled. So
+ * each queued slot has an entry up to its due time, and the stale count is the entries minus the queued slots.
  */
 final class TimeQueue {
-    /** Tells a current entry from a stale one. */
     @FunctionalInterface
-    interface EntryPredicate {
-        boolean isCurrent(int slot, long time);
+    interface DueTimeFunction {
+        /** Returns when the slot of an entry is due, or {@link #NOT_QUEUED}. */
+        long getDueTime(int slot, long entryTime);
     }
+
+    static final long NOT_QUEUED = Long.MIN_VALUE;
 
     private static final int BLOCK_FIELD_OFFSET = 8;
     private static final int INLINE_FLAG = 1;
@@ -42,12 +47,12 @@ final class TimeQueue {
 
     private final StoredDeparture departure;
     private final int fieldsOffset;
-    private final EntryPredicate predicate;
+    private final DueTimeFunction dueTimeFunction;
 
-    TimeQueue(StoredDeparture departure, int fieldsOffset, EntryPredicate predicate) {
+    TimeQueue(StoredDeparture departure, int fieldsOffset, DueTimeFunction dueTimeFunction) {
         this.departure = departure;
         this.fieldsOffset = fieldsOffset;
-        this.predicate = predicate;
+        this.dueTimeFunction = dueTimeFunction;
     }
 
     /** Returns whether the queue at {@code fields} has an entry up to {@code time}. */
@@ -115,18 +120,15 @@ final class TimeQueue {
         }
     }
 
-    /** Removes an entry, which the predicate must already reject. */
+    /** Requires format version 5, and that {@code newTime} is already the due time of the postponed slot. */
+    void postpone(long newTime) {
+        if (getBlock() == Image.NULL) {
+            departure.image.putLong(getFields(), newTime);
+        }
+    }
+
+    /** Removes an entry, whose slot must no longer be due at {@code time}. */
     void remove(int slot, long time) {
-        remove(slot, time, MAX_SEARCHED_ENTRIES);
-    }
-
-    /** Changes the time of an entry, which the predicate must already reject. No stale entry remains to grow the queue. */
-    void replace(int slot, long oldTime, long newTime) {
-        remove(slot, oldTime, Integer.MAX_VALUE);
-        add(slot, newTime);
-    }
-
-    private void remove(int slot, long time, int maxSearchedCount) {
         Image image = departure.image;
         int block = getBlock();
         if (block == Image.NULL) {
@@ -135,7 +137,7 @@ final class TimeQueue {
         }
         int count = image.getInt(block);
         long entry = packEntry(slot, time);
-        for (int index = count - 1; index >= Math.max(0, count - maxSearchedCount); index--) {
+        for (int index = count - 1; index >= Math.max(0, count - MAX_SEARCHED_ENTRIES); index--) {
             if (image.getLong(locateEntry(block, index)) == entry) {
                 removeAt(block, index);
                 return;
@@ -149,6 +151,7 @@ final class TimeQueue {
 
     /** Removes the entries up to the first current one that is due at {@code time}, and returns its slot or NULL. */
     int poll(long time) {
+        long postponedEntry = 0; // No entry has the slot NULL.
         while (isDue(time)) {
             int block = getBlock();
             if (block == Image.NULL) {
@@ -157,7 +160,14 @@ final class TimeQueue {
                 return slot;
             }
             long entry = departure.image.getLong(locateEntry(block, 0));
-            boolean isCurrent = isCurrent(entry);
+            // A reused slot can have several entries. Dropping equal ones bounds the moves for each postponement.
+            long dueTime = entry == postponedEntry ? NOT_QUEUED : getDueTime(entry);
+            if (dueTime > getTime(entry)) {
+                postponedEntry = entry;
+                replaceAt(block, 0, packEntry(getSlot(entry), dueTime));
+                continue;
+            }
+            boolean isCurrent = dueTime != NOT_QUEUED;
             if (!isCurrent) {
                 departure.image.addInt(block + STALE_COUNT_OFFSET, -1);
             }
@@ -169,7 +179,7 @@ final class TimeQueue {
         return Image.NULL;
     }
 
-    /** Passes the slot of each current entry up to {@code time}, possibly more than once, and changes nothing. */
+    /** Passes each slot that is due at {@code time}, possibly more than once, and changes nothing. */
     void forEachDue(long time, IntConsumer consumer) {
         if (!isDue(time)) {
             return;
@@ -195,7 +205,9 @@ final class TimeQueue {
         }
         long entry = departure.image.getLong(locateEntry(block, index));
         if (getTime(entry) <= time) {
-            if (isCurrent(entry)) {
+            // This holds for the entries of every format version.
+            long dueTime = dueTimeFunction.getDueTime(getSlot(entry), getTime(entry));
+            if (dueTime != NOT_QUEUED && dueTime <= time) {
                 consumer.accept(getSlot(entry));
             }
             visitDue(block, 2 * index + 1, time, consumer);
@@ -214,8 +226,18 @@ final class TimeQueue {
         if (removedIndex == count) {
             return;
         }
-        // The last entry mostly belongs near the leaves, so the gap moves there first.
-        int index = removedIndex;
+        replaceAt(block, removedIndex, image.getLong(locateEntry(block, count)));
+        int blockBytes = image.getInt(block + BLOCK_BYTES_OFFSET);
+        if (8 * locateEntry(0, count) <= blockBytes) {
+            resize(count, blockBytes / 4);
+        }
+    }
+
+    private void replaceAt(int block, int replacedIndex, long entry) {
+        Image image = departure.image;
+        int count = image.getInt(block);
+        // The entry mostly belongs near the leaves, so the gap moves there first.
+        int index = replacedIndex;
         for (int child = 2 * index + 1; child < count; child = 2 * index + 1) {
             long left = image.getLong(locateEntry(block, child));
             long right = child + 1 < count ? image.getLong(locateEntry(block, child + 1)) : left;
@@ -223,12 +245,8 @@ final class TimeQueue {
             image.putLong(locateEntry(block, index), isRightEarlier ? right : left);
             index = isRightEarlier ? child + 1 : child;
         }
-        siftUp(block, index, image.getLong(locateEntry(block, count)));
+        siftUp(block, index, entry);
         image.putLong(getFields(), getTime(image.getLong(locateEntry(block, 0))));
-        int blockBytes = image.getInt(block + BLOCK_BYTES_OFFSET);
-        if (8 * locateEntry(0, count) <= blockBytes) {
-            resize(count, blockBytes / 4);
-        }
     }
 
     private void siftUp(int block, int startIndex, long entry) {
@@ -244,14 +262,14 @@ final class TimeQueue {
         image.putLong(locateEntry(block, index), entry);
     }
 
-    /** A slot that was reused with the same time has equal entries, of which one stays. */
+    /** A slot that was reused can have several entries, of which one stays. */
     private void removeStaleEntries(int block, int count) {
         long firstTime = departure.image.getLong(getFields());
         long firstEntry = packEntry(0, firstTime);
         long[] distances = IntStream.range(0, count)
                 .mapToLong(index -> departure.image.getLong(locateEntry(block, index)))
-                .filter(this::isCurrent)
-                .map(entry -> entry - firstEntry)
+                .filter(entry -> getDueTime(entry) != NOT_QUEUED)
+                .map(entry -> packEntry(getSlot(entry), getDueTime(entry)) - firstEntry)
                 .toArray();
         Arrays.sort(distances);
         clear();
@@ -274,8 +292,11 @@ final class TimeQueue {
         return block;
     }
 
-    private boolean isCurrent(long entry) {
-        return predicate.isCurrent(getSlot(entry), getTime(entry));
+    /** Returns {@link #NOT_QUEUED} for a stale entry. */
+    private long getDueTime(long entry) {
+        long entryTime = getTime(entry);
+        long dueTime = dueTimeFunction.getDueTime(getSlot(entry), entryTime);
+        return dueTime == entryTime || (dueTime > entryTime && departure.hasFifthRules()) ? dueTime : NOT_QUEUED;
     }
 
     private long getTime(long entry) {
