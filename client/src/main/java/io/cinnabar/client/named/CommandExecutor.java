@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns each command by names into the attempts of a {@link PendingRequest}. */
@@ -75,15 +76,7 @@ final class CommandExecutor {
         PendingRequest<DescribedReceipt> request =
                 beginBookingRequest(Fingerprints.computeForExchange(exchange), requestId);
         CompletableFuture<NamedResult<DescribedReceipt>> outcome = exchange.hasIncompleteLine()
-                ? completeLines(exchange).thenCompose(lines -> {
-                    NamedRejection rejection = lines.rejection();
-                    if (rejection == null) {
-                        return executeExchange(request, exchange, lines.requireValue());
-                    }
-                    return requestId == null || rejection.cause().isResolvedByCaller()
-                            ? completedFuture(NamedResult.reject(rejection))
-                            : findFormerExchange(request, exchange, rejection);
-                })
+                ? executeIncompleteExchange(request, exchange, requestId != null)
                 : executeExchange(
                         request,
                         exchange,
@@ -120,6 +113,42 @@ final class CommandExecutor {
     private PendingRequest<Change> beginDepartureRequest(int fingerprint, @Nullable UUID requestId) {
         return new PendingRequest<>(
                 submitter, KeyedCommand.Request.forDeparture(fingerprint, requestId != null), requestId);
+    }
+
+    private CompletableFuture<NamedResult<DescribedReceipt>> executeIncompleteExchange(
+            PendingRequest<DescribedReceipt> request, NamedExchange exchange, boolean hasRequestId) {
+        CompletableFuture<NamedResult<List<CompletedLine>>> completion = completeLines(exchange);
+        Supplier<CompletableFuture<NamedResult<DescribedReceipt>>> attempts = () -> completion.thenCompose(lines -> {
+            NamedRejection rejection = lines.rejection();
+            if (rejection == null) {
+                return executeExchange(request, exchange, lines.requireValue());
+            }
+            return !hasRequestId || rejection.cause().isResolvedByCaller()
+                    ? completedFuture(NamedResult.reject(rejection))
+                    : findFormerExchange(request, exchange, rejection);
+        });
+        // Ambiguous lines fail before any attempt, and completed lines lack the fingerprint that release 0.1 stored.
+        return completion
+                .handle((lines, failure) -> failure != null
+                        ? failure.getCause() instanceof IllegalArgumentException
+                        : lines.rejection() == null && submitter.usesFormerIds())
+                .thenCompose(needsLookup ->
+                        hasRequestId && needsLookup ? executeAfterLookup(request, exchange, attempts) : attempts.get());
+    }
+
+    /** Runs {@code attempts} unless {@code request} or release 0.1 has stored a result for {@code exchange}. */
+    private CompletableFuture<NamedResult<DescribedReceipt>> executeAfterLookup(
+            PendingRequest<DescribedReceipt> request,
+            NamedExchange exchange,
+            Supplier<CompletableFuture<NamedResult<DescribedReceipt>>> attempts) {
+        NamedRejection placeholder = new NamedRejection(Rejection.Cause.VERSION_MISMATCH);
+        return findFormerExchange(request, exchange, placeholder).thenCompose(result -> {
+            if (request.isResultStored() || !result.hasCause(placeholder.cause())) {
+                return completedFuture(result);
+            }
+            request.clearUnstoredResult();
+            return attempts.get();
+        });
     }
 
     /** Completes the lines only if the booking is the one that {@code exchange} expects. */

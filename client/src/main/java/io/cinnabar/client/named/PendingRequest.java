@@ -89,6 +89,11 @@ final class PendingRequest<T> {
                 : submit(request.createRejection(rejection.toRejection(), rejection.message()));
     }
 
+    /** Requires that all earlier attempts were from {@link #findResult}, whose delayed copies execute nothing. */
+    void clearUnstoredResult() {
+        hasUnstoredResult = false;
+    }
+
     boolean isResultStored() {
         return isResultStored;
     }

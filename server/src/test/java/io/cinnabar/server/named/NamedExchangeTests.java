@@ -8,11 +8,13 @@ import io.cinnabar.client.named.NamedReceipt;
 import io.cinnabar.client.named.NamedResult;
 import io.cinnabar.client.named.NamedSeat;
 import io.cinnabar.protocol.inventory.BookedLine;
+import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Stop;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +63,36 @@ class NamedExchangeTests extends NamedInventoryTestBase {
         NamedReceipt twoPairs = buy(createLine("4", "first", 2), createLine("4", "first", 2));
         assertThatThrownBy(() -> exchange(first, null, twoPairs, createLine("3")))
                 .hasMessageContaining("seatCounts=[2, 2]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aStoredRejectionPrecedesAmbiguity(boolean hasDetails) {
+        NamedReceipt booking = buy(createLine("1"));
+        byte[] details = hasDetails ? DETAILS : null;
+        List<NamedLineRequest> lines = List.of(createLine("4"));
+        UUID key = UUID.randomUUID();
+        NamedResult<NamedReceipt> rejected = first.exchange(
+                        parseReference(booking), 2, Command.ALL_LINES, lines, details, key)
+                .join();
+        assertThat(rejected.rejection().cause()).isEqualTo(Cause.VERSION_MISMATCH);
+        NamedReceipt ambiguous = exchange(
+                        first, null, booking, createLine("2", "first", 1), createLine("3", "first", 2))
+                .requireValue();
+
+        assertThat(first.exchange(parseReference(booking), 2, Command.ALL_LINES, lines, details, key)
+                        .join())
+                .isEqualTo(rejected);
+
+        UUID unusedKey = UUID.randomUUID();
+        assertThatThrownBy(
+                        () -> first.exchange(parseReference(booking), 2, Command.ALL_LINES, lines, details, unusedKey)
+                                .join())
+                .hasCauseInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining("seatCounts=[1, 2]");
+        assertThat(exchange(first, unusedKey, ambiguous, createLine("4", "first", 1))
+                        .rejection())
+                .isNull();
     }
 
     @Test

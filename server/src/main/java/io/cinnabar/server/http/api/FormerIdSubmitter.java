@@ -81,6 +81,11 @@ final class FormerIdSubmitter implements OperationSubmitter {
     }
 
     @Override
+    public boolean usesFormerIds() {
+        return true;
+    }
+
+    @Override
     public Throwable markOutcomeUnknown(Throwable failure) {
         return delegate.markOutcomeUnknown(failure);
     }

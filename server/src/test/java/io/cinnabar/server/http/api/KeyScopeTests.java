@@ -243,6 +243,45 @@ class KeyScopeTests implements OperationSubmitter {
         assertThat(retried.version()).isEqualTo(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {KEY, RANDOM_UUID_KEY, TIME_UUID_KEY})
+    void anIncompleteExchangeOfTheFirstReleasesGetsItsRejection(String key) throws Exception {
+        BookingReference reference =
+                BookingReference.parse(buySeats("", "sale", 2).reference());
+        UUID id = hashAsSent(key);
+        int hash = submit(new Query.GetDeparture(DEPARTURE), null)
+                .join()
+                .getValue()
+                .definitionHash();
+        execute(CLOSING, null);
+        engine.setFormatVersion(FormatVersion.SECOND);
+        submit(
+                        new Command.Exchange(
+                                reference,
+                                1,
+                                Command.ALL_LINES,
+                                List.of(new LineRequest.BestAvailable(DEPARTURE, 0, 1, 0, 1, hash)),
+                                DETAILS),
+                        new UUID(
+                                id.getMostSignificantBits() ^ Hashes.hashId(Hashes.hashId(1, hash), 0),
+                                id.getLeastSignificantBits()))
+                .join();
+        engine.setFormatVersion(FormatVersion.CURRENT);
+        execute(OPENING, null);
+
+        List<NamedLineRequest> lines =
+                List.of(new NamedLineRequest("1", DEPARTURE.getServiceDate(), null, null, null, null, null));
+        BiFunction<NamedInventory, UUID, CompletableFuture<NamedResult<NamedReceipt>>> exchange =
+                (target, requestId) -> target.exchange(reference, 1, Command.ALL_LINES, lines, DETAILS, requestId);
+        for (int dayCount : new int[] {29, 0}) {
+            assertThatThrownBy(() -> runWithKey(FIRST_TOKEN, key, List.of(), exchange))
+                    .hasMessageEndingWith("sales-closed");
+            advanceDays(dayCount);
+        }
+        NamedReceipt receipt = runWithKey(FIRST_TOKEN, "order-2", List.of(), exchange);
+        assertThat(receipt.addedLines().getFirst().seats()).hasSize(2);
+    }
+
     @Test
     void aClosingOfTheFirstReleasesGetsItsResultAndThenAUsedId() throws Exception {
         engine.setFormatVersion(FormatVersion.SECOND);
