@@ -14,6 +14,6 @@ and only the image and the log decide what moves. The same load now gets 212,000
 **Rejected:** A search from the root is still linear for a hold of median age. Compaction before the block doubles is linear for each extension when the
 block is nearly full of current entries, unless the block grows. A heap index in each share has no room in its slot.
 
-**Tests:** `BusyDepartureTests.extensionCostDoesNotDependOnTheHoldCount` fails without the fix. `extendedHoldInReusedSlotExpiresOnTime` covers the moves.
+**Tests:** `BusyDepartureTests.extensionLeavesTheExpiryHeapUnchanged` fails without the fix. `extendedHoldInReusedSlotExpiresOnTime` covers the moves.
 
 **Cost:** The command or sweep that passes a hold's former expiry time pays for the move, and queries visit the entry until then.

@@ -17,9 +17,6 @@ import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatMap;
-import io.cinnabar.protocol.inventory.Stop;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -81,11 +78,7 @@ class BusyDepartureTests extends InventoryTestBase {
         for (int index = 0; index < holdCount; index++) {
             bookings.add(accept(new Command.Hold(createBookingId(), List.of(requestBest(TRAIN_A, 1)), holdMillis)));
         }
-        Image image = inventory
-                .engine
-                .getState()
-                .getPartition(Partition.getNumber(TRAIN_A.getSegmentKey()))
-                .getImage();
+        Image image = getImage();
         int initialLength = image.getLength();
 
         SplittableRandom random = new SplittableRandom(holdCount);
@@ -109,30 +102,24 @@ class BusyDepartureTests extends InventoryTestBase {
         }
     }
 
-    /** A linear search of 262,144 entries costs about a hundred times as much as the rest of an extension. */
+    /** To move its entry, an extension would have to search the heap, and would rewrite one word on each of 14 levels. */
     @Test
-    void extensionCostDoesNotDependOnTheHoldCount() {
-        int legCount = 32;
-        int coachCount = 32;
+    void extensionLeavesTheExpiryHeapUnchanged() {
         load(new DepartureDefinition(
                 TRAIN_A,
-                IntStream.rangeClosed(0, legCount)
-                        .mapToObj(index -> new Stop("S" + index, "Stop " + index))
-                        .toList(),
-                IntStream.range(0, coachCount)
+                STOPS,
+                IntStream.range(0, 32)
                         .mapToObj(index -> Coach.createNumbered("C" + index, "standard", 256))
                         .toList()));
-        int holdCount = legCount * coachCount * 256;
-        for (int index = 0; index < holdCount; index++) {
+        for (int index = 0; index < 32 * 256; index++) {
             inventory.now++;
-            int leg = index % legCount;
-            LineRequest line = new LineRequest.BestAvailable(TRAIN_A, leg, leg + 1, 0, 1);
-            bookings.add(accept(new Command.Hold(createBookingId(), List.of(line), 1_000_000)));
+            bookings.add(accept(new Command.Hold(createBookingId(), List.of(requestBest(TRAIN_A, 1)), 1_000_000)));
         }
-        for (int firstIndex : new int[] {0, holdCount / 2, holdCount - 2000}) {
-            long unchangedExpiryNanos = measureExtensionNanos(firstIndex, 1);
-            assertThat(measureExtensionNanos(firstIndex, 3_600_000)).isLessThan(10 * unchangedExpiryNanos);
-        }
+
+        long unchangedExpiryCount =
+                countChangedWords(new Command.Extend(bookings.get(1).reference(), 0, 1));
+        assertThat(countChangedWords(new Command.Extend(bookings.getFirst().reference(), 0, 3_600_000)))
+                .isLessThanOrEqualTo(unchangedExpiryCount + 4);
     }
 
     /** The released holds leave stale entries with the slot of the hold that is then extended. */
@@ -169,18 +156,23 @@ class BusyDepartureTests extends InventoryTestBase {
         assertThat(countFreeSeats(TRAIN_A)).isEqualTo(100);
     }
 
-    /** Extends 2,000 holds, and returns the least CPU time of a batch of 100, which excludes the warm-up. */
-    private long measureExtensionNanos(int firstIndex, int holdMillis) {
-        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-        long minNanos = Long.MAX_VALUE;
-        for (int batchStart = firstIndex; batchStart < firstIndex + 2000; batchStart += 100) {
-            long startNanos = threads.getCurrentThreadCpuTime();
-            for (Receipt hold : bookings.subList(batchStart, batchStart + 100)) {
-                accept(new Command.Extend(hold.reference(), 0, holdMillis));
-            }
-            minNanos = Math.min(minNanos, threads.getCurrentThreadCpuTime() - startNanos);
-        }
-        return minNanos;
+    private long countChangedWords(Command.Extend extension) {
+        Image image = getImage();
+        long[] words = IntStream.range(0, image.getLength() / Long.BYTES)
+                .mapToLong(index -> image.getLong(index * Long.BYTES))
+                .toArray();
+        accept(extension);
+        return IntStream.range(0, words.length)
+                .filter(index -> image.getLong(index * Long.BYTES) != words[index])
+                .count();
+    }
+
+    private Image getImage() {
+        return inventory
+                .engine
+                .getState()
+                .getPartition(Partition.getNumber(TRAIN_A.getSegmentKey()))
+                .getImage();
     }
 
     private void createRandomHold(SplittableRandom random) {
