@@ -13,3 +13,7 @@ needs rows, and a booked departure needs its number, `trip_id` or a row. Suspici
 `asksAboutAnotherTripWhoseStaysIntersectThoseOfABookedDeparture`.
 
 **Cost.** Two listings that differ at both ends of a leg need rows, however small the difference.
+
+**Follow-up.** A second model-run test moved a booking to a train ten minutes ahead that took its number, although its own trip was
+unchanged. `Candidate` gave both a shift of 0, so `Confirmation` sought no closer train. A shifted leg now counts as one second or
+more. The test is `asksIfATrainWithIntersectingStaysTakesTheNumberOfAnUnchangedOne`.

@@ -19,5 +19,4 @@ Storing "this import had merging rows" in every record was rejected: it changes 
 **Cost.** An edition that drops or renames a merged train needs `--reset-omitted`, for up to a week if dates are added one by one.
 A second feed's first import needs it if it omits a flag of an unnamed feed that is loaded only on other dates.
 
-**Limit.** Nothing relates a trip to a merge if the merged departure is over a week from the nearest loaded date and every identifier
-changes. The same holds for one omitted row of three, if its trip has other times than the two that are still merged.
+**Follow-up.** `import-omitted-merge-times.md` fixes three regressions of this change, and narrows its limits.

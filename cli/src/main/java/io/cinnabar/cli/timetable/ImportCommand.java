@@ -152,7 +152,7 @@ public final class ImportCommand extends ClientCommand {
         }
         TimetableLoader loader = TimetableLoader.compare(submitter, timetable, options);
         if (!isDiff && !resetsOmitted) {
-            requireEarlierFlags(loader.findOmittedInputs());
+            requireEarlierFlags(loader);
         }
         isLoadStarted = !isDiff && loader.canLoad();
         if (isLoadStarted) {
@@ -222,14 +222,19 @@ public final class ImportCommand extends ClientCommand {
     }
 
     /** A forgotten flag would sell seats that the train lacks, or reopen the sales of a train that has left. */
-    private static void requireEarlierFlags(Set<ImportRecord.Input> omittedInputs) {
+    private static void requireEarlierFlags(TimetableLoader loader) {
+        Set<ImportRecord.Input> omittedInputs = loader.findOmittedInputs();
         List<String> omittedFlags = omittedInputs.stream()
                 .map(input -> "--" + input.name().toLowerCase(Locale.ROOT).replace('_', '-'))
                 .toList();
         if (!omittedFlags.isEmpty()) {
             throw new IllegalArgumentException(
-                    "nothing was loaded, because omitting %s would differ from the import of the loaded departures; pass the earlier values, or --reset-omitted"
-                            .formatted(String.join(", ", omittedFlags)));
+                    "nothing was loaded, because omitting %s would differ from the import of the loaded departures; pass the earlier values, or --reset-omitted%s"
+                            .formatted(
+                                    String.join(", ", omittedFlags),
+                                    loader.describeOmittedMerge()
+                                            .map(text -> "\n" + text)
+                                            .orElse("")));
         }
     }
 

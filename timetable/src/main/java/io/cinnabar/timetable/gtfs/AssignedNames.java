@@ -91,9 +91,18 @@ public final class AssignedNames {
                 id.getServiceDate().equals(train.getDate()) ? id.getTrain() : id.toString(),
                 train.getDate().toString(),
                 "",
-                train.getRun().isRepetition()
-                        ? TripReader.formatTime(train.getRun().getStartSeconds())
-                        : "");
+                formatStartTime(train));
+    }
+
+    /** Returns the row that assigns {@code train} its own name on all dates. */
+    public static String formatUndatedRow(Train train) {
+        return formatCells(train.getTripId(), train.getName(), "", "", formatStartTime(train));
+    }
+
+    private static String formatStartTime(Train train) {
+        return train.getRun().isRepetition()
+                ? TripReader.formatTime(train.getRun().getStartSeconds())
+                : "";
     }
 
     /** Returns the row that gives the departure {@code id} a status. */
@@ -113,14 +122,20 @@ public final class AssignedNames {
         return statuses.containsKey(new DepartureKey(WILDCARD, date));
     }
 
-    /** Returns the names that rows without a date give to several trips. */
-    public Set<String> findSharedNames() {
+    /** Returns the names that the rows for {@code date} and those without a date give to several trips. */
+    public Set<String> findSharedNames(LocalDate date) {
+        Map<String, Key> firstKeysByName = new HashMap<>();
         Set<String> names = new HashSet<>();
-        return rows.entrySet().stream()
-                .filter(entry -> entry.getKey().date() == null)
-                .map(entry -> entry.getValue().assignment().name())
-                .filter(name -> !names.add(name))
-                .collect(Collectors.toSet());
+        rows.forEach((key, row) -> {
+            if (key.date() == null || key.date().equals(date)) {
+                Key tripKey = new Key(key.tripId(), null, key.startSeconds());
+                String name = row.assignment().name();
+                if (!firstKeysByName.computeIfAbsent(name, _ -> tripKey).equals(tripKey)) {
+                    names.add(name);
+                }
+            }
+        });
+        return names;
     }
 
     @Nullable

@@ -2,7 +2,11 @@ package io.cinnabar.timetable.gtfs;
 
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.timetable.itinerary.Itinerary;
+import java.time.Duration;
 import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -51,6 +55,15 @@ public record Timetable(
     /** Returns the definition of {@code train} as the departure {@code id}, whose name an earlier edition may have set. */
     public DepartureDefinition createDefinition(Train train, DepartureId id) {
         return settings.createDefinition(train, id, compositionNames);
+    }
+
+    /** Moves an itinerary of {@code date}. Keeps the feed's local times, also across a change of daylight saving time. */
+    public Itinerary shiftDate(Itinerary itinerary, LocalDate date, LocalDate newDate) {
+        ZoneId zone = ZoneId.of(summary.timeZone());
+        return itinerary.shiftTimes(Duration.between(
+                        date.atTime(LocalTime.NOON).atZone(zone),
+                        newDate.atTime(LocalTime.NOON).atZone(zone))
+                .toSeconds());
     }
 
     /** Returns the departures that an import into an empty cluster creates. */

@@ -173,7 +173,7 @@ final class DepartureReader {
     }
 
     /** Returns nothing for a departure that has reached its retire time since the listing. */
-    private CompletableFuture<Optional<DepartureDefinition>> readDefinition(DepartureSummary summary) {
+    CompletableFuture<Optional<DepartureDefinition>> readDefinition(DepartureSummary summary) {
         DepartureDefinition retiredDefinition = summary.decodeRetiredDefinition();
         if (retiredDefinition != null) {
             return completedFuture(Optional.of(retiredDefinition));

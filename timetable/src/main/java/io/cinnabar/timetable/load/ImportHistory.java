@@ -8,7 +8,9 @@ import io.cinnabar.timetable.gtfs.LineNumbers;
 import io.cinnabar.timetable.gtfs.Timetable;
 import io.cinnabar.timetable.gtfs.Train;
 import io.cinnabar.timetable.itinerary.Alignment;
+import io.cinnabar.timetable.itinerary.Itinerary;
 import io.cinnabar.timetable.itinerary.ItineraryIndex;
+import io.cinnabar.timetable.match.DefinitionPart;
 import io.cinnabar.timetable.match.ImportRecord;
 import io.cinnabar.timetable.match.ImportRecord.Input;
 import io.cinnabar.timetable.match.Matching;
@@ -34,7 +36,10 @@ import java.util.stream.Stream;
 final class ImportHistory {
     private static final int DAYS_PER_WEEK = 7;
 
-    private record Entry(String name, LocalDate date, TripKey tripKey, ImportRecord record) {
+    /** Two listings of one train are assumed to differ by less than this at one call or more. */
+    private static final int LISTING_SHIFT_SECONDS = 5 * 60;
+
+    private record Entry(DepartureSummary summary, String name, LocalDate date, TripKey tripKey, ImportRecord record) {
         boolean isMerged() {
             return record.inputs().contains(Input.TRAIN_NAMES);
         }
@@ -48,6 +53,9 @@ final class ImportHistory {
     private record NumberKey(String value) {}
 
     private record TripKey(String numberKey, long tripHash) {}
+
+    /** A departure that is not merged. Coupled trains may have equal stops and times, so the number is included. */
+    private record StopsKey(LocalDate date, String numberKey, int stopsHash) {}
 
     private final Timetable timetable;
     private final DateRange dates;
@@ -63,6 +71,7 @@ final class ImportHistory {
     private final Map<Object, List<Entry>> entriesByKey = new HashMap<>();
 
     private final Set<Object> mergedKeys = new HashSet<>();
+    private final Set<StopsKey> unmergedStops = new HashSet<>();
     private final NavigableSet<LocalDate> loadedDates = new TreeSet<>();
     private final Set<DayOfWeek> loadedWeekdays = EnumSet.noneOf(DayOfWeek.class);
 
@@ -76,7 +85,8 @@ final class ImportHistory {
             ImportRecord record = ImportRecord.parse(state.importSource());
             if (record != null && !state.removedFromTimetable() && state.status() != DepartureState.Status.RETIRED) {
                 TripKey tripKey = new TripKey(TrainNumbers.toKey(record.number()), record.tripHash());
-                allEntries.add(new Entry(summary.id().getTrain(), summary.id().getServiceDate(), tripKey, record));
+                allEntries.add(
+                        new Entry(summary, summary.id().getTrain(), summary.id().getServiceDate(), tripKey, record));
             }
         }
         allEntries.sort(Comparator.comparingLong(this::computeImportDistance));
@@ -84,6 +94,12 @@ final class ImportHistory {
         entries = selectFeedEntries(allEntries, feedName);
         for (Entry entry : entries) {
             loadedDates.add(entry.date());
+            if (!entry.isMerged()) {
+                unmergedStops.add(new StopsKey(
+                        entry.date(),
+                        entry.tripKey().numberKey(),
+                        entry.record().getPartHash(DefinitionPart.STOPS)));
+            }
             loadedWeekdays.add(entry.date().getDayOfWeek());
             for (Object key :
                     List.of(entry.name(), new NumberKey(entry.tripKey().numberKey()), entry.tripKey())) {
@@ -109,10 +125,10 @@ final class ImportHistory {
                 .map(Entry::record);
     }
 
-    /** Returns whether a train of {@code newTrains} has no row, although it may be a trip that rows merged. */
-    boolean hasOmittedMerge(List<Train> newTrains) {
+    /** Returns a train of {@code newTrains} that has no row, although it may be a trip that rows merged. */
+    Optional<Train> findOmittedMerge(List<Train> newTrains, DepartureReader reader) {
         if (mergedKeys.isEmpty()) {
-            return false;
+            return Optional.empty();
         }
         List<Train> mergedTrains = Stream.concat(
                         newTrains.stream(),
@@ -123,12 +139,77 @@ final class ImportHistory {
         Set<Entry> droppedMerges = findDroppedMerges();
         NavigableSet<LocalDate> droppedDates =
                 droppedMerges.stream().map(Entry::date).collect(Collectors.toCollection(TreeSet::new));
-        return newTrains.stream()
+        List<Train> unnamedTrains = newTrains.stream()
                 .filter(train -> train.getAssignedName() == null)
-                .anyMatch(train -> hasLostRow(train, droppedMerges)
-                        || followsDroppedMerge(train, droppedDates)
+                .toList();
+        ItineraryIndex<Train> feedIndex = new ItineraryIndex<>(timetable.trains(), Train::getItinerary);
+        return unnamedTrains.stream()
+                .filter(train -> hasLostRow(train, droppedMerges, feedIndex)
                         || mergedIndex.findAlong(train.getItinerary(), Matching.MAX_SHIFT_SECONDS).stream()
-                                .anyMatch(merged -> mayBeListingOf(train, merged)));
+                                .anyMatch(merged -> mayBeListingOf(train, merged)))
+                .findFirst()
+                .or(() -> findListingAtMergedTimes(unnamedTrains, feedIndex, reader))
+                .or(() -> unnamedTrains.stream()
+                        .filter(train -> followsDroppedMerge(train, droppedDates))
+                        .findFirst());
+    }
+
+    /** Finds a train that runs with another at a merged departure's stops and time of day, whatever their identifiers. */
+    private Optional<Train> findListingAtMergedTimes(
+            List<Train> unnamedTrains, ItineraryIndex<Train> feedIndex, DepartureReader reader) {
+        ItineraryIndex<Train> unnamedIndex = new ItineraryIndex<>(unnamedTrains, Train::getItinerary);
+        List<LocalDate> trainDates =
+                unnamedTrains.stream().map(Train::getDate).distinct().toList();
+        Set<List<Object>> readKeys = new HashSet<>();
+        List<Train> listings = new ArrayList<>();
+        Pipeline.run(
+                entries.stream()
+                        .filter(entry -> entry.isMerged() && readKeys.add(List.of(entry.name(), entry.tripKey()))),
+                Pipeline.WINDOW,
+                entry -> reader.readDefinition(entry.summary()),
+                (entry, result) -> result.ifPresent(definition -> {
+                    Itinerary itinerary = Itinerary.fromStops(definition.stops());
+                    for (LocalDate date : trainDates) {
+                        Itinerary shifted = timetable.shiftDate(itinerary, entry.date(), date);
+                        List<Train> others = listCloseTrains(feedIndex, shifted);
+                        listCloseTrains(unnamedIndex, shifted).stream()
+                                .filter(train -> others.stream()
+                                        .anyMatch(other -> mayBeOneTrain(train, other)
+                                                && !hasRunSeparately(train, other, listEntries(entry.name()))))
+                                .forEach(listings::add);
+                    }
+                }));
+        return listings.stream().min(Comparator.comparing(Train::getDate));
+    }
+
+    private static List<Train> listCloseTrains(ItineraryIndex<Train> index, Itinerary itinerary) {
+        return index.findAlong(itinerary, Matching.MAX_SHIFT_SECONDS).stream()
+                .filter(train -> areCloserThan(train.getItinerary(), itinerary, LISTING_SHIFT_SECONDS))
+                .toList();
+    }
+
+    /** A train whose rows still merge it is weaker evidence of an omission, so it must be closer. */
+    private static boolean mayBeOneTrain(Train train, Train other) {
+        return !train.equals(other)
+                && areCloserThan(
+                        train.getItinerary(),
+                        other.getItinerary(),
+                        other.getMerge() == Train.Merge.BY_NAME
+                                ? Alignment.MIN_MAIN_LINE_HEADWAY_SECONDS
+                                : LISTING_SHIFT_SECONDS);
+    }
+
+    private static boolean areCloserThan(Itinerary first, Itinerary second, int seconds) {
+        Alignment alignment = new Alignment(first, second);
+        return alignment.hasCommonLeg() && alignment.mayBeCloserThan(seconds);
+    }
+
+    /** Returns whether {@code train} has another close to it, or under way on the same section. */
+    private static boolean hasPossibleListing(Train train, ItineraryIndex<Train> feedIndex) {
+        return feedIndex.findAlong(train.getItinerary(), Matching.MAX_SHIFT_SECONDS).stream()
+                .anyMatch(other -> mayBeOneTrain(train, other)
+                        || (!train.equals(other)
+                                && new Alignment(train.getItinerary(), other.getItinerary()).overlapsInTime()));
     }
 
     /**
@@ -162,13 +243,17 @@ final class ImportHistory {
 
     /** Returns the merged departures that this import's rows do not repeat, unless their trip has run alone since. */
     private Set<Entry> findDroppedMerges() {
-        Set<Object> repeatedKeys =
-                new HashSet<>(timetable.settings().assignedNames().findSharedNames());
+        Map<LocalDate, Set<String>> sharedNamesByDate = new HashMap<>();
+        Set<Object> repeatedKeys = new HashSet<>();
         timetable.trains().stream()
                 .filter(train -> train.getMerge() != Train.Merge.NONE && dates.contains(train.getDate()))
                 .forEach(train -> repeatedKeys.addAll(List.of(train.getName(), createTripKey(train))));
         return entries.stream()
                 .filter(entry -> entry.isMerged()
+                        && !sharedNamesByDate
+                                .computeIfAbsent(
+                                        entry.date(), timetable.settings().assignedNames()::findSharedNames)
+                                .contains(entry.name())
                         && !repeatedKeys.contains(entry.name())
                         && !repeatedKeys.contains(entry.tripKey())
                         && listEntries(entry.tripKey()).stream()
@@ -179,18 +264,31 @@ final class ImportHistory {
     }
 
     /** Returns whether rows merged the train's nearest departure. A name or number alone may be another train's. */
-    private boolean hasLostRow(Train train, Set<Entry> droppedMerges) {
+    private boolean hasLostRow(Train train, Set<Entry> droppedMerges, ItineraryIndex<Train> feedIndex) {
         if (train.getMerge() != Train.Merge.NONE || !hasMergedKey(train)) {
             return false;
         }
-        boolean isKnownTrip = entriesByKey.containsKey(createTripKey(train));
-        return findNearestEntry(train, streamOwnEntries(train).filter(Entry::isConclusive))
-                        .filter(entry -> entry.isMerged() && (isKnownTrip || hasSameWeekday(entry, train)))
-                        .isPresent()
-                || (!isKnownTrip
-                        && findNearestEntry(train, streamNamesakes(train).filter(Entry::isConclusive))
-                                .filter(droppedMerges::contains)
-                                .isPresent());
+        Optional<Entry> ownMerge = findNearestEntry(
+                        train, streamOwnEntries(train).filter(Entry::isConclusive))
+                .filter(Entry::isMerged);
+        if (entriesByKey.containsKey(createTripKey(train))) {
+            return ownMerge.isPresent();
+        }
+        boolean isMergedOnWeekday =
+                ownMerge.filter(entry -> hasSameWeekday(entry, train)).isPresent();
+        Entry nearest = findNearestEntry(train, streamNamesakes(train).filter(Entry::isConclusive))
+                .orElse(null);
+        if (nearest == null) {
+            return false;
+        }
+        if (!nearest.isMerged()) {
+            return isMergedOnWeekday
+                    && (!hasUnmergedDeparture(train, nearest.date()) || hasPossibleListing(train, feedIndex));
+        }
+        return isMergedOnWeekday
+                || droppedMerges.contains(nearest)
+                || (hasPossibleListing(train, feedIndex)
+                        && streamOwnEntries(train).noneMatch(entry -> hasUnmergedDeparture(train, entry.date())));
     }
 
     /**
@@ -210,16 +308,40 @@ final class ImportHistory {
 
     /** Returns whether both run together, and {@code train} has had no departure since rows first merged the other. */
     private boolean mayBeListingOf(Train train, Train merged) {
-        if (train.equals(merged) || !new Alignment(train.getItinerary(), merged.getItinerary()).isSimultaneous()) {
-            return false;
-        }
-        long ownDistance = streamOwnEntries(train)
-                .filter(entry -> !entry.isMerged())
-                .mapToLong(entry -> computeDistance(entry.date(), train.getDate()))
-                .min()
-                .orElse(Long.MAX_VALUE);
-        return Stream.concat(listEntries(createTripKey(merged)).stream(), streamNamesakes(merged))
-                .noneMatch(entry -> entry.isMerged() && computeDistance(entry.date(), train.getDate()) >= ownDistance);
+        return !train.equals(merged)
+                && new Alignment(train.getItinerary(), merged.getItinerary()).isSimultaneous()
+                && !hasRunSeparately(
+                        train,
+                        merged,
+                        Stream.concat(listEntries(createTripKey(merged)).stream(), streamNamesakes(merged))
+                                .toList());
+    }
+
+    /**
+     * Returns whether {@code train} has had a departure since the first merge of {@code relatedEntries}. Its stops and
+     * times also identify one, on a date that has such a merge or a departure with those of {@code other}.
+     */
+    private boolean hasRunSeparately(Train train, Train other, List<Entry> relatedEntries) {
+        Set<LocalDate> mergedDates =
+                relatedEntries.stream().filter(Entry::isMerged).map(Entry::date).collect(Collectors.toSet());
+        long mergeDistance = mergedDates.stream()
+                .mapToLong(date -> computeDistance(date, train.getDate()))
+                .max()
+                .orElse(-1);
+        return streamOwnEntries(train)
+                        .anyMatch(entry ->
+                                !entry.isMerged() && computeDistance(entry.date(), train.getDate()) <= mergeDistance)
+                || loadedDates.stream()
+                        .filter(date -> computeDistance(date, train.getDate()) <= mergeDistance)
+                        .anyMatch(date -> hasUnmergedDeparture(train, date)
+                                && (mergedDates.contains(date) || hasUnmergedDeparture(other, date)));
+    }
+
+    /** Returns whether a departure of {@code date} that is not merged has the train's number, stops and times of day. */
+    private boolean hasUnmergedDeparture(Train train, LocalDate date) {
+        Itinerary itinerary = timetable.shiftDate(train.getItinerary(), train.getDate(), date);
+        return unmergedStops.contains(
+                new StopsKey(date, train.getNumberKey(), DefinitionPart.hashStops(itinerary.toStops())));
     }
 
     /** Returns the entries of the train's trip, or else those of its name or number, on its weekday if that is loaded. */

@@ -11,6 +11,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -19,7 +20,10 @@ import java.util.stream.Stream;
 final class OmittedInputs {
     private OmittedInputs() {}
 
-    static Set<Input> findInputs(
+    /** {@code suspectedTrain} is a new train that has no row, and may be a trip that rows merged. */
+    record Result(Set<Input> inputs, Optional<Train> suspectedTrain) {}
+
+    static Result findInputs(
             Timetable timetable,
             String feedName,
             List<LoadedDeparture> departures,
@@ -61,7 +65,8 @@ final class OmittedInputs {
                 .toList();
         ImportHistory history =
                 new ImportHistory(timetable, feedName, newTrains.isEmpty() ? List.of() : reader.listAllDepartures());
-        if (history.hasOmittedMerge(newTrains)) {
+        Optional<Train> suspectedTrain = history.findOmittedMerge(newTrains, reader);
+        if (suspectedTrain.isPresent()) {
             inputs.add(Input.TRAIN_NAMES);
         }
         if (ownDepartures.isEmpty()) {
@@ -82,6 +87,6 @@ final class OmittedInputs {
                     .forEach(inputs::add);
         }
         inputs.removeAll(ImportRecord.listInputs(timetable.settings()));
-        return inputs;
+        return new Result(inputs, suspectedTrain);
     }
 }

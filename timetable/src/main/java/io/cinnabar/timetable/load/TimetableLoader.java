@@ -3,6 +3,7 @@ package io.cinnabar.timetable.load;
 import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DepartureSummary;
+import io.cinnabar.timetable.gtfs.AssignedNames;
 import io.cinnabar.timetable.gtfs.Timetable;
 import io.cinnabar.timetable.load.Difference.Kind;
 import io.cinnabar.timetable.load.ImportPlan.Load;
@@ -14,6 +15,7 @@ import io.cinnabar.timetable.match.Matching;
 import io.cinnabar.timetable.match.TrainMatcher;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -102,7 +104,17 @@ public final class TimetableLoader {
 
     /** Returns the inputs that this import lacks, but that loaded its departures, or else those of the nearest dates. */
     public Set<ImportRecord.Input> findOmittedInputs() {
-        return OmittedInputs.findInputs(timetable, options.feedName(), departures, matching, reader);
+        return OmittedInputs.findInputs(timetable, options.feedName(), departures, matching, reader)
+                .inputs();
+    }
+
+    /** Names a new trip that makes {@link #findOmittedInputs} report merging rows, and the row that declares it separate. */
+    public Optional<String> describeOmittedMerge() {
+        return OmittedInputs.findInputs(timetable, options.feedName(), departures, matching, reader)
+                .suspectedTrain()
+                .map(train ->
+                        "%s may be a trip that rows merged; give it and the train's other trips one name in --train-names, or if it is a separate train, add the row `%s`"
+                                .formatted(train, AssignedNames.formatUndatedRow(train)));
     }
 
     /** A sale or an operator's change since {@link #compare} can still cause a conflict. */

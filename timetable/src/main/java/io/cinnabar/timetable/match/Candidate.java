@@ -22,7 +22,8 @@ record Candidate(
                 alignment.hasCommonSection(),
                 alignment.isSimultaneous(),
                 alignment.hasSameStations(),
-                alignment.getShiftSeconds());
+                // Intersecting stays have no shift, but must rank below equal times.
+                Math.max(alignment.getShiftSeconds(), alignment.hasShiftedLeg() ? 1 : 0));
     }
 
     static boolean haveCompatibleNumbers(Train train, LoadedDeparture departure) {

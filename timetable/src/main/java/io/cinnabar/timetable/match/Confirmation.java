@@ -13,11 +13,7 @@ import io.cinnabar.timetable.itinerary.Station;
 import io.cinnabar.timetable.itinerary.StopMapping;
 import io.cinnabar.timetable.match.Matching.Ambiguity;
 import io.cinnabar.timetable.match.Matching.Match;
-import java.time.Duration;
 import java.time.LocalDate;
-import java.time.LocalTime;
-import java.time.ZoneId;
-import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -237,19 +233,31 @@ public final class Confirmation {
         Train train = rival.train();
         LocalDate date = rival.departure().getId().getServiceDate();
         Itinerary itinerary = shiftDate(train, (int) ChronoUnit.DAYS.between(train.getDate(), date));
-        return isRecurring(train)
-                || streamIdentifiedTrains(rival.departure(), date)
-                        .map(Train::getItinerary)
-                        .anyMatch(itinerary::hasCallsOf)
-                || RECURRENCE_DAY_COUNTS.stream().anyMatch(dayCount -> recursAfter(train, dayCount));
-    }
-
-    /** Returns whether the calendar or the cluster has {@code train} unchanged {@code dayCount} days later. */
-    private boolean recursAfter(Train train, int dayCount) {
-        LocalDate date = train.getDate().plusDays(dayCount);
-        if (train.runsOnDate(date)) {
+        if (streamIdentifiedTrains(rival.departure(), date)
+                .map(Train::getItinerary)
+                .anyMatch(itinerary::hasCallsOf)) {
             return true;
         }
+        // A permanent move recurs too. Its trip has left the departure's weekday, or is under half a day from it.
+        boolean hasTripMoved = rival.hasSameTripId()
+                && Stream.of(date.minusWeeks(1), date, date.plusWeeks(1)).noneMatch(train::runsOnDate);
+        if (hasTripMoved
+                && rival.hasCompatibleNumber()
+                && !rival.departure().getItinerary().hasCallsOf(itinerary)) {
+            return false;
+        }
+        boolean mayHaveMoved = hasTripMoved || rival.shiftSeconds() < Alignment.MAX_OVERLAP_SHIFT_SECONDS;
+        return isRecurring(train)
+                || RECURRENCE_DAY_COUNTS.stream()
+                        .anyMatch(dayCount -> mayHaveMoved
+                                ? dayCount < 0 && isLoadedAfter(train, dayCount)
+                                : train.runsOnDate(train.getDate().plusDays(dayCount))
+                                        || isLoadedAfter(train, dayCount));
+    }
+
+    /** Returns whether the cluster has {@code train} unchanged {@code dayCount} days later. */
+    private boolean isLoadedAfter(Train train, int dayCount) {
+        LocalDate date = train.getDate().plusDays(dayCount);
         int stopsHash = DefinitionPart.hashStops(shiftDate(train, dayCount).toStops());
         return recordsByDate.computeIfAbsent(date, this::listRecords).stream()
                 .anyMatch(record -> record.getPartHash(DefinitionPart.STOPS) == stopsHash);
@@ -289,13 +297,9 @@ public final class Confirmation {
         });
     }
 
-    /** Keeps the feed's local times, also across a change of daylight saving time. */
     private Itinerary shiftDate(Train train, int dayCount) {
-        ZonedDateTime noon = train.getDate()
-                .atTime(LocalTime.NOON)
-                .atZone(ZoneId.of(timetable.summary().timeZone()));
-        return train.getItinerary()
-                .shiftTimes(Duration.between(noon, noon.plusDays(dayCount)).toSeconds());
+        return timetable.shiftDate(
+                train.getItinerary(), train.getDate(), train.getDate().plusDays(dayCount));
     }
 
     private boolean gainsSection(Match match) {

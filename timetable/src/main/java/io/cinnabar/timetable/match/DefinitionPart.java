@@ -42,7 +42,7 @@ public enum DefinitionPart {
         }
     }
 
-    static int hashStops(List<Stop> stops) {
+    public static int hashStops(List<Stop> stops) {
         return STOPS.computeHash(new DepartureDefinition(FILLER.id(), stops, FILLER.coaches()));
     }
 

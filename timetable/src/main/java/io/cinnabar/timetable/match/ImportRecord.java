@@ -92,7 +92,7 @@ public record ImportRecord(String feedName, String number, long tripHash, List<I
     }
 
     @SuppressWarnings("EnumOrdinal") // The hashes are listed by ordinal.
-    int getPartHash(DefinitionPart part) {
+    public int getPartHash(DefinitionPart part) {
         return partHashes.get(part.ordinal());
     }
 

@@ -170,6 +170,30 @@ class ConfirmationTests extends ImportTestBase {
         assertThat(load(weeklyTrip).createdCount()).isOne();
     }
 
+    @ParameterizedTest
+    @CsvSource({"t, 2:00, 2:30, 1", "u, 2:00, 2:30, 1", "t, 18:00, 18:30, 1", "t, 2:00, 2:30, 8"})
+    void asksAboutACancelledTrainThatReturnsWeeklyOnTheNextDate(
+            String tripId, String startTime, String endTime, int lastDayOffset) {
+        cancelBookedTrain("t 100 A=22:00 B=22:30", OTHER_TRIP);
+        harness.setDecisions();
+        harness.dates = new DateRange(DATE, DATE.plusDays(lastDayOffset));
+        harness.secondServiceTripId = tripId;
+        harness.calendarDateRows = "n,%s,1\nn,%s,1".formatted(DATE.plusDays(1), DATE.plusDays(8));
+        assertRefused(
+                CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "%s 100 A=%s B=%s".formatted(tripId, startTime, endTime), OTHER_TRIP);
+    }
+
+    @Test
+    @ExpectedToFail("The feed equals a cancellation beside a weekly train of the next date that has the same number")
+    void asksAboutACancelledTrainThatReturnsWeeklyADayLaterWithAnotherTripId() {
+        cancelBookedTrain("t 100 A=22:00 B=22:30", OTHER_TRIP);
+        harness.setDecisions();
+        harness.dates = new DateRange(DATE, DATE.plusDays(1));
+        harness.secondServiceTripId = "u";
+        harness.calendarDateRows = "n,%s,1\nn,%s,1".formatted(DATE.plusDays(1), DATE.plusDays(8));
+        assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "u 100 A=18:00 B=18:30", OTHER_TRIP);
+    }
+
     private void cancelBookedTrain(String trip, String remainingTrip) {
         load(trip, remainingTrip);
         String name = harness.listDepartures().getFirst().id().getTrain();

@@ -78,6 +78,17 @@ class LongDwellTests extends ImportTestBase {
     }
 
     @Test
+    void asksIfATrainWithIntersectingStaysTakesTheNumberOfAnUnchangedOne() {
+        load("t 100 " + LONG_STAYS);
+        sell("100", "A", "C");
+        assertRefused(
+                ImportHarness.CLOSE_WITHDRAWN,
+                Kind.AMBIGUOUS,
+                "t 102 " + LONG_STAYS,
+                "n 100 A=7:40-8:00 B=8:30-8:50 C=9:20-9:40");
+    }
+
+    @Test
     void loadsSuccessiveRunsOfATrainThatTakesTwoDays() {
         for (int dayCount = 0; dayCount < 2; dayCount++) {
             selectEdition(dayCount);

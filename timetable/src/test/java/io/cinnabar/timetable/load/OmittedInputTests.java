@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OmittedInputTests extends ImportTestBase {
     private static final String[] LISTINGS = {"t 100 A=8:00 B=8:30 C=9:00", "u 200 B=8:30 C=9:00 D=9:30"};
@@ -168,6 +169,91 @@ class OmittedInputTests extends ImportTestBase {
         assertThat(listOmittedInputs(
                         options, firstTrip + " A=8:00 B=8:30 C=9:00", secondTrip + " B=8:30 C=9:00 D=9:30"))
                 .containsExactly("COMPOSITIONS", "TRAIN_NAMES");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 200, 8:32, 9:02", "100, 200, 8:40, 9:10", "-, -, 8:32, 9:02", "110, 210, 8:34, 9:04"})
+    void findsLaterTripsWithoutRowsBesideTheRowsOfEarlierTrips(
+            String firstNumber, String secondNumber, String startTime, String nextTime) {
+        assertThat(listOmittedInputsOfLaterTrips(
+                        "p %s A=8:00 B=8:30 C=9:00".formatted(firstNumber),
+                        "q %s B=%s C=%s D=9:30".formatted(secondNumber, startTime, nextTime)))
+                .containsExactly("TRAIN_NAMES");
+    }
+
+    @Test
+    @ExpectedToFail("With other identifiers and times, the feed equals one of two new trains")
+    void findsLaterTripsWithoutRowsThatChangeTheirIdentifiersAndTimes() {
+        assertThat(listOmittedInputsOfLaterTrips("p 110 A=9:00 B=9:30 C=10:00", "q 210 B=9:30 C=10:00 D=10:30"))
+                .containsExactly("TRAIN_NAMES");
+    }
+
+    @Test
+    void acceptsDatedMergingRowsOnLaterDates() {
+        harness.setDecisions("t,100,%s,,".formatted(DATE), "u,100,%s,,".formatted(DATE));
+        load(LISTINGS);
+        selectEdition(3);
+        assertThat(listOmittedInputs("t 100 A=8:00", "u 200 B=8:30", "k 500 E=8:00 F=9:00"))
+                .isEmpty();
+    }
+
+    @Test
+    void acceptsANewTripIdOfATrainThatWasMergedOnOneDate() {
+        String calls = " 100 A=8:00 B=8:30 C=9:00 D=9:30";
+        harness.setDecisions("t,100,,,", "u,100,,,");
+        load(LISTINGS);
+        selectEdition(1);
+        load("t 100 A=8:00", "u 200 B=8:30", "c" + calls);
+        selectEdition(7);
+        assertThat(listOmittedInputs("t 100 A=8:00", "u 200 B=8:30", "d" + calls))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8:30, 9:00", "8:32, 9:02"})
+    void acceptsANewTripIdOfATrainThatRanBesideTheMergedOne(String startTime, String nextTime) {
+        String calls = " 300 B=%s C=%s E=9:30".formatted(startTime, nextTime);
+        load("c" + calls);
+        selectEdition(4);
+        harness.setDecisions("t,100,,,", "u,100,,,", "c,Coupled,,,");
+        load(LISTINGS[0], LISTINGS[1], "c" + calls);
+        selectEdition(7);
+        harness.setDecisions("t,100,,,", "u,100,,,");
+        assertThat(listOmittedInputs(LISTINGS[0], LISTINGS[1], "d" + calls)).isEmpty();
+    }
+
+    @Test
+    void namesTheOmittedThirdTripAndARowThatDeclaresItSeparate() {
+        String[] trips = {LISTINGS[0], LISTINGS[1], "v 300 B=8:31 C=9:01 D=9:31 E=10:00"};
+        harness.setDecisions("t,100,,,", "u,100,,,", "v,100,,,");
+        load(trips);
+        selectEdition(1);
+        harness.setDecisions("t,100,,,", "u,100,,,");
+        assertThat(listOmittedInputs(trips)).containsExactly("TRAIN_NAMES");
+        String message = harness.compare(DEFAULTS, trips).describeOmittedMerge().orElseThrow();
+        assertThat(message).contains("trip_id='v'");
+        harness.setDecisions("t,100,,,", "u,100,,,", listRows(message).getFirst());
+        assertThat(listOmittedInputs(trips)).isEmpty();
+    }
+
+    @Test
+    void findsOmittedMergingRowsWithNewIdentifiersWeeksAfterTheMerge() {
+        harness.setDecisions("t,100,,,", "u,100,,,");
+        load(LISTINGS);
+        harness.setDecisions();
+        selectEdition(20);
+        load("x 7 E=8:00 F=9:00");
+        selectEdition(21);
+        assertThat(listOmittedInputs("p 110 A=8:00 B=8:30 C=9:00", "q 210 B=8:30 C=9:00 D=9:30"))
+                .containsExactly("TRAIN_NAMES");
+    }
+
+    /** Keeps the rows of the merged trips, which no longer run because they have only one stop. */
+    private List<String> listOmittedInputsOfLaterTrips(String firstTrip, String secondTrip) {
+        harness.setDecisions("t,100,,,", "u,100,,,");
+        load(LISTINGS);
+        selectEdition(8);
+        return listOmittedInputs("t 100 A=8:00", "u 200 B=8:30", firstTrip, secondTrip);
     }
 
     private List<String> listOmittedInputs(String... trips) {
