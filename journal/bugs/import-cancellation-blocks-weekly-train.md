@@ -11,3 +11,5 @@ Either alone would ask: the cluster about a first Saturday, and the calendar abo
 **Test.** `ConfirmationTests.asksNothingAboutAWeeklyTrainAfterACancelledOne`.
 
 **Cost.** Such a train makes the import list up to four more dates.
+
+**Follow-up.** The calendar alone let a moved train sell twice, so `import-cancelled-weekly-train-returns.md` restricts it.

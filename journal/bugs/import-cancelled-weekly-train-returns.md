@@ -6,12 +6,14 @@ cancelled, and returned weekly on Saturday at 02:00. The import asked nothing.
 **Cause.** `Confirmation` took any recurrence as proof of another train, but a permanent move recurs too.
 
 **Fix.** No recurrence counts for a trip that has the departure's `trip_id` and number, has other times, and has left its weekday.
-With that `trip_id` alone, or within 12 hours, the calendar and the cluster's later dates do not count.
+The calendar and the cluster's later dates count only for the departure's own trip, 12 hours or more away, if that still runs on its
+weekday. A first version also accepted them for any other trip 12 hours away, which left the double sale for a new `trip_id`.
 
-**Test.** `ConfirmationTests.asksAboutACancelledTrainThatReturnsWeeklyOnTheNextDate`.
+**Test.** `ConfirmationTests.asksAboutACancelledTrainThatReturnsWeeklyOnTheNextDate`. It takes over one case of
+`asksNothingAboutAWeeklyTrainAfterACancelledOne`, another trip that recurs only in the calendar, and expects a question.
 
-**Cost.** The first loaded run of a weekly train needs a row if a booked namesake is cancelled within 12 hours of it.
+**Cost.** The first loaded run of a weekly train needs a row if a booked namesake is cancelled on an adjacent date.
 
-**Open.** A recurring train with a new `trip_id` that is 12 hours away equals the regular Saturday train that the earlier fix must
-load. So does a closer one that recurs within the imported dates, or on earlier loaded ones. The test
-`asksAboutACancelledTrainThatReturnsWeeklyADayLaterWithAnotherTripId` is expected to fail.
+**Open.** A train with a new `trip_id` that recurs within the imported dates, or on earlier loaded ones, equals a regular train of
+that date. Asking would stop imports after most cancellations. The test
+`asksAboutACancelledTrainThatReturnsOnTwoImportedDatesWithAnotherTripId` is expected to fail.

@@ -238,7 +238,7 @@ public final class Confirmation {
                 .anyMatch(itinerary::hasCallsOf)) {
             return true;
         }
-        // A permanent move recurs too. Its trip has left the departure's weekday, or is under half a day from it.
+        // A permanent move recurs too, so only the departure's own trip can rely on the calendar or later dates.
         boolean hasTripMoved = rival.hasSameTripId()
                 && Stream.of(date.minusWeeks(1), date, date.plusWeeks(1)).noneMatch(train::runsOnDate);
         if (hasTripMoved
@@ -246,7 +246,8 @@ public final class Confirmation {
                 && !rival.departure().getItinerary().hasCallsOf(itinerary)) {
             return false;
         }
-        boolean mayHaveMoved = hasTripMoved || rival.shiftSeconds() < Alignment.MAX_OVERLAP_SHIFT_SECONDS;
+        boolean mayHaveMoved =
+                !rival.hasSameTripId() || hasTripMoved || rival.shiftSeconds() < Alignment.MAX_OVERLAP_SHIFT_SECONDS;
         return isRecurring(train)
                 || RECURRENCE_DAY_COUNTS.stream()
                         .anyMatch(dayCount -> mayHaveMoved

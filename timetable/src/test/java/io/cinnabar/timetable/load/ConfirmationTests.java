@@ -152,7 +152,7 @@ class ConfirmationTests extends ImportTestBase {
     @ParameterizedTest
     @CsvSource({"true, false", "false, true"})
     void asksNothingAboutAWeeklyTrainAfterACancelledOne(boolean isInCalendar, boolean isInCluster) {
-        String weeklyTrip = "u 100 A=8:15 B=8:45";
+        String weeklyTrip = isInCluster ? "u 100 A=8:15 B=8:45" : TRIP;
         if (isInCluster) {
             selectEdition(-6);
             load(weeklyTrip);
@@ -165,13 +165,13 @@ class ConfirmationTests extends ImportTestBase {
         harness.setDecisions();
         selectEdition(1);
         if (isInCalendar) {
-            harness.calendarDateRows = "s,%s,1".formatted(DATE.plusDays(8));
+            harness.calendarDateRows = "s,%s,1\ns,%s,1".formatted(DATE.plusDays(7), DATE.plusDays(8));
         }
         assertThat(load(weeklyTrip).createdCount()).isOne();
     }
 
     @ParameterizedTest
-    @CsvSource({"t, 2:00, 2:30, 1", "u, 2:00, 2:30, 1", "t, 18:00, 18:30, 1", "t, 2:00, 2:30, 8"})
+    @CsvSource({"t, 2:00, 2:30, 1", "u, 2:00, 2:30, 1", "t, 18:00, 18:30, 1", "u, 22:15, 22:45, 1", "t, 2:00, 2:30, 8"})
     void asksAboutACancelledTrainThatReturnsWeeklyOnTheNextDate(
             String tripId, String startTime, String endTime, int lastDayOffset) {
         cancelBookedTrain("t 100 A=22:00 B=22:30", OTHER_TRIP);
@@ -185,10 +185,10 @@ class ConfirmationTests extends ImportTestBase {
 
     @Test
     @ExpectedToFail("The feed equals a cancellation beside a weekly train of the next date that has the same number")
-    void asksAboutACancelledTrainThatReturnsWeeklyADayLaterWithAnotherTripId() {
+    void asksAboutACancelledTrainThatReturnsOnTwoImportedDatesWithAnotherTripId() {
         cancelBookedTrain("t 100 A=22:00 B=22:30", OTHER_TRIP);
         harness.setDecisions();
-        harness.dates = new DateRange(DATE, DATE.plusDays(1));
+        harness.dates = new DateRange(DATE, DATE.plusDays(8));
         harness.secondServiceTripId = "u";
         harness.calendarDateRows = "n,%s,1\nn,%s,1".formatted(DATE.plusDays(1), DATE.plusDays(8));
         assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "u 100 A=18:00 B=18:30", OTHER_TRIP);
