@@ -118,15 +118,19 @@ final class CommandExecutor {
     private CompletableFuture<NamedResult<DescribedReceipt>> executeIncompleteExchange(
             PendingRequest<DescribedReceipt> request, NamedExchange exchange, boolean hasRequestId) {
         CompletableFuture<NamedResult<List<CompletedLine>>> completion = completeLines(exchange);
-        Supplier<CompletableFuture<NamedResult<DescribedReceipt>>> attempts = () -> completion.thenCompose(lines -> {
-            NamedRejection rejection = lines.rejection();
-            if (rejection == null) {
-                return executeExchange(request, exchange, lines.requireValue());
-            }
-            return !hasRequestId || rejection.cause().isResolvedByCaller()
-                    ? completedFuture(NamedResult.reject(rejection))
-                    : findFormerExchange(request, exchange, rejection);
-        });
+        Supplier<CompletableFuture<NamedResult<DescribedReceipt>>> attempts = () -> completion
+                .thenCompose(lines -> {
+                    NamedRejection rejection = lines.rejection();
+                    return rejection == null
+                            ? executeExchange(request, exchange, lines.requireValue())
+                            : completedFuture(NamedResult.<DescribedReceipt>reject(rejection));
+                })
+                .thenCompose(result -> {
+                    NamedRejection rejection = hasRequestId && !request.isResultStored() ? result.rejection() : null;
+                    return rejection == null || rejection.cause().isResolvedByCaller()
+                            ? completedFuture(result)
+                            : findFormerExchange(request, exchange, rejection);
+                });
         // Ambiguous lines fail before any attempt, and completed lines lack the fingerprint that release 0.1 stored.
         return completion
                 .handle((lines, failure) -> failure != null
@@ -167,7 +171,7 @@ final class CommandExecutor {
                 request, lines, resolved -> executeUpdate(exchange.createCommand(resolved), request::execute));
     }
 
-    /** Release 0.1 may have caused {@code rejection} by applying {@code exchange}, whose lines it did not complete. */
+    /** Returns the result of release 0.1, which did not complete the lines of {@code exchange}, or else {@code rejection}. */
     private CompletableFuture<NamedResult<DescribedReceipt>> findFormerExchange(
             PendingRequest<DescribedReceipt> request, NamedExchange exchange, NamedRejection rejection) {
         return lineExecutor.executeLines(

@@ -248,26 +248,7 @@ class KeyScopeTests implements OperationSubmitter {
     void anIncompleteExchangeOfTheFirstReleasesGetsItsRejection(String key) throws Exception {
         BookingReference reference =
                 BookingReference.parse(buySeats("", "sale", 2).reference());
-        UUID id = hashAsSent(key);
-        int hash = submit(new Query.GetDeparture(DEPARTURE), null)
-                .join()
-                .getValue()
-                .definitionHash();
-        execute(CLOSING, null);
-        engine.setFormatVersion(FormatVersion.SECOND);
-        submit(
-                        new Command.Exchange(
-                                reference,
-                                1,
-                                Command.ALL_LINES,
-                                List.of(new LineRequest.BestAvailable(DEPARTURE, 0, 1, 0, 1, hash)),
-                                DETAILS),
-                        new UUID(
-                                id.getMostSignificantBits() ^ Hashes.hashId(Hashes.hashId(1, hash), 0),
-                                id.getLeastSignificantBits()))
-                .join();
-        engine.setFormatVersion(FormatVersion.CURRENT);
-        execute(OPENING, null);
+        storeRejectedExchange(key, reference, DEPARTURE);
 
         List<NamedLineRequest> lines =
                 List.of(new NamedLineRequest("1", DEPARTURE.getServiceDate(), null, null, null, null, null));
@@ -280,6 +261,36 @@ class KeyScopeTests implements OperationSubmitter {
         }
         NamedReceipt receipt = runWithKey(FIRST_TOKEN, "order-2", List.of(), exchange);
         assertThat(receipt.addedLines().getFirst().seats()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", FIRST_TOKEN})
+    void aRejectionOfTheFirstReleasesPrecedesAnUnknownCompletedStop(String token) throws Exception {
+        execute(
+                new Command.LoadDeparture(new DepartureDefinition(
+                        OTHER_DEPARTURE,
+                        List.of(new Stop("C", "Chur"), new Stop("B", "Bern"), new Stop("D", "Davos")),
+                        createLoad(OTHER_DEPARTURE, "1").definition().coaches(),
+                        null,
+                        null)),
+                null);
+        NamedLineRequest bookedLine =
+                new NamedLineRequest("2", DEPARTURE.getServiceDate(), "C", "B", null, "second", 1);
+        BookingReference reference =
+                BookingReference.parse(buyLines("", "sale", List.of(bookedLine)).reference());
+        storeRejectedExchange(KEY, reference, DEPARTURE);
+
+        List<NamedLineRequest> lines =
+                List.of(new NamedLineRequest("1", DEPARTURE.getServiceDate(), null, null, null, null, null));
+        BiFunction<NamedInventory, UUID, CompletableFuture<NamedResult<NamedReceipt>>> exchange =
+                (target, requestId) -> target.exchange(reference, 1, Command.ALL_LINES, lines, DETAILS, requestId);
+        for (int dayCount : new int[] {29, 0}) {
+            assertThatThrownBy(() -> runWithKey(token, KEY, List.of(), exchange))
+                    .hasMessageEndingWith("sales-closed");
+            assertThatThrownBy(() -> runWithKey(token, "order-2", List.of(), exchange))
+                    .hasMessageContaining("stop-not-found");
+            advanceDays(dayCount);
+        }
     }
 
     @Test
@@ -315,6 +326,30 @@ class KeyScopeTests implements OperationSubmitter {
                 CompletableFuture.failedFuture(new ProblemException(ProblemType.DEADLINE_EXCEEDED));
             case DEADLINE_TOO_FAR, RESULT_STORE_FULL -> throw new AssertionError("unexpected result code");
         };
+    }
+
+    /** Stores what release 0.1 did for an exchange to the whole of {@code departure} while its sales were closed. */
+    private void storeRejectedExchange(String key, BookingReference reference, DepartureId departure) throws Exception {
+        UUID id = hashAsSent(key);
+        int hash = submit(new Query.GetDeparture(departure), null)
+                .join()
+                .getValue()
+                .definitionHash();
+        execute(new Command.SetSalesOpen(departure, false), null);
+        engine.setFormatVersion(FormatVersion.SECOND);
+        submit(
+                        new Command.Exchange(
+                                reference,
+                                1,
+                                Command.ALL_LINES,
+                                List.of(new LineRequest.BestAvailable(departure, 0, 1, 0, 1, hash)),
+                                DETAILS),
+                        new UUID(
+                                id.getMostSignificantBits() ^ Hashes.hashId(Hashes.hashId(1, hash), 0),
+                                id.getLeastSignificantBits()))
+                .join();
+        engine.setFormatVersion(FormatVersion.CURRENT);
+        execute(new Command.SetSalesOpen(departure, true), null);
     }
 
     private NamedReceipt buySeats(String token, String key, int seatCount) {
