@@ -2,6 +2,7 @@ package io.cinnabar.server.named;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.cinnabar.client.named.NamedLineRequest;
 import io.cinnabar.client.named.NamedReceipt;
@@ -203,6 +204,15 @@ class FormerResultTests extends NamedInventoryTestBase {
         sellAndCancel();
         advanceTime(Duration.ofMinutes(11));
         buy(first, key, LINE);
+        assertThat(countBookings("1")).isZero();
+    }
+
+    @Test
+    @ExpectedToFail("the id under which release 0.1 stored the result depends on the replaced definition")
+    void aCancelledSaleIsNotRepeatedAfterItsDefinitionWasReplaced() {
+        sellAndCancel();
+        load("1", "Bern HB", COACHES);
+        catchThrowable(() -> buy(second, key, LINE));
         assertThat(countBookings("1")).isZero();
     }
 
