@@ -145,7 +145,9 @@ final class Voter {
                 context.settings.graceMillis() + context.getStaggerMillis(context.replicaId));
         if (context.getRole() instanceof Follower follower) {
             follower.postponeCampaign(delayMillis);
-        } else if (context.getRole() instanceof PreCandidate && isPeerPreferred) {
+        } else if (context.getRole() instanceof PreCandidate preCandidate && isPeerPreferred) {
+            // Otherwise pre-votes that are always interrupted would never back off to the round trip.
+            preCandidate.onTimeout();
             context.becomeFollower(delayMillis);
         } else if (context.getRole() instanceof Candidate) {
             context.suspendCampaigns(delayMillis);
@@ -154,6 +156,6 @@ final class Voter {
         }
         nextYieldMillis = context.getNowMillis()
                 + delayMillis
-                + context.backoff.scaleMillis(context.settings.electionTimeoutMillis());
+                + context.backoff.scalePreVoteMillis(context.settings.electionTimeoutMillis());
     }
 }

@@ -12,6 +12,28 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LivenessTests {
     private static final int SEED_COUNT = 10;
 
+    /** The outsider's pre-votes interrupt those of the lowest id in the majority, which interrupt those of the others. */
+    @ParameterizedTest
+    @ValueSource(ints = {350, 430, 480, 600})
+    void replicaThatCannotWinDoesNotInterruptEverySlowPreVote(int delayMillis) {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            TestCluster cluster = createCluster(5, seed);
+            TestReplica oldLeader = cluster.getLeader();
+            TestReplica outsider = cluster.getOthers(List.of(oldLeader)).getLast();
+            List<TestReplica> majority = cluster.getOthers(List.of(oldLeader, outsider));
+            majority.forEach(replica -> cutLink(cluster, oldLeader, replica));
+            majority.subList(1, 3).forEach(replica -> cutLink(cluster, outsider, replica));
+            cluster.propose(oldLeader);
+            cluster.run(20);
+            cluster.hold(
+                    packet -> packet.from() == oldLeader.id && packet.message() instanceof RaftMessage.AppendRequest);
+            cluster.propose(oldLeader);
+            cluster.delayMillis = delayMillis;
+
+            checkStableLeader(cluster, 30_000);
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"3, 150, 6000", "3, 400, 15000", "4, 400, 20000", "3, 1000, 60000"})
     void restartedMajorityWithSlowSyncsCommits(int runningCount, int syncMillis, int timeoutMillis) {
