@@ -139,19 +139,22 @@ final class Candidate extends Campaigner {
 
     private void becomeLeader() {
         LogClock clock = new LogClock(context);
+        long[] maxReadings = new long[context.replicaCount];
         for (int peerId : context.peerIds) {
             VoteResponse response = getResponse(peerId);
             if (response != null) {
-                observeWallClock(clock, peerId, response.wallMillis());
+                observeWallClock(clock, maxReadings, peerId, response.wallMillis());
             }
         }
-        observeWallClock(clock, context.replicaId, context.getWallMillis());
-        clock.start();
+        observeWallClock(clock, maxReadings, context.replicaId, context.getWallMillis());
+        clock.start(maxReadings);
         context.becomeLeader(clock);
     }
 
     /** A clock counts as ahead only if it was in both phases, so all that count were ahead at the same time. */
-    private void observeWallClock(LogClock clock, int replicaId, long wallMillis) {
-        clock.observeWallClock(replicaId, Math.min(wallMillis, preVote.extrapolateWallMillis(replicaId)), 0);
+    private void observeWallClock(LogClock clock, long[] maxReadings, int replicaId, long wallMillis) {
+        long extrapolatedMillis = preVote.extrapolateWallMillis(replicaId);
+        clock.observeWallClock(replicaId, Math.min(wallMillis, extrapolatedMillis), 0);
+        maxReadings[replicaId - 1] = extrapolatedMillis == 0 ? 0 : Math.max(wallMillis, extrapolatedMillis);
     }
 }

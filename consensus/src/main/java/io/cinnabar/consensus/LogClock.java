@@ -58,11 +58,15 @@ final class LogClock {
         }
     }
 
-    /** Continues from the log, once the clocks of this replica and of its voters have been observed. */
-    void start() {
+    /**
+     * Continues from the log, once the clocks of this replica and of its voters have been observed.
+     *
+     * @param maxReadings by id - 1, the most that each clock shows now, or 0; a vote can be of any age
+     */
+    void start(long[] maxReadings) {
         timeMillis = (double) Math.max(context.getExtrapolatedLogTime(), selectStartReading());
         lastNanos = context.getMonotonicNanos();
-        long agreeingCount = Arrays.stream(wallReadings)
+        long agreeingCount = Arrays.stream(maxReadings)
                 .filter(reading -> reading != 0 && !isAheadOfLogTime(reading))
                 .count();
         if (agreeingCount < context.quorumSize || hasOwnClockJumped(0)) {
@@ -116,7 +120,8 @@ final class LogClock {
         double driftMillis = Math.clamp(pendingDriftMillis, -maxDriftMillis, maxDriftMillis);
         pendingDriftMillis -= driftMillis;
         timeMillis += elapsedMillis + driftMillis;
-        if (hasOwnClockJumped(elapsedMillis)) {
+        // Readings from before a pause are no longer ahead, and would end the check without a step.
+        if (hasOwnClockJumped(elapsedMillis) || (check.isPending() && elapsedMillis > STEP_THRESHOLD_MILLIS)) {
             check.startCheck(nextRound);
         }
         observeWallClock(context.replicaId, context.getWallMillis(), Long.MAX_VALUE);

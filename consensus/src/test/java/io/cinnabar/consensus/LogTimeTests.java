@@ -289,6 +289,41 @@ class LogTimeTests {
     }
 
     @ParameterizedTest
+    @CsvSource({"3, 0", "5, 0", "3, -30000", "5, -30000"})
+    void firstCommandAfterAnOutageHasTheCurrentTimeIfTheVotesAreOld(int replicaCount, long leaderOffsetMillis) {
+        TestCluster cluster = new TestCluster(replicaCount);
+        cluster.commit(cluster.waitUntilStable());
+        cluster.replicas.forEach(cluster::kill);
+        cluster.run(10_000);
+        cluster.replicas.forEach(cluster::restart);
+        TestReplica candidate = cluster.replicas.getFirst();
+        cluster.runUntil(() -> candidate.raft.getRole() == Role.CANDIDATE);
+        cluster.hold(packet -> packet.message() instanceof RaftMessage.VoteResponse);
+        cluster.run(40);
+
+        cluster.nowMillis += 30_000;
+        candidate.wallOffsetMillis = leaderOffsetMillis;
+        cluster.deliverHeld(_ -> true);
+        cluster.runUntil(() -> cluster.getLeader() != null);
+
+        assertFirstCommandHasTheCurrentTime(cluster, candidate);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1", "2", "3", "4", "5"})
+    void pauseAfterASuspensionDoesNotEndTheWaitForTheClocks(int stepCount) {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica leader = cluster.waitUntilStable();
+        cluster.nowMillis += 10_000;
+        cluster.replicas.forEach(replica -> replica.monotonicOffsetMillis -= 10_000);
+        cluster.run(stepCount);
+
+        cluster.nowMillis += 30_000;
+
+        assertFirstCommandHasTheCurrentTime(cluster, leader);
+    }
+
+    @ParameterizedTest
     @CsvSource({"1, false", "1, true", "20, false", "20, true", "500, false", "500, true"})
     void leaderClockThatJumpsRepeatedlyRarelyDelaysCommands(int intervalMillis, boolean isFollowerDown) {
         TestCluster cluster = new TestCluster(3);
