@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicas whose state is damaged or has diverged. */
 class RepairScenarioTests {
@@ -73,6 +74,23 @@ class RepairScenarioTests {
             scenario.waitUntil(() -> Scenario.hasReached(recovering, "details_received"));
             scenario.runMillis(100);
             scenario.network.heal();
+
+            scenario.checkProgress();
+        }
+    }
+
+    @Test
+    @ExpectedToFail("no third state decides between two; see journal/bugs/divergence-beside-gap.md")
+    void replicaBeyondTheLogRetentionRejoinsWhenItsTwoPeersDisagree() {
+        try (Scenario scenario =
+                new Scenario(3, new TestProfile().setCheckpointMillis(300).setRetentionKib(4))) {
+            SimulatedMachine recovering = scenario.listFollowers().getFirst();
+            SimulatedMachine victim = scenario.listFollowers().getLast();
+            scenario.startLoad();
+            recovering.kill();
+            scenario.runMillis(5_000);
+            diverge(scenario, victim);
+            recovering.start();
 
             scenario.checkProgress();
         }
