@@ -189,7 +189,7 @@ public final class ImportCommand extends ClientCommand {
         }
         if (report.ambiguousCount() > 0) {
             err.println(
-                    "Decide each ambiguous departure with one of its printed rows, in a CSV file for --train-names with the header "
+                    "Decide each ambiguous departure with one of its printed rows, or with all that \"and\" joins, in a CSV file for --train-names with the header "
                             + String.join(",", AssignedNames.COLUMNS)
                             + ". Give a trip a new name if it is another train."
                             + " The row `,*,,separate,` decides the departures of other feeds and of operators."

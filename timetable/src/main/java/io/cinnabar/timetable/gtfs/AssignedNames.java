@@ -84,19 +84,24 @@ public final class AssignedNames {
         return names;
     }
 
-    /** Returns the row that identifies {@code train} as the departure {@code id}. */
+    /**
+     * Returns the row that identifies {@code train} as the departure {@code id}, for a message that puts it in backticks. If
+     * rows merge its trips, it returns one for each, because a single row would split the train.
+     */
     public static String formatRow(Train train, DepartureId id) {
-        return formatCells(
-                train.getTripId(),
-                id.getServiceDate().equals(train.getDate()) ? id.getTrain() : id.toString(),
-                train.getDate().toString(),
-                "",
-                formatStartTime(train));
-    }
-
-    /** Returns the row that assigns {@code train} its own name on all dates. */
-    public static String formatUndatedRow(Train train) {
-        return formatCells(train.getTripId(), train.getName(), "", "", formatStartTime(train));
+        return train.listNamingTrips().stream()
+                .map(trip -> formatCells(
+                        trip.getTripId(),
+                        Math.abs(id.getServiceDate().toEpochDay()
+                                                        - trip.getDate().toEpochDay())
+                                                == 1
+                                        || !id.getServiceDate().equals(train.getDate())
+                                ? id.toString()
+                                : id.getTrain(),
+                        trip.getDate().toString(),
+                        "",
+                        formatStartTime(trip)))
+                .collect(Collectors.joining("` and `"));
     }
 
     private static String formatStartTime(Train train) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.timetable.csv.InputException;
+import io.cinnabar.timetable.csv.TrainNumbers;
 import io.cinnabar.timetable.itinerary.Alignment;
 import io.cinnabar.timetable.itinerary.Itinerary;
 import io.cinnabar.timetable.itinerary.ItineraryIndex;
@@ -93,6 +94,34 @@ final class OverlappingTrips {
         return trains;
     }
 
+    /** Checks only {@code newTrains}, because rows must be able to name any two departures that the cluster has. */
+    static void requireDistinctNames(List<Train> newTrains, List<Train> trains, int marginDayCount) {
+        Map<NumberOnDate, List<Train>> trainsByKey = trains.stream()
+                .filter(train -> train.getAssignedName() != null)
+                .collect(Collectors.groupingBy(
+                        train -> new NumberOnDate(TrainNumbers.toKey(train.getName()), train.getDate())));
+        for (Train train : newTrains) {
+            if (train.getAssignedName() == null) {
+                continue;
+            }
+            String nameKey = TrainNumbers.toKey(train.getName());
+            for (int dayCount = -marginDayCount; dayCount <= marginDayCount; dayCount++) {
+                NumberOnDate key = new NumberOnDate(nameKey, train.getDate().plusDays(dayCount));
+                for (Train other : trainsByKey.getOrDefault(key, List.of())) {
+                    if (!train.getName().equals(other.getName()) && areOneRunIfNamedEqually(train, other)) {
+                        throw new InputException(
+                                "--train-names gives train=%s to %s and train=%s to %s, which are two spellings of one name; check case, leading zeros and spaces, including no-break spaces, and use one spelling if they are one train, or else different names"
+                                        .formatted(
+                                                InputException.quote(train.getName()),
+                                                train,
+                                                InputException.quote(other.getName()),
+                                                other));
+                    }
+                }
+            }
+        }
+    }
+
     /**
      * Removes a named section from the first date that is read, if a later train of that date has its name. It belongs to
      * the run of the previous date, which is not read.
@@ -126,7 +155,11 @@ final class OverlappingTrips {
 
     /** Compares two trips of one assigned name. A listing that starts after midnight may have the next service date. */
     private static boolean areOneAssignedRun(Train first, Train second) {
-        if (first.getTripId().equals(second.getTripId()) || first.isAssignedApartFrom(second)) {
+        return !first.isAssignedApartFrom(second) && areOneRunIfNamedEqually(first, second);
+    }
+
+    private static boolean areOneRunIfNamedEqually(Train first, Train second) {
+        if (first.getTripId().equals(second.getTripId())) {
             return false;
         }
         Alignment alignment = new Alignment(first.getItinerary(), second.getItinerary());
@@ -199,7 +232,8 @@ final class OverlappingTrips {
                     leading.getAssignedName() == null ? trip.getAssignment() : leading.getAssignment(),
                     isDeclared || leading.getMerge() == Train.Merge.BY_NAME
                             ? Train.Merge.BY_NAME
-                            : Train.Merge.BY_TIMES);
+                            : Train.Merge.BY_TIMES,
+                    group);
             warnings.add(
                     trip.getRun().location(),
                     "trip_id",

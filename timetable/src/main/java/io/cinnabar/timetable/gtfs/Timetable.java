@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -52,6 +53,12 @@ public record Timetable(
         settings.rollingStock().requireKnownTrains(names, settings.dates().listDates());
     }
 
+    /** Throws if rows would merge one of {@code newTrains} with another trip, but for the spelling of their names. */
+    public void requireDistinctNames(List<Train> newTrains) {
+        OverlappingTrips.requireDistinctNames(newTrains, trains, (int)
+                ChronoUnit.DAYS.between(comparedDates.first(), settings.dates().first()));
+    }
+
     /** Returns the definition of {@code train} as the departure {@code id}, whose name an earlier edition may have set. */
     public DepartureDefinition createDefinition(Train train, DepartureId id) {
         return settings.createDefinition(train, id, compositionNames);
@@ -69,6 +76,9 @@ public record Timetable(
     /** Returns the departures that an import into an empty cluster creates. */
     public List<DepartureDefinition> listDepartures() {
         requireKnownCompositions(Set.of());
+        requireDistinctNames(trains.stream()
+                .filter(train -> settings.dates().contains(train.getDate()))
+                .toList());
         return trains.stream()
                 .filter(train -> settings.dates().contains(train.getDate()))
                 .map(train -> createDefinition(train, new DepartureId(train.getName(), train.getDate())))

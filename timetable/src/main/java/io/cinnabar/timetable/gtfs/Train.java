@@ -6,6 +6,7 @@ import io.cinnabar.timetable.csv.TrainNumbers;
 import io.cinnabar.timetable.gtfs.AssignedNames.Assignment;
 import io.cinnabar.timetable.itinerary.Itinerary;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +24,24 @@ public final class Train {
     private final Itinerary itinerary;
     private final @Nullable Assignment assignment;
     private final Merge merge;
+
+    /** The trips that it merges; empty if it is a single trip. */
+    private final List<Train> mergedTrips;
+
     private String name = "";
 
     Train(Run run, LocalDate date, Itinerary itinerary, @Nullable Assignment assignment, Merge merge) {
+        this(run, date, itinerary, assignment, merge, List.of());
+    }
+
+    Train(
+            Run run,
+            LocalDate date,
+            Itinerary itinerary,
+            @Nullable Assignment assignment,
+            Merge merge,
+            List<Train> mergedTrips) {
+        this.mergedTrips = mergedTrips;
         this.run = run;
         this.date = date;
         this.itinerary = itinerary;
@@ -97,6 +113,11 @@ public final class Train {
         return run.runsOnDate().test(otherDate);
     }
 
+    /** Returns whether both are one start of one trip, whatever their dates. */
+    public boolean hasRunOf(Train other) {
+        return getTripId().equals(other.getTripId()) && run.getStartSeconds() == other.run.getStartSeconds();
+    }
+
     public Merge getMerge() {
         return merge;
     }
@@ -117,9 +138,18 @@ public final class Train {
     }
 
     public Train withItinerary(Itinerary newItinerary) {
-        Train train = new Train(run, date, newItinerary, assignment, merge);
+        Train train = new Train(run, date, newItinerary, assignment, merge, mergedTrips);
         train.name = name;
         return train;
+    }
+
+    /** Returns the trips whose rows must change together to rename it. Each has its own service date. */
+    List<Train> listNamingTrips() {
+        return mergedTrips.isEmpty()
+                ? List.of(this)
+                : mergedTrips.stream()
+                        .filter(trip -> assignment == null ? hasRunOf(trip) : trip.assignment != null)
+                        .toList();
     }
 
     void setName(String name) {

@@ -2,6 +2,7 @@ package io.cinnabar.timetable.load;
 
 import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.DepartureSummary;
+import io.cinnabar.timetable.csv.NumberDigits;
 import io.cinnabar.timetable.csv.TrainNumbers;
 import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.gtfs.LineNumbers;
@@ -151,7 +152,66 @@ final class ImportHistory {
                 .or(() -> findListingAtMergedTimes(unnamedTrains, feedIndex, reader))
                 .or(() -> unnamedTrains.stream()
                         .filter(train -> followsDroppedMerge(train, droppedDates))
-                        .findFirst());
+                        .findFirst())
+                .or(() -> findListingOfRenumberedMerge(unnamedTrains, feedIndex));
+    }
+
+    /** Finds one of two trains that run together, if either has a merged departure's trip id or digits in a new number. */
+    private Optional<Train> findListingOfRenumberedMerge(List<Train> unnamedTrains, ItineraryIndex<Train> feedIndex) {
+        Map<Object, List<Entry>> mergesByIdentifier = new HashMap<>();
+        entries.stream()
+                .filter(Entry::isMerged)
+                .forEach(entry -> streamIdentifiers(
+                                entry.tripKey(), new NumberDigits(entry.record().number()))
+                        .forEach(key -> mergesByIdentifier
+                                .computeIfAbsent(key, _ -> new ArrayList<>())
+                                .add(entry)));
+        Set<Train> candidates = new HashSet<>(unnamedTrains);
+        for (Train train : timetable.trains()) {
+            if (train.getMerge() == Train.Merge.BY_NAME) {
+                continue;
+            }
+            TripKey tripKey = createTripKey(train);
+            long mergeDistance = streamIdentifiers(tripKey, train.getDigits())
+                    .flatMap(key -> mergesByIdentifier.getOrDefault(key, List.of()).stream())
+                    .filter(entry -> !entry.tripKey().numberKey().equals(tripKey.numberKey())
+                            && (entry.tripKey().tripHash() == tripKey.tripHash()
+                                    || train.getDigits()
+                                            .sharesWholeNumber(new NumberDigits(
+                                                    entry.record().number()))))
+                    .mapToLong(entry -> computeDistance(entry.date(), train.getDate()))
+                    .max()
+                    .orElse(-1);
+            if (mergeDistance < 0) {
+                continue;
+            }
+            Optional<Train> listing = streamPossibleListings(train, feedIndex)
+                    .flatMap(other -> Stream.of(train, other))
+                    .filter(candidate ->
+                            candidates.contains(candidate) && !hasRunUnmergedWithin(candidate, mergeDistance))
+                    .findFirst();
+            if (listing.isPresent()) {
+                return listing;
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Returns the hash of the trip id, and the numbers in {@code digits} unless they are a line's. */
+    private Stream<Object> streamIdentifiers(TripKey tripKey, NumberDigits digits) {
+        return Stream.concat(
+                Stream.of(tripKey.tripHash()),
+                lineKeys.contains(tripKey.numberKey()) ? Stream.empty() : digits.listTrainNumbers().stream());
+    }
+
+    /** After a renumbering, a departure that has only the train's number may be another train's. */
+    private boolean hasRunUnmergedWithin(Train train, long dayCount) {
+        return listEntries(createTripKey(train)).stream()
+                        .anyMatch(entry ->
+                                !entry.isMerged() && computeDistance(entry.date(), train.getDate()) <= dayCount)
+                || loadedDates.stream()
+                        .anyMatch(date -> computeDistance(date, train.getDate()) <= dayCount
+                                && hasUnmergedDeparture(train, date));
     }
 
     /** Finds a train that runs with another at a merged departure's stops and time of day, whatever their identifiers. */
@@ -206,8 +266,12 @@ final class ImportHistory {
 
     /** Returns whether {@code train} has another close to it, or under way on the same section. */
     private static boolean hasPossibleListing(Train train, ItineraryIndex<Train> feedIndex) {
+        return streamPossibleListings(train, feedIndex).findAny().isPresent();
+    }
+
+    private static Stream<Train> streamPossibleListings(Train train, ItineraryIndex<Train> feedIndex) {
         return feedIndex.findAlong(train.getItinerary(), Matching.MAX_SHIFT_SECONDS).stream()
-                .anyMatch(other -> mayBeOneTrain(train, other)
+                .filter(other -> mayBeOneTrain(train, other)
                         || (!train.equals(other)
                                 && new Alignment(train.getItinerary(), other.getItinerary()).overlapsInTime()));
     }

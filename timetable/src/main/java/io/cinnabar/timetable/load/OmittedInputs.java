@@ -59,10 +59,7 @@ final class OmittedInputs {
                     .filter(input -> input != Input.ASSIGNED_NAME && !(input == Input.TRAIN_NAMES && isStillMerged))
                     .forEach(inputs::add);
         }
-        List<Train> newTrains = matching.matches().stream()
-                .filter(match -> match.loaded() == null)
-                .map(Matching.Match::train)
-                .toList();
+        List<Train> newTrains = matching.listNewTrains();
         ImportHistory history =
                 new ImportHistory(timetable, feedName, newTrains.isEmpty() ? List.of() : reader.listAllDepartures());
         Optional<Train> suspectedTrain = history.findOmittedMerge(newTrains, reader);

@@ -3,11 +3,12 @@ package io.cinnabar.timetable.load;
 import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DepartureSummary;
-import io.cinnabar.timetable.gtfs.AssignedNames;
 import io.cinnabar.timetable.gtfs.Timetable;
+import io.cinnabar.timetable.gtfs.Train;
 import io.cinnabar.timetable.load.Difference.Kind;
 import io.cinnabar.timetable.load.ImportPlan.Load;
 import io.cinnabar.timetable.load.LoadOptions.Policy;
+import io.cinnabar.timetable.match.DecisionRows;
 import io.cinnabar.timetable.match.FeedScope;
 import io.cinnabar.timetable.match.ImportRecord;
 import io.cinnabar.timetable.match.LoadedDeparture;
@@ -71,6 +72,7 @@ public final class TimetableLoader {
                 .collect(Collectors.toSet()));
         scope = new FeedScope(timetable, options.feedName(), options.withdrawals() == Policy.KEEP_CLUSTER);
         matching = TrainMatcher.match(scope, departures);
+        timetable.requireDistinctNames(matching.listNewTrains());
         plan = new ImportPlan(reader, scope, options, matching);
         createdCount = (int) plan.loads.stream().filter(Load::isCreation).count();
     }
@@ -108,13 +110,27 @@ public final class TimetableLoader {
                 .inputs();
     }
 
-    /** Names a new trip that makes {@link #findOmittedInputs} report merging rows, and the row that declares it separate. */
+    /** Names a new trip that makes {@link #findOmittedInputs} report merging rows, and the rows that declare it separate. */
     public Optional<String> describeOmittedMerge() {
         return OmittedInputs.findInputs(timetable, options.feedName(), departures, matching, reader)
                 .suspectedTrain()
-                .map(train ->
-                        "%s may be a trip that rows merged; give it and the train's other trips one name in --train-names, or if it is a separate train, add the row `%s`"
-                                .formatted(train, AssignedNames.formatUndatedRow(train)));
+                .map(this::describeSuspectedTrain);
+    }
+
+    /** A row without a date would also decide the trip's identity on loaded dates, where its name may be another train's. */
+    private String describeSuspectedTrain(Train train) {
+        List<String> rows = DecisionRows.formatNewTrainRows(
+                timetable,
+                matching,
+                matching.listNewTrains().stream().filter(train::hasRunOf).toList());
+        return "%s may be a trip that rows merged; give it and the train's other trips one name in --train-names, or if it is a separate train, add the %s `%s`%s"
+                .formatted(
+                        train,
+                        rows.size() == 1 ? "row" : "rows",
+                        String.join("` and `", rows),
+                        getReport().countUnresolved() == 0
+                                ? ""
+                                : ", but only if it is none of the unresolved departures that --diff lists");
     }
 
     /** A sale or an operator's change since {@link #compare} can still cause a conflict. */

@@ -3,6 +3,8 @@ package io.cinnabar.timetable.match;
 import static java.util.Objects.requireNonNull;
 
 import io.cinnabar.protocol.inventory.DepartureSummary;
+import io.cinnabar.timetable.csv.TrainNumbers;
+import io.cinnabar.timetable.gtfs.AssignedNames;
 import io.cinnabar.timetable.gtfs.Timetable;
 import io.cinnabar.timetable.gtfs.Train;
 import io.cinnabar.timetable.itinerary.Alignment;
@@ -20,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -39,6 +42,7 @@ public final class Confirmation {
 
     private final FeedScope scope;
     private final Timetable timetable;
+    private final Matching matching;
     private final Set<Station> stations;
     private final Set<String> stationNames;
     private final boolean areCodesReused;
@@ -61,6 +65,7 @@ public final class Confirmation {
             FeedScope scope, Matching matching, Function<LocalDate, List<DepartureSummary>> listDepartures) {
         this.listDepartures = listDepartures;
         this.scope = scope;
+        this.matching = matching;
         timetable = scope.timetable();
         stations = timetable.trains().stream()
                 .flatMap(train -> train.getItinerary().calls().stream())
@@ -155,12 +160,8 @@ public final class Confirmation {
                             && (resembles(train, unmatched) || (!hasRow && unmatched.isProtected() && isNew(train))));
             return Stream.concat(nearbyTrains, streamReturnedTrains(unmatched))
                     .findFirst()
-                    .map(
-                            train -> new Ambiguity(
-                                    unmatched,
-                                    List.of(train),
-                                    null,
-                                    "it was declared cancelled or separate, but the feed may list it; remove that row, or name the trip"))
+                    .map(train -> createReturnAmbiguity(unmatched, train, hasRow))
+                    .or(() -> findContradictoryRows(unmatched))
                     .orElse(null);
         }
         return !unmatched.isProtected()
@@ -168,6 +169,48 @@ public final class Confirmation {
                         || (recursOnCoveredDate(unmatched) && !hasExtraTrainNearby(unmatched))
                 ? null
                 : createAmbiguity(unmatched, null, "no train of the feed is confirmed as this departure");
+    }
+
+    /** The departure already has a status, so only a row for {@code train} decides it. */
+    private Ambiguity createReturnAmbiguity(LoadedDeparture departure, Train train, boolean hasRow) {
+        List<String> rows = Stream.concat(
+                        Stream.concat(Stream.of(departure), Stream.ofNullable(changedTrains.get(train)))
+                                .map(candidate -> AssignedNames.formatRow(train, candidate.getId())),
+                        DecisionRows.formatNewTrainRows(timetable, matching, List.of(train)).stream())
+                .toList();
+        String reason = hasRow
+                ? "a row declares it cancelled or separate, but the feed may list it; if so, remove that row and use the first row below"
+                : "it was declared cancelled, but the feed may list it; if so, use the first row below";
+        return new Ambiguity(
+                departure, List.of(train), null, reason + ", or the last if the trip is a new train", rows);
+    }
+
+    /** A status exempts the departure from the matching, so a trip with its name would become a second departure. */
+    private Optional<Ambiguity> findContradictoryRows(LoadedDeparture departure) {
+        if (!scope.isExcluded(departure)) {
+            return Optional.empty();
+        }
+        return matching.listNewTrains().stream()
+                .filter(train -> isAssignedTo(train, departure))
+                .findFirst()
+                .map(train -> new Ambiguity(
+                        departure,
+                        List.of(train),
+                        null,
+                        "a row declares it cancelled or separate, but another gives a trip its name; remove that row with the status, or if the trip is another train, change the name in its rows",
+                        List.of()));
+    }
+
+    private static boolean isAssignedTo(Train train, LoadedDeparture departure) {
+        if (train.getAssignedName() == null
+                || !TrainNumbers.toKey(train.getName())
+                        .equals(TrainNumbers.toKey(departure.getId().getTrain()))) {
+            return false;
+        }
+        Candidate candidate = Candidate.compare(train, departure);
+        return train.getAssignedDate() != null
+                ? departure.getId().getServiceDate().equals(train.getAssignedDate())
+                : candidate.hasSameDate() || candidate.shiftSeconds() <= Matching.MAX_SHIFT_SECONDS;
     }
 
     /** Returns the question about a departure that a row once named, if a trip that rows merged into it may be new. */
@@ -234,6 +277,7 @@ public final class Confirmation {
         LocalDate date = rival.departure().getId().getServiceDate();
         Itinerary itinerary = shiftDate(train, (int) ChronoUnit.DAYS.between(train.getDate(), date));
         if (streamIdentifiedTrains(rival.departure(), date)
+                .filter(other -> hasCommonIdentifier(train, other))
                 .map(Train::getItinerary)
                 .anyMatch(itinerary::hasCallsOf)) {
             return true;
@@ -248,7 +292,7 @@ public final class Confirmation {
         }
         boolean mayHaveMoved =
                 !rival.hasSameTripId() || hasTripMoved || rival.shiftSeconds() < Alignment.MAX_OVERLAP_SHIFT_SECONDS;
-        return isRecurring(train)
+        return isRecurring(train, true)
                 || RECURRENCE_DAY_COUNTS.stream()
                         .anyMatch(dayCount -> mayHaveMoved
                                 ? dayCount < 0 && isLoadedAfter(train, dayCount)
@@ -261,7 +305,9 @@ public final class Confirmation {
         LocalDate date = train.getDate().plusDays(dayCount);
         int stopsHash = DefinitionPart.hashStops(shiftDate(train, dayCount).toStops());
         return recordsByDate.computeIfAbsent(date, this::listRecords).stream()
-                .anyMatch(record -> record.getPartHash(DefinitionPart.STOPS) == stopsHash);
+                .anyMatch(record -> record.getPartHash(DefinitionPart.STOPS) == stopsHash
+                        && (train.mayHaveNumber(record.number())
+                                || record.tripHash() == ImportRecord.hashTripId(train.getTripId())));
     }
 
     private List<ImportRecord> listRecords(LocalDate date) {
@@ -285,17 +331,39 @@ public final class Confirmation {
         return streamChangedTrains(departure, Matching.MAX_SHIFT_SECONDS)
                 .filter(rival -> rival.shiftSeconds() <= Matching.MAX_SHIFT_SECONDS)
                 .map(Candidate::train)
-                .anyMatch(train -> isUndecided(train) && !isRecurring(train));
+                .anyMatch(train -> isUndecided(train) && isExtra(train));
     }
 
-    private boolean isRecurring(Train train) {
+    /** A feed may have a trip id for each date, so only stops and times identify a train without a number. */
+    private boolean isExtra(Train train) {
+        if (isRecurring(train, !train.getNumberKey().isEmpty())) {
+            return false;
+        }
+        return !isRecurring(train, false)
+                || RECURRENCE_DAY_COUNTS.stream()
+                        .noneMatch(dayCount ->
+                                train.runsOnDate(train.getDate().plusDays(dayCount)) || isLoadedAfter(train, dayCount));
+    }
+
+    /** With {@code requiresIdentifier}, the other run must also have the train's number or trip id. */
+    private boolean isRecurring(Train train, boolean requiresIdentifier) {
         return RECURRENCE_DAY_COUNTS.stream().anyMatch(dayCount -> {
             Itinerary itinerary = shiftDate(train, dayCount);
             return Stream.concat(
-                            changedIndex.findAlong(itinerary, 0).stream().map(Train::getItinerary),
-                            unmatchedIndex.findAlong(itinerary, 0).stream().map(LoadedDeparture::getItinerary))
+                            changedIndex.findAlong(itinerary, 0).stream()
+                                    .filter(other -> !requiresIdentifier || hasCommonIdentifier(train, other))
+                                    .map(Train::getItinerary),
+                            unmatchedIndex.findAlong(itinerary, 0).stream()
+                                    .filter(other -> !requiresIdentifier
+                                            || other.mayHaveNumberOf(train)
+                                            || other.getTripHash() == ImportRecord.hashTripId(train.getTripId()))
+                                    .map(LoadedDeparture::getItinerary))
                     .anyMatch(itinerary::hasCallsOf);
         });
+    }
+
+    private static boolean hasCommonIdentifier(Train train, Train other) {
+        return train.getTripId().equals(other.getTripId()) || train.mayHaveNumber(other.getNumber());
     }
 
     private Itinerary shiftDate(Train train, int dayCount) {

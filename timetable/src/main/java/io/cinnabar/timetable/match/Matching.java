@@ -57,12 +57,30 @@ public record Matching(List<Match> matches, List<LoadedDeparture> unmatched, Lis
      *
      * @param duplicateOf the other departure of its only train, or null if the trains have no departure
      * @param reason why the departure is in doubt, or null if its stops and times say so
+     * @param rows the rows that decide it, or null for one for each train and one with a status
      */
     public record Ambiguity(
             LoadedDeparture departure,
             List<Train> trains,
             @Nullable DepartureId duplicateOf,
-            @Nullable String reason) {}
+            @Nullable String reason,
+            @Nullable List<String> rows) {
+        Ambiguity(
+                LoadedDeparture departure,
+                List<Train> trains,
+                @Nullable DepartureId duplicateOf,
+                @Nullable String reason) {
+            this(departure, trains, duplicateOf, reason, null);
+        }
+    }
+
+    /** Returns the trains whose departures the import would create. */
+    public List<Train> listNewTrains() {
+        return matches.stream()
+                .filter(match -> match.loaded() == null)
+                .map(Match::train)
+                .toList();
+    }
 
     /** {@code rival} may be {@code departure}, which the matching gives to {@code matchedTrain} or to no train. */
     record Contradiction(

@@ -194,6 +194,44 @@ class ConfirmationTests extends ImportTestBase {
         assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "u 100 A=18:00 B=18:30", OTHER_TRIP);
     }
 
+    @ParameterizedTest
+    @CsvSource({"-6, 555", "-6, -", "2, 555"})
+    void asksAboutACancelledTrainThatReturnsAtTheTimesOfAnotherLoadedTrain(int dayOffset, String number) {
+        cancelBookedTrain("t 100 A=22:00 B=22:30", OTHER_TRIP);
+        harness.setDecisions();
+        selectEdition(dayOffset);
+        load("z %s A=2:00 B=2:30".formatted(number));
+        selectEdition(1);
+        assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "u 100 A=2:00 B=2:30");
+    }
+
+    @Test
+    void asksAboutACancelledTrainThatReturnsAtTheTimesOfAnotherNewTrain() {
+        cancelBookedTrain("t 100 A=22:00 B=22:30", OTHER_TRIP);
+        harness.setDecisions();
+        selectSingleRunBeforeOtherTrips();
+        assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "u 100 A=2:00 B=2:30", "z 555 A=2:00 B=2:30");
+    }
+
+    @Test
+    void asksAboutAnExtraTrainAtTheTimesOfAnotherUnlessItsCalendarRepeatsIt() {
+        String[] trips = {"t 100 A=23:50 B=24:20", "u 900 A=0:30 B=1:00", "z 555 A=0:30 B=1:00"};
+        load(trips[0]);
+        sell("100", "A", "B");
+        selectSingleRunBeforeOtherTrips();
+        assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips);
+        harness.calendarDateRows += "\nn,%s,1".formatted(DATE.plusDays(8));
+        load(trips);
+    }
+
+    /** The trip {@code u} runs only on the day after {@code DATE}, and the others on the following six. */
+    private void selectSingleRunBeforeOtherTrips() {
+        harness.dates = new DateRange(DATE.plusDays(1), DATE.plusDays(7));
+        harness.serviceDates = new DateRange(DATE.plusDays(2), DATE.plusDays(7));
+        harness.secondServiceTripId = "u";
+        harness.calendarDateRows = "n,%s,1".formatted(DATE.plusDays(1));
+    }
+
     private void cancelBookedTrain(String trip, String remainingTrip) {
         load(trip, remainingTrip);
         String name = harness.listDepartures().getFirst().id().getTrain();

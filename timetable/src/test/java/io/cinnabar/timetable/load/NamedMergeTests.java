@@ -78,6 +78,33 @@ class NamedMergeTests extends ImportTestBase {
                 .hasMessageContaining("one train or two");
     }
 
+    @ParameterizedTest
+    @CsvSource({"IC 100, IC\u00a0100", "IC100, ic100", "0100, 100"})
+    void refusesTwoSpellingsOfOneName(String firstName, String secondName) {
+        harness.setDecisions("t,%s,,,".formatted(firstName), "u,%s,,,".formatted(secondName));
+        assertThatThrownBy(() -> load("t 100 A=8:00 B=8:30 C=9:00", "u 200 B=8:30 C=9:00 D=9:30"))
+                .hasMessageContainingAll("'t'", "'u'", "two spellings");
+        assertOnSale();
+        assertThatThrownBy(() -> harness.readTimetable("t 100 A=8:00 B=8:30", "u 200 A=8:00 B=8:30")
+                        .listDepartures())
+                .hasMessageContaining("two spellings");
+    }
+
+    @Test
+    void refusesTwoSpellingsOfOneNameAcrossServiceDates() {
+        selectOneNight();
+        harness.setDecisions("whole,Night,,,", "section,night,,,");
+        assertThatThrownBy(() -> load(WHOLE_TRIP, "section 200 B=0:25 C=1:25")).hasMessageContaining("two spellings");
+    }
+
+    @Test
+    void acceptsTwoSpellingsThatNameLoadedDepartures() {
+        String[] trips = {"t IC100 A=8:00 B=9:00", "u IC~100 A=18:00 B=19:00"};
+        load(trips);
+        harness.setDecisions("t,IC100,,,", "u,IC 100,,,");
+        assertThat(load(trips).unchangedCount()).isEqualTo(2);
+    }
+
     /** The trip {@code whole} runs only on the first of two dates, and {@code section} only on the second. */
     private void selectOneNight() {
         harness.dates = new DateRange(DATE, DATE.plusDays(1));

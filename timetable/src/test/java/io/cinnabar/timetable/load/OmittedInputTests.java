@@ -248,6 +248,37 @@ class OmittedInputTests extends ImportTestBase {
                 .containsExactly("TRAIN_NAMES");
     }
 
+    @ParameterizedTest
+    @CsvSource({"t IC100, u IC200", "t 110, u 210", "t 7, u 9", "p IC100, q IC200"})
+    void findsRenumberedAndRetimedTripsOfAMergeUntilAnImportResetsIt(String firstTrip, String secondTrip) {
+        harness.setDecisions("t,100,,,", "u,100,,,");
+        load(LISTINGS);
+        harness.setDecisions();
+        selectEdition(14);
+        load("x 7 E=8:00 F=9:00", "y 9 E=12:00 F=13:00");
+        selectEdition(21);
+        String[] trips = {firstTrip + " A=9:00 B=9:30 C=10:00", secondTrip + " B=9:30 C=10:00 D=10:30"};
+        assertThat(listOmittedInputs(trips[0])).isEmpty();
+        assertThat(listOmittedInputs(trips)).containsExactly("TRAIN_NAMES");
+        load(trips[0]);
+        selectEdition(22);
+        assertThat(listOmittedInputs(trips)).containsExactly("TRAIN_NAMES");
+        load(trips);
+        selectEdition(28);
+        assertThat(listOmittedInputs(trips)).isEmpty();
+    }
+
+    @Test
+    void findsRenumberedAndRetimedTripsBesideTheirDatedRows() {
+        harness.setDecisions("t,100,%s,,".formatted(DATE), "u,100,%s,,".formatted(DATE));
+        load(LISTINGS);
+        selectEdition(7);
+        String[] trips = {"t IC100 A=8:05 B=8:35 C=9:05", "u IC200 B=8:35 C=9:05 D=9:35"};
+        assertThat(listOmittedInputs(trips)).containsExactly("TRAIN_NAMES");
+        harness.setDecisions("t,100,,,", "u,100,,,");
+        assertThat(listOmittedInputs(trips)).isEmpty();
+    }
+
     /** Keeps the rows of the merged trips, which no longer run because they have only one stop. */
     private List<String> listOmittedInputsOfLaterTrips(String firstTrip, String secondTrip) {
         harness.setDecisions("t,100,,,", "u,100,,,");

@@ -1,0 +1,142 @@
+package io.cinnabar.timetable.load;
+
+import static io.cinnabar.timetable.load.ImportHarness.CLOSE_WITHDRAWN;
+import static io.cinnabar.timetable.load.ImportHarness.DATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.timetable.gtfs.DateRange;
+import io.cinnabar.timetable.load.Difference.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A true row that an error prints resolves it, and neither moves a booking to another train nor sells its seat again. */
+class PrintedRowTests extends ImportTestBase {
+    private static final String OTHER_TRIP = "x 7 E=15:00 F=16:00";
+    private static final String CANCELLATION_ROW = ",100,%s,cancelled,".formatted(DATE);
+
+    @Test
+    void printsSeparateRowsThatDecideNoLoadedDate() {
+        harness.setDecisions("t,100,,,", "u,100,,,");
+        load("t 100 A=8:00 B=9:00", "u 200 A=8:00 B=9:00", "a 11 E=10:00 F=10:30", "b 13 E=16:00 F=16:30");
+        sell("13", "E", "F");
+        String[] trips = {"a 13 E=10:00 F=10:30", "b 15 E=16:00 F=16:30"};
+        harness.dates = new DateRange(DATE.plusDays(3), DATE.plusDays(5));
+        addSeparateRows(List.of(), 2, trips);
+        assertThat(load(trips).createdCount()).isEqualTo(6);
+
+        harness.dates = new DateRange(DATE, DATE);
+        harness.importTrips(CLOSE_WITHDRAWN, trips);
+        assertStartTime("13", "16:00");
+    }
+
+    @Test
+    void printsASeparateRowWithANameThatNoOtherRowHas() {
+        List<String> rows = List.of("t,IC300,,,", "u,IC300,,,");
+        String[] trips = {"t 100 A=8:00 B=9:00", "u 200 A=8:00 B=9:00", "v IC~300 A=8:00 B=9:00"};
+        harness.setDecisions(rows.toArray(String[]::new));
+        load(trips[0], trips[1]);
+        selectEdition(3);
+        addSeparateRows(rows, 1, trips);
+        load(trips);
+        assertOnSale("IC300 AB 08:00", "IC300 AB 08:00", "IC 300-0800 AB 08:00");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, A=8:15 B=8:45, false, 100 AB 08:15",
+        "1, A=8:15 B=8:45, true, 100 AB 08:15",
+        "1, A=0:30 B=1:00, true, 100-0030 AB 00:30",
+        "0, A=8:15 B=8:45, true, 100-0815 AB 08:15"
+    })
+    void printsARowForANewNamesakeOfACancelledTrain(
+            int dayOffset, String calls, boolean keepsRow, String expectedDeparture) {
+        cancelBookedTrain();
+        String statusRow = keepsRow ? CANCELLATION_ROW : "";
+        harness.setDecisions(statusRow);
+        selectEdition(dayOffset);
+        String[] trips = {"u 100 " + calls, dayOffset == 0 ? OTHER_TRIP : "x 7 E=15:00"};
+        String message = assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips);
+        String row = listRows(message).getLast();
+        harness.setDecisions(statusRow, row);
+        load(trips);
+        assertThat(message.contains("remove that row")).isEqualTo(keepsRow);
+        harness.setDecisions(row);
+        load(trips);
+        assertOnSale("7 EF 15:00", expectedDeparture);
+        assertStartTime("100", "22:00");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "1"})
+    void refusesTheRowOfAReturnedTrainUntilItsCancellationRowIsRemoved(int dayOffset) {
+        cancelBookedTrain();
+        selectEdition(dayOffset);
+        String trip = "u 100 A=8:15 B=8:45";
+        String row =
+                listRows(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trip)).getFirst();
+        harness.setDecisions(CANCELLATION_ROW, row);
+        assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trip);
+        harness.setDecisions(row);
+        load(CLOSE_WITHDRAWN, trip);
+        assertSold("100", "A", "B");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"B=24:20 C=25:20", "B=0:20 C=1:20"})
+    void printsARowForEachTripThatRowsMerge(String sectionCalls) {
+        harness.dates = new DateRange(DATE, DATE.plusDays(1));
+        harness.serviceDates = new DateRange(DATE, DATE);
+        load("t 100 A=23:00 B=24:20 C=25:20");
+        sell("100", "B", "C");
+        harness.secondServiceTripId = "u";
+        harness.calendarDateRows = "n,%s,1".formatted(sectionCalls.startsWith("B=0") ? DATE.plusDays(1) : DATE);
+        String[] trips = {"t 100 A=23:00 B=24:20 C=25:20", "u 200 " + sectionCalls};
+        List<String> rows = new ArrayList<>(List.of("t,Night,,,", "u,Night,,,"));
+        harness.setDecisions(rows.toArray(String[]::new));
+        listRows(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips)).stream()
+                .filter(row -> !row.startsWith(","))
+                .forEach(rows::add);
+        harness.setDecisions(rows.toArray(String[]::new));
+        load(trips);
+        assertOnSale("100 ABC 23:00");
+    }
+
+    @Test
+    void printsTheServiceDateOfASectionThatGivesATrainItsTripId() {
+        cancelBookedTrain();
+        harness.setDecisions();
+        harness.serviceDates = new DateRange(DATE, DATE);
+        harness.secondServiceTripId = "v";
+        harness.calendarDateRows = "n,%s,1".formatted(DATE.plusDays(1));
+        loadAfterConfirming(CLOSE_WITHDRAWN, "u - A=23:00 B=24:20 C=25:20", "v 100 B=0:20 C=1:20");
+        assertSold("100", "A", "B");
+    }
+
+    private void cancelBookedTrain() {
+        load("t 100 A=22:00 B=22:30", OTHER_TRIP);
+        sell("100", "A", "B");
+        harness.setDecisions(CANCELLATION_ROW);
+        load(CLOSE_WITHDRAWN, OTHER_TRIP);
+    }
+
+    /** Expects that the rows of {@code errorCount} errors leave no omitted input. */
+    private void addSeparateRows(List<String> initialRows, int errorCount, String... trips) {
+        List<String> rows = new ArrayList<>(initialRows);
+        harness.setDecisions(rows.toArray(String[]::new));
+        for (int index = 0; index < errorCount; index++) {
+            rows.addAll(listRows(harness.compare(CLOSE_WITHDRAWN, trips)
+                    .describeOmittedMerge()
+                    .orElseThrow()));
+            harness.setDecisions(rows.toArray(String[]::new));
+        }
+        assertThat(harness.compare(CLOSE_WITHDRAWN, trips).findOmittedInputs()).isEmpty();
+    }
+
+    private void assertStartTime(String train, String expectedTime) {
+        assertThat(harness.getDefinition(createId(train)).stops().getFirst().departureTime())
+                .hasToString("%sT%s:00Z".formatted(DATE, expectedTime));
+    }
+}
