@@ -25,7 +25,7 @@ public final class Alignment {
     private int timedPairCount;
     private boolean hasCommonLeg;
     private boolean isSimultaneous;
-    private boolean hasShiftedLeg;
+    private long totalLegShiftSeconds;
     private long totalShiftSeconds;
     private long minSectionShiftSeconds = UNRELATED;
     private long minHeadwaySeconds = UNRELATED;
@@ -58,9 +58,11 @@ public final class Alignment {
                 hasLeftTogether = shift == 0;
                 minSectionShiftSeconds = Math.min(minSectionShiftSeconds, Math.max(previousShift, shift));
                 previousShift = shift;
-                hasShiftedLeg |= previousTimed != null
-                        && computeHeadway(previousTimed, Call::departureSeconds) > 0
-                        && computeHeadway(pair, Call::arrivalSeconds) > 0;
+                if (previousTimed != null) {
+                    totalLegShiftSeconds += Math.min(
+                            computeHeadway(previousTimed, Call::departureSeconds),
+                            computeHeadway(pair, Call::arrivalSeconds));
+                }
                 previousTimed = pair;
             }
             previous = pair;
@@ -91,7 +93,14 @@ public final class Alignment {
      * is still 0 if their stays intersect.
      */
     public boolean hasShiftedLeg() {
-        return hasShiftedLeg;
+        return totalLegShiftSeconds > 0;
+    }
+
+    /** Returns {@link #getShiftSeconds}, or the mean shift of the legs if that is greater, as it is with long stays. */
+    public long getLegShiftSeconds() {
+        return timedPairCount < 2
+                ? UNRELATED
+                : Math.max(getShiftSeconds(), Math.ceilDiv(totalLegShiftSeconds, timedPairCount - 1));
     }
 
     public boolean hasSameStations() {

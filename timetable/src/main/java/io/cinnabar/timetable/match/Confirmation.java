@@ -110,8 +110,8 @@ public final class Confirmation {
         return shiftSeconds == 0
                 || streamChangedTrains(departure, Matching.MAX_SHIFT_SECONDS)
                         .filter(rival -> !rival.train().equals(train))
-                        .noneMatch(rival ->
-                                (rival.shiftSeconds() < shiftSeconds && !isOtherLine(rival)) || hasTakenTripId(rival));
+                        .noneMatch(
+                                rival -> (isCloser(rival, train, 1) && !isOtherLine(rival)) || hasTakenTripId(rival));
     }
 
     /** Returns the question about a match of a protected departure, or null if evidence or a decision confirms it. */
@@ -126,9 +126,8 @@ public final class Confirmation {
                     departure, train, "its stops or times change, and the feed does not confirm its train");
         }
         // Feeds reuse trip ids, so the row of an earlier edition may now name another train.
-        long shiftSeconds = Candidate.compare(train, departure).shiftSeconds();
         Stream<Train> closerTrains = streamChangedTrains(departure, Matching.MAX_SHIFT_SECONDS)
-                .filter(rival -> 2 * rival.shiftSeconds() < shiftSeconds
+                .filter(rival -> isCloser(rival, train, 2)
                         && (rival.hasCompatibleNumber() || rival.isIdentical())
                         && (rival.train().getAssignedName() == null
                                 || (rival.isIdentical()
@@ -147,6 +146,15 @@ public final class Confirmation {
                                 null,
                                 "--train-names moves it to the less likely trip; remove the rows of earlier editions, or name both trips"))
                 .orElse(null);
+    }
+
+    /** Returns whether {@code train} is over {@code factor} times as far from the departure as the rival, by calls or legs. */
+    private static boolean isCloser(Candidate rival, Train train, int factor) {
+        Itinerary itinerary = rival.departure().getItinerary();
+        return factor * rival.shiftSeconds()
+                        < Candidate.compare(train, rival.departure()).shiftSeconds()
+                || factor * new Alignment(rival.train().getItinerary(), itinerary).getLegShiftSeconds()
+                        < new Alignment(train.getItinerary(), itinerary).getLegShiftSeconds();
     }
 
     /** Returns the question about a departure that has no train, or null if none is needed. */

@@ -88,6 +88,19 @@ class LongDwellTests extends ImportTestBase {
                 "n 100 A=7:40-8:00 B=8:30-8:50 C=9:20-9:40");
     }
 
+    @ParameterizedTest
+    @CsvSource({"102, 100, ''", "100, 102, 'n,100,,,'"})
+    void asksIfATrainWithIntersectingStaysReplacesACloserOne(String number, String earlierNumber, String row) {
+        load("t 100 " + LONG_STAYS);
+        sell("100", "A", "C");
+        harness.setDecisions(row);
+        assertRefused(
+                ImportHarness.CLOSE_WITHDRAWN,
+                Kind.AMBIGUOUS,
+                "u %s A=7:51-8:11 B=8:41-9:01 C=9:31-9:51".formatted(number),
+                "n %s A=7:40-8:00 B=8:30-8:50 C=9:20-9:40".formatted(earlierNumber));
+    }
+
     @Test
     void loadsSuccessiveRunsOfATrainThatTakesTwoDays() {
         for (int dayCount = 0; dayCount < 2; dayCount++) {
