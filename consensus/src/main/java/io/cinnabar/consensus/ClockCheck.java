@@ -11,6 +11,10 @@ final class ClockCheck {
     private static final int MAX_BURST_COUNT = 4;
 
     private static final long RATE_LIMIT_INTERVAL_MILLIS = 10_000;
+
+    /** A connected replica answers a new leader only after up to two metadata writes, which a slow disk delays. */
+    private static final long CONNECTED_TIMEOUT_MILLIS = 5_000;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final RaftContext context;
@@ -22,6 +26,9 @@ final class ClockCheck {
 
     private long startMillis;
     private long quorumMillis;
+
+    /** When a deciding reading of a connected replica was last missing. */
+    private long undecidedMillis;
 
     /** When the whole burst is available again. */
     private long refillMillis;
@@ -42,10 +49,15 @@ final class ClockCheck {
         if (context.replicaCount > 1
                 && refillMillis - nowMillis <= (MAX_BURST_COUNT - 1) * RATE_LIMIT_INTERVAL_MILLIS) {
             refillMillis = Math.max(refillMillis, nowMillis) + RATE_LIMIT_INTERVAL_MILLIS;
-            firstRound = nextRound;
-            startMillis = nowMillis;
-            quorumMillis = NEVER;
+            restartCheck(nextRound);
         }
+    }
+
+    /** Discards the readings so far, whatever the rate limit. */
+    void restartCheck(long nextRound) {
+        firstRound = nextRound;
+        startMillis = context.getNowMillis();
+        quorumMillis = NEVER;
     }
 
     void resetRateLimit() {
@@ -62,22 +74,34 @@ final class ClockCheck {
         int freshCount = 0;
         int aheadCount = 0;
         int expectedCount = 0;
+        int connectedCount = 0;
         for (int offset = 0; offset < readingRounds.length; offset++) {
             if (readingRounds[offset] >= firstRound) {
                 freshCount++;
                 aheadCount += isAhead[offset] ? 1 : 0;
             } else if (startMillis - responseMillis[offset] < settings.electionTimeoutMillis()) {
                 expectedCount++;
+                connectedCount += context.isKnownConnected(offset + 1) ? 1 : 0;
             }
         }
         if (freshCount < context.quorumSize) {
             return;
         }
-        quorumMillis = Math.min(quorumMillis, context.getNowMillis());
+        long nowMillis = context.getNowMillis();
+        quorumMillis = Math.min(quorumMillis, nowMillis);
+        boolean isMajorityAhead = aheadCount >= context.quorumSize;
+        if (!isMajorityAhead
+                && aheadCount + connectedCount >= context.quorumSize
+                && nowMillis - startMillis < CONNECTED_TIMEOUT_MILLIS) {
+            undecidedMillis = nowMillis;
+            return;
+        }
         // A majority that is ahead steps log time in the next round, unless one of its replicas has stopped.
-        long timeoutMillis = (quorumMillis - startMillis)
-                + (aheadCount >= context.quorumSize ? settings.electionTimeoutMillis() : settings.graceMillis());
-        if (aheadCount + expectedCount < context.quorumSize || context.getNowMillis() - quorumMillis >= timeoutMillis) {
+        long deadlineMillis = (quorumMillis - startMillis)
+                + (isMajorityAhead
+                        ? Math.max(quorumMillis, undecidedMillis) + settings.electionTimeoutMillis()
+                        : quorumMillis + settings.graceMillis());
+        if (aheadCount + expectedCount < context.quorumSize || nowMillis >= deadlineMillis) {
             firstRound = 0;
         }
     }

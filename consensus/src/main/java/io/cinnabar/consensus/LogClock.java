@@ -120,8 +120,10 @@ final class LogClock {
         double driftMillis = Math.clamp(pendingDriftMillis, -maxDriftMillis, maxDriftMillis);
         pendingDriftMillis -= driftMillis;
         timeMillis += elapsedMillis + driftMillis;
-        // Readings from before a pause are no longer ahead, and would end the check without a step.
-        if (hasOwnClockJumped(elapsedMillis) || (check.isPending() && elapsedMillis > STEP_THRESHOLD_MILLIS)) {
+        if (check.isPending() && elapsedMillis > STEP_THRESHOLD_MILLIS) {
+            // Readings from before a pause are no longer ahead, and would end the check without a step.
+            check.restartCheck(nextRound);
+        } else if (hasOwnClockJumped(elapsedMillis)) {
             check.startCheck(nextRound);
         }
         observeWallClock(context.replicaId, context.getWallMillis(), Long.MAX_VALUE);

@@ -63,6 +63,7 @@ public final class Raft {
 
     public void receive(int from, RaftMessage message) {
         context.requirePeer(from);
+        context.recordContact(from);
         observeTerm(message.term());
         RoleState role = context.getRole();
         boolean isCurrentTerm = message.term() == getTerm();

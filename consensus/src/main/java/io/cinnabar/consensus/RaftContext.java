@@ -45,6 +45,10 @@ final class RaftContext {
     private final SplittableRandom random;
     private final ArrayDeque<DeferredMessage> deferredMessages = new ArrayDeque<>();
     private final long[] drainDeadlinesMillis;
+
+    /** By peer id, whether it has ever connected to this process or sent it a message. */
+    private final boolean[] hasContact;
+
     private RoleState role;
     private boolean hasTicked;
     private long monotonicNanos;
@@ -87,6 +91,7 @@ final class RaftContext {
         for (int offset = 0; offset < peerIds.length; offset++) {
             peerIds[offset] = offset + 1 < replicaId ? offset + 1 : offset + 2;
         }
+        hasContact = new boolean[replicaCount + 1];
         drainDeadlinesMillis = new long[replicaCount + 1];
         random = new SplittableRandom(seed);
         // Mixed, so that the id ranges of two starts do not overlap even if their incarnations are consecutive.
@@ -210,11 +215,21 @@ final class RaftContext {
 
     /** Messages that arrive just after a disconnect were sent before it, so they do not show that the peer is live. */
     void setConnected(int peerId, boolean isConnected) {
+        hasContact[peerId] |= isConnected;
         drainDeadlinesMillis[peerId] = isConnected ? 0 : getNowMillis() + settings.heartbeatMillis();
     }
 
     boolean isDisconnected(int peerId) {
         return drainDeadlinesMillis[peerId] != 0;
+    }
+
+    void recordContact(int peerId) {
+        hasContact[peerId] = true;
+    }
+
+    /** Is false also for a peer that has been down since this process started. */
+    boolean isKnownConnected(int peerId) {
+        return hasContact[peerId] && !isDisconnected(peerId);
     }
 
     long getLeaderCommitIndex() {

@@ -324,6 +324,46 @@ class LogTimeTests {
     }
 
     @ParameterizedTest
+    @CsvSource({"4", "5", "6", "12"})
+    void repeatedPausesDoNotEndTheWaitForTheClocks(int pauseCount) {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica leader = cluster.waitUntilStable();
+        cluster.nowMillis += 10_000;
+        cluster.replicas.forEach(replica -> replica.monotonicOffsetMillis -= 10_000);
+
+        for (int pause = 0; pause < pauseCount; pause++) {
+            cluster.run(2);
+            cluster.nowMillis += 30_000;
+        }
+
+        assertFirstCommandHasTheCurrentTime(cluster, leader);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300", "600", "2000"})
+    void firstCommandAfterAnOutageWaitsForTheClockOfASlowDisk(int syncMillis) {
+        assertThat(getErrorMillis(restartWithSlowClockAndDisk(syncMillis))).isBetween(-50L, 0L);
+    }
+
+    @Test
+    @ExpectedToFail("a replica that stays silent counts as down, since it must not stop the majority")
+    void firstCommandAfterAnOutageHasTheCurrentTimeBesideASlowClockAndAHungDisk() {
+        assertThat(getErrorMillis(restartWithSlowClockAndDisk(60_000))).isBetween(-50L, 0L);
+    }
+
+    @Test
+    void newLeaderBesideAWrongClockWaitsFiveSecondsForAPausedReplica() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica paused = cluster.waitUntilStable();
+        cluster.getOthers(List.of(paused)).getLast().wallOffsetMillis = HOUR_MILLIS;
+        paused.isPaused = true;
+        cluster.runUntil(() -> cluster.getLeader() != null);
+
+        assertThat(cluster.runUntil(() -> cluster.propose(cluster.getLeader()) != Raft.REFUSED))
+                .isBetween(4_900L, 5_020L);
+    }
+
+    @ParameterizedTest
     @CsvSource({"1, false", "1, true", "20, false", "20, true", "500, false", "500, true"})
     void leaderClockThatJumpsRepeatedlyRarelyDelaysCommands(int intervalMillis, boolean isFollowerDown) {
         TestCluster cluster = new TestCluster(3);
@@ -414,6 +454,20 @@ class LogTimeTests {
         cluster.replicas.get(wrongIndex).wallOffsetMillis = offsetMillis;
         cluster.replicas.subList(0, replicaCount / 2 + 1).forEach(cluster::restart);
         commitFirstCommand(cluster, cluster.waitUntilStable());
+        return cluster;
+    }
+
+    /** Returns three replicas that were down for 13 s, after their first command. */
+    private static TestCluster restartWithSlowClockAndDisk(int syncMillis) {
+        TestCluster cluster = new TestCluster(3);
+        cluster.commit(cluster.waitUntilStable());
+        cluster.replicas.forEach(cluster::kill);
+        cluster.run(13_000);
+        cluster.replicas.get(1).wallOffsetMillis = -30_000;
+        cluster.replicas.get(2).minSyncMillis = syncMillis;
+        cluster.replicas.forEach(cluster::restart);
+        cluster.runUntil(() -> cluster.getLeader() != null && cluster.propose(cluster.getLeader()) != Raft.REFUSED);
+        cluster.commit(cluster.getLeader());
         return cluster;
     }
 
