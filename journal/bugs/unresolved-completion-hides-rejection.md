@@ -8,8 +8,9 @@ of that rejection, because the new train does not call at the booking's stop. No
 **Cause:** A completed line that does not resolve is sent as a placeholder, whose definition hash yields another former id than
 the line that 0.1 resolved. The front end looked for the result of 0.1 only if the completion itself was rejected.
 
-**Fix:** `CommandExecutor.executeIncompleteExchange` looks for it before it stores any rejection of its own.
+**Fix:** `CommandExecutor.executeIncompleteExchange` first looked for it before storing any rejection of its own. The fix in
+`former-rejection-key-reused.md` replaced that, and covers this case too.
 
 **Test:** `KeyScopeTests.aRejectionOfTheFirstReleasesPrecedesAnUnknownCompletedStop`.
 
-**Cost:** A keyed exchange with an incomplete line and an unknown name takes further log entries before its rejection.
+**Cost:** That of the other fix.

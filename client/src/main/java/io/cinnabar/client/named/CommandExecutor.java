@@ -118,24 +118,20 @@ final class CommandExecutor {
     private CompletableFuture<NamedResult<DescribedReceipt>> executeIncompleteExchange(
             PendingRequest<DescribedReceipt> request, NamedExchange exchange, boolean hasRequestId) {
         CompletableFuture<NamedResult<List<CompletedLine>>> completion = completeLines(exchange);
-        Supplier<CompletableFuture<NamedResult<DescribedReceipt>>> attempts = () -> completion
-                .thenCompose(lines -> {
-                    NamedRejection rejection = lines.rejection();
-                    return rejection == null
-                            ? executeExchange(request, exchange, lines.requireValue())
-                            : completedFuture(NamedResult.<DescribedReceipt>reject(rejection));
-                })
-                .thenCompose(result -> {
-                    NamedRejection rejection = hasRequestId && !request.isResultStored() ? result.rejection() : null;
-                    return rejection == null || rejection.cause().isResolvedByCaller()
-                            ? completedFuture(result)
-                            : findFormerExchange(request, exchange, rejection);
-                });
+        Supplier<CompletableFuture<NamedResult<DescribedReceipt>>> attempts = () -> completion.thenCompose(lines -> {
+            NamedRejection rejection = lines.rejection();
+            if (rejection == null) {
+                return executeExchange(request, exchange, lines.requireValue());
+            }
+            return !hasRequestId || rejection.cause().isResolvedByCaller()
+                    ? completedFuture(NamedResult.reject(rejection))
+                    : findFormerExchange(request, exchange, rejection);
+        });
         // Ambiguous lines fail before any attempt, and completed lines lack the fingerprint that release 0.1 stored.
         return completion
                 .handle((lines, failure) -> failure != null
                         ? failure.getCause() instanceof IllegalArgumentException
-                        : lines.rejection() == null && submitter.usesFormerIds())
+                        : lines.rejection() == null)
                 .thenCompose(needsLookup ->
                         hasRequestId && needsLookup ? executeAfterLookup(request, exchange, attempts) : attempts.get());
     }

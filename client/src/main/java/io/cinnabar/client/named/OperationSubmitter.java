@@ -20,11 +20,6 @@ public interface OperationSubmitter {
         return requestId;
     }
 
-    /** Returns whether request ids are from another scope, where a result with another fingerprint counts as absent. */
-    default boolean usesFormerIds() {
-        return false;
-    }
-
     /** Returns what to report for {@code failure} while an earlier attempt of the same call may still take effect. */
     default Throwable markOutcomeUnknown(Throwable failure) {
         if (failure instanceof CinnabarException refused) {

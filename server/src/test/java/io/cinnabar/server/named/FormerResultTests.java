@@ -1,13 +1,16 @@
 package io.cinnabar.server.named;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.cinnabar.client.named.NamedInventory;
 import io.cinnabar.client.named.NamedLineRequest;
 import io.cinnabar.client.named.NamedReceipt;
 import io.cinnabar.client.named.NamedResult;
 import io.cinnabar.client.named.NamedSeat;
+import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.deduplication.ResultPolicy;
 import io.cinnabar.engine.deduplication.ResultStore;
@@ -16,6 +19,7 @@ import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Hashes;
+import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.BookingStatus;
@@ -32,6 +36,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -160,6 +165,20 @@ class FormerResultTests extends NamedInventoryTestBase {
     }
 
     @Test
+    void aRejectedExchangeThatOmitsItsSeatCountStaysRejected() {
+        BookingReference reference = parseReference(buy(createLine("1", "second", 2)));
+        operate(CLOSING);
+        submitFormer(new Command.Exchange(reference, 1, Command.ALL_LINES, sale.lines(), null), deriveSaleId())
+                .getRejection();
+        operate(new Command.SetSalesOpen(DEPARTURE, true));
+
+        NamedResult<NamedReceipt> retried = first.exchange(
+                        reference, 1, Command.ALL_LINES, List.of(createLine("1")), null, key)
+                .join();
+        assertThat(retried.rejection().cause()).isEqualTo(Cause.SALES_CLOSED);
+    }
+
+    @Test
     void anotherRequestUnderTheKeyIsRefused() {
         sellAndCancel();
         assertThatThrownBy(() -> buy(first, key, createLine("1", "first", 1)))
@@ -211,9 +230,27 @@ class FormerResultTests extends NamedInventoryTestBase {
     @ExpectedToFail("the id under which release 0.1 stored the result depends on the replaced definition")
     void aCancelledSaleIsNotRepeatedAfterItsDefinitionWasReplaced() {
         sellAndCancel();
-        load("1", "Bern HB", COACHES);
-        catchThrowable(() -> buy(second, key, LINE));
+        load("1", "Bern", COACHES.reversed());
+        var _ = catchThrowable(() -> buy(second, key, LINE));
         assertThat(countBookings("1")).isZero();
+    }
+
+    @Test
+    @ExpectedToFail("only the command with its details has the fingerprint that release 0.1 stored")
+    void theRetryOfASaleSendsNoDetails() {
+        sellAndCancel();
+        ByteWriter envelopes = new ByteWriter();
+        OperationSubmitter recorder = new OperationSubmitter() {
+            @Override
+            public <R> CompletableFuture<R> submit(Operation<R> operation, UUID requestId) {
+                operation.encode(envelopes, 0, 0, 0);
+                return FormerResultTests.this.submit(operation, requestId);
+            }
+        };
+
+        buy(new NamedInventory(recorder, NamedInventory.DEFAULT_CACHE_CAPACITY), key, LINE)
+                .requireValue();
+        assertThat(new String(envelopes.finish(), ISO_8859_1)).doesNotContain(new String(DETAILS, ISO_8859_1));
     }
 
     private Receipt sellAndCancel() {

@@ -81,11 +81,6 @@ final class FormerIdSubmitter implements OperationSubmitter {
     }
 
     @Override
-    public boolean usesFormerIds() {
-        return true;
-    }
-
-    @Override
     public Throwable markOutcomeUnknown(Throwable failure) {
         return delegate.markOutcomeUnknown(failure);
     }
