@@ -18,6 +18,11 @@ public final class TrainNumbers {
     private static final Pattern NON_ASCII_DIGIT = Pattern.compile("[\\p{Nd}&&[^0-9]]");
     private static final Pattern IGNORED_IN_KEY = Pattern.compile("^0+(?=.)|\\h");
 
+    /** Format characters, variation selectors, the grapheme joiner and the Hangul fillers. */
+    private static final Pattern INVISIBLE_CHARACTER =
+            Pattern.compile("[\\p{Cf}\\x{FE00}-\\x{FE0F}\\x{034F}\\x{115F}\\x{1160}]");
+
+    private static final Pattern LEADING_ZEROS = Pattern.compile("(?<![0-9])0+(?=[0-9])");
     private static final Pattern NON_LETTER = Pattern.compile("\\P{L}");
 
     private TrainNumbers() {}
@@ -46,6 +51,12 @@ public final class TrainNumbers {
             return number;
         }
         return IGNORED_IN_KEY.matcher(normalize(number)).replaceAll("").toLowerCase(Locale.ROOT);
+    }
+
+    /** Returns a coarser key than {@link #toKey}, without invisible characters or any number's leading zeros. It must not identify a departure. */
+    public static String toSpellingKey(String name) {
+        String visibleKey = toKey(INVISIBLE_CHARACTER.matcher(toKey(name)).replaceAll(""));
+        return LEADING_ZEROS.matcher(visibleKey).replaceAll("");
     }
 
     /** Returns whether {@code number} has only digits. Two plain numbers are either equal or evidently different. */

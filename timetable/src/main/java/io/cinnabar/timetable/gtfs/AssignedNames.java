@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -53,8 +54,9 @@ public final class AssignedNames {
      *
      * @param departureDate null for the trip's date, or an adjacent one at about the trip's times
      * @param hasStartTime whether it applies to one start of a trip in {@code frequencies.txt}
+     * @param hasDate whether it applies to one service date
      */
-    record Assignment(String name, @Nullable LocalDate departureDate, boolean hasStartTime) {}
+    record Assignment(String name, @Nullable LocalDate departureDate, boolean hasStartTime, boolean hasDate) {}
 
     private record Key(String tripId, @Nullable LocalDate date, int startSeconds) {}
 
@@ -145,16 +147,38 @@ public final class AssignedNames {
 
     @Nullable
     Assignment findAssignment(Run run, LocalDate date) {
+        return findRow(run, date).map(Row::assignment).orElse(null);
+    }
+
+    private Optional<Row> findRow(Run run, LocalDate date) {
         return rows.isEmpty()
-                ? null
+                ? Optional.empty()
                 : Stream.of(run.getStartSeconds(), Call.NO_TIME)
                         .flatMap(start ->
                                 Stream.of(new Key(run.tripId(), date, start), new Key(run.tripId(), null, start)))
                         .map(rows::get)
                         .filter(Objects::nonNull)
-                        .findFirst()
-                        .map(Row::assignment)
-                        .orElse(null);
+                        .findFirst();
+    }
+
+    /** Checks each {@code NAME@DATE} after the merge, because a section may have a later service date than its train. */
+    void requireAdjacentDates(Train train) {
+        for (Train trip : train.listNamingTrips()) {
+            LocalDate departureDate = trip.getAssignedDate();
+            if (departureDate == null) {
+                continue;
+            }
+            DateRange adjacentDates = new DateRange(departureDate, departureDate).addMargin(1);
+            if (!adjacentDates.contains(trip.getDate()) && !adjacentDates.contains(train.getDate())) {
+                throw findRow(trip.getRun(), trip.getDate())
+                        .orElseThrow()
+                        .location()
+                        .createError(
+                                "train",
+                                trip.getAssignedName() + "@" + departureDate,
+                                "ends in a date that is more than one day from the row's date");
+            }
+        }
     }
 
     /** A row for an unknown trip is mistyped or belongs to another edition, whose ids may now mean other trains. */
@@ -193,7 +217,8 @@ public final class AssignedNames {
         if (!name.equals(Labels.toLabel(name))) {
             throw row.createError("train", "is not one line of at most %d bytes".formatted(Limits.MAX_LABEL_BYTES));
         }
-        Assignment assignment = new Assignment(name, departureDate, key.startSeconds() != Call.NO_TIME);
+        Assignment assignment =
+                new Assignment(name, departureDate, key.startSeconds() != Call.NO_TIME, key.date() != null);
         Row earlier = rows.putIfAbsent(key, new Row(assignment, row.getLocation()));
         if (earlier != null && !earlier.assignment().equals(assignment)) {
             throw row.createError(
@@ -202,15 +227,12 @@ public final class AssignedNames {
     }
 
     private static LocalDate parseDepartureDate(CsvRow row, String text) {
+        row.requireDate("date");
         try {
-            LocalDate departureDate = LocalDate.parse(text);
-            if (new DateRange(departureDate, departureDate).addMargin(1).contains(row.requireDate("date"))) {
-                return departureDate;
-            }
+            return LocalDate.parse(text);
         } catch (DateTimeParseException e) {
             throw row.createError("train", "ends in an invalid date");
         }
-        throw row.createError("train", "ends in a date that is more than one day from the row's date");
     }
 
     private void readStatus(CsvRow row) {

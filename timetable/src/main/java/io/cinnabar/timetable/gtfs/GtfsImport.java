@@ -64,6 +64,7 @@ public final class GtfsImport {
         List<Train> importedTrains = trains.stream()
                 .filter(train -> settings.dates().contains(train.getDate()))
                 .toList();
+        importedTrains.forEach(settings.assignedNames()::requireAdjacentDates);
         DateRange validity = ServiceCalendar.readValidity(feed);
         if (importedTrains.isEmpty()) {
             throw new InputException(

@@ -99,18 +99,18 @@ final class OverlappingTrips {
         Map<NumberOnDate, List<Train>> trainsByKey = trains.stream()
                 .filter(train -> train.getAssignedName() != null)
                 .collect(Collectors.groupingBy(
-                        train -> new NumberOnDate(TrainNumbers.toKey(train.getName()), train.getDate())));
+                        train -> new NumberOnDate(TrainNumbers.toSpellingKey(train.getName()), train.getDate())));
         for (Train train : newTrains) {
             if (train.getAssignedName() == null) {
                 continue;
             }
-            String nameKey = TrainNumbers.toKey(train.getName());
+            String nameKey = TrainNumbers.toSpellingKey(train.getName());
             for (int dayCount = -marginDayCount; dayCount <= marginDayCount; dayCount++) {
                 NumberOnDate key = new NumberOnDate(nameKey, train.getDate().plusDays(dayCount));
                 for (Train other : trainsByKey.getOrDefault(key, List.of())) {
                     if (!train.getName().equals(other.getName()) && areOneRunIfNamedEqually(train, other)) {
                         throw new InputException(
-                                "--train-names gives train=%s to %s and train=%s to %s, which are two spellings of one name; check case, leading zeros and spaces, including no-break spaces, and use one spelling if they are one train, or else different names"
+                                "--train-names gives train=%s to %s and train=%s to %s, which are two spellings of one name; check case, leading zeros and spaces, including no-break spaces and invisible characters, and use one spelling if they are one train, or else different names"
                                         .formatted(
                                                 InputException.quote(train.getName()),
                                                 train,

@@ -118,6 +118,11 @@ public final class Train {
         return getTripId().equals(other.getTripId()) && run.getStartSeconds() == other.run.getStartSeconds();
     }
 
+    public boolean isMergedByUndatedRows() {
+        return merge == Merge.BY_NAME
+                && mergedTrips.stream().noneMatch(trip -> trip.assignment != null && trip.assignment.hasDate());
+    }
+
     public Merge getMerge() {
         return merge;
     }

@@ -9,6 +9,7 @@ import io.cinnabar.timetable.gtfs.LineNumbers;
 import io.cinnabar.timetable.gtfs.Timetable;
 import io.cinnabar.timetable.gtfs.Train;
 import io.cinnabar.timetable.itinerary.Alignment;
+import io.cinnabar.timetable.itinerary.Call;
 import io.cinnabar.timetable.itinerary.Itinerary;
 import io.cinnabar.timetable.itinerary.ItineraryIndex;
 import io.cinnabar.timetable.match.DefinitionPart;
@@ -153,11 +154,15 @@ final class ImportHistory {
                 .or(() -> unnamedTrains.stream()
                         .filter(train -> followsDroppedMerge(train, droppedDates))
                         .findFirst())
-                .or(() -> findListingOfRenumberedMerge(unnamedTrains, feedIndex));
+                .or(() -> findListingOfRenumberedMerge(unnamedTrains, feedIndex, droppedMerges, reader));
     }
 
     /** Finds one of two trains that run together, if either has a merged departure's trip id or digits in a new number. */
-    private Optional<Train> findListingOfRenumberedMerge(List<Train> unnamedTrains, ItineraryIndex<Train> feedIndex) {
+    private Optional<Train> findListingOfRenumberedMerge(
+            List<Train> unnamedTrains,
+            ItineraryIndex<Train> feedIndex,
+            Set<Entry> droppedMerges,
+            DepartureReader reader) {
         Map<Object, List<Entry>> mergesByIdentifier = new HashMap<>();
         entries.stream()
                 .filter(Entry::isMerged)
@@ -167,18 +172,34 @@ final class ImportHistory {
                                 .computeIfAbsent(key, _ -> new ArrayList<>())
                                 .add(entry)));
         Set<Train> candidates = new HashSet<>(unnamedTrains);
+        Map<Entry, Optional<Itinerary>> itinerariesByEntry = new HashMap<>();
         for (Train train : timetable.trains()) {
             if (train.getMerge() == Train.Merge.BY_NAME) {
                 continue;
             }
             TripKey tripKey = createTripKey(train);
-            long mergeDistance = streamIdentifiers(tripKey, train.getDigits())
+            List<Entry> relatedMerges = streamIdentifiers(tripKey, train.getDigits())
                     .flatMap(key -> mergesByIdentifier.getOrDefault(key, List.of()).stream())
                     .filter(entry -> !entry.tripKey().numberKey().equals(tripKey.numberKey())
                             && (entry.tripKey().tripHash() == tripKey.tripHash()
                                     || train.getDigits()
                                             .sharesWholeNumber(new NumberDigits(
                                                     entry.record().number()))))
+                    .toList();
+            Set<TripKey> separateTrips = new HashSet<>();
+            for (Entry entry : relatedMerges) {
+                if (!separateTrips.contains(entry.tripKey()) && hasRunUnmergedOn(train, entry.date())) {
+                    separateTrips.add(entry.tripKey());
+                }
+            }
+            long mergeDistance = relatedMerges.stream()
+                    .filter(entry -> !separateTrips.contains(entry.tripKey()))
+                    .filter(entry -> entry.tripKey().tripHash() == tripKey.tripHash()
+                            || droppedMerges.contains(entry)
+                            || itinerariesByEntry
+                                    .computeIfAbsent(entry, _ -> readItinerary(entry, reader))
+                                    .map(itinerary -> hasCommonStation(train, itinerary))
+                                    .orElse(true))
                     .mapToLong(entry -> computeDistance(entry.date(), train.getDate()))
                     .max()
                     .orElse(-1);
@@ -195,6 +216,26 @@ final class ImportHistory {
             }
         }
         return Optional.empty();
+    }
+
+    /** A train that has had its own departure on the date of a merged one is another train. */
+    private boolean hasRunUnmergedOn(Train train, LocalDate date) {
+        return hasUnmergedDeparture(train, date)
+                || listEntries(createTripKey(train)).stream()
+                        .anyMatch(entry -> entry.date().equals(date) && !entry.isMerged());
+    }
+
+    private static Optional<Itinerary> readItinerary(Entry entry, DepartureReader reader) {
+        return reader.readDefinition(entry.summary()).join().map(definition -> Itinerary.fromStops(definition.stops()));
+    }
+
+    private static boolean hasCommonStation(Train train, Itinerary itinerary) {
+        return train.getItinerary().calls().stream()
+                .map(Call::station)
+                .anyMatch(station -> itinerary.calls().stream()
+                        .map(Call::station)
+                        .anyMatch(other -> station.code().equals(other.code())
+                                || (!station.name().isEmpty() && station.name().equals(other.name()))));
     }
 
     /** Returns the hash of the trip id, and the numbers in {@code digits} unless they are a line's. */

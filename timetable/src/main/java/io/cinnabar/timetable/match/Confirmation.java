@@ -170,6 +170,8 @@ public final class Confirmation {
                     .findFirst()
                     .map(train -> createReturnAmbiguity(unmatched, train, hasRow))
                     .or(() -> findContradictoryRows(unmatched))
+                    .or(() -> findReturnedMerge(unmatched)
+                            .map(train -> createReturnAmbiguity(unmatched, train, scope.isExcluded(unmatched))))
                     .orElse(null);
         }
         return !unmatched.isProtected()
@@ -181,16 +183,42 @@ public final class Confirmation {
 
     /** The departure already has a status, so only a row for {@code train} decides it. */
     private Ambiguity createReturnAmbiguity(LoadedDeparture departure, Train train, boolean hasRow) {
-        List<String> rows = Stream.concat(
-                        Stream.concat(Stream.of(departure), Stream.ofNullable(changedTrains.get(train)))
-                                .map(candidate -> AssignedNames.formatRow(train, candidate.getId())),
-                        DecisionRows.formatNewTrainRows(timetable, matching, List.of(train)).stream())
-                .toList();
+        List<String> rows = listAlternativeRows(AssignedNames.formatRow(train, departure.getId()), train);
         String reason = hasRow
                 ? "a row declares it cancelled or separate, but the feed may list it; if so, remove that row and use the first row below"
                 : "it was declared cancelled, but the feed may list it; if so, use the first row below";
         return new Ambiguity(
                 departure, List.of(train), null, reason + ", or the last if the trip is a new train", rows);
+    }
+
+    /** Returns {@code firstRow}, the row for the train's own departure if it has one, and the row for a new train. */
+    private List<String> listAlternativeRows(String firstRow, Train train) {
+        return Stream.of(
+                        Stream.of(firstRow),
+                        Stream.ofNullable(changedTrains.get(train))
+                                .map(own -> AssignedNames.formatRow(train, own.getId())),
+                        DecisionRows.formatNewTrainRows(timetable, matching, List.of(train)).stream())
+                .flatMap(rows -> rows)
+                .toList();
+    }
+
+    /** Merging rows need a name, so without a date they do not declare that their train is not a cancelled one. */
+    private Optional<Train> findReturnedMerge(LoadedDeparture departure) {
+        AssignedNames.Status status = timetable.settings().assignedNames().findStatus(departure.getId());
+        if (!departure.isProtected() || !(departure.isCancelled() || status == AssignedNames.Status.CANCELLED)) {
+            return Optional.empty();
+        }
+        return Stream.concat(
+                        streamChangedTrains(departure, Matching.MAX_SHIFT_SECONDS)
+                                .filter(rival -> rival.shiftSeconds() <= Matching.MAX_SHIFT_SECONDS),
+                        streamIdentifiedTrains(departure, departure.getId().getServiceDate())
+                                .map(train -> Candidate.compare(train, departure))
+                                .filter(Candidate::hasCommonSection))
+                .filter(rival -> rival.train().isMergedByUndatedRows()
+                        && (sharesIdentifier(rival) || resembles(rival.train(), departure)))
+                .map(Candidate::train)
+                .filter(train -> changedTrains.containsKey(train) && changedTrains.get(train) == null)
+                .findFirst();
     }
 
     /** A status exempts the departure from the matching, so a trip with its name would become a second departure. */
@@ -232,12 +260,15 @@ public final class Confirmation {
                         .filter(train -> new Alignment(train.getItinerary(), itinerary).isSimultaneous()))
                 .filter(train -> !train.equals(match.train()) && train.getAssignedName() == null && isNew(train))
                 .findFirst()
-                .map(
-                        train -> new Ambiguity(
-                                departure,
-                                List.of(match.train(), train),
-                                null,
-                                "a row named it in an earlier import, and may have merged both trips; pass those rows, or give the new trip its own name"))
+                .map(train -> new Ambiguity(
+                        departure,
+                        List.of(match.train(), train),
+                        null,
+                        "a row named it in an earlier import, and may have merged both trips; pass those rows, or give the new trip its own name",
+                        listAlternativeRows(
+                                AssignedNames.formatRow(match.train(), departure.getId()) + "` and `"
+                                        + AssignedNames.formatRow(train, departure.getId()),
+                                train)))
                 .orElse(null);
     }
 

@@ -62,14 +62,14 @@ public final class DecisionRows {
                         matching.unmatched().stream(),
                         matching.ambiguities().stream().map(Ambiguity::departure))
                 .flatMap(departures -> departures)
-                .collect(Collectors.groupingBy(
-                        departure -> TrainNumbers.toKey(departure.getId().getTrain())));
+                .collect(Collectors.groupingBy(departure ->
+                        TrainNumbers.toSpellingKey(departure.getId().getTrain())));
         Map<String, List<Train>> trainsByKey = timetable.trains().stream()
-                .collect(Collectors.groupingBy(train -> TrainNumbers.toKey(train.getName())));
+                .collect(Collectors.groupingBy(train -> TrainNumbers.toSpellingKey(train.getName())));
         List<String> rows = new ArrayList<>();
         for (Train train : trains) {
             Predicate<String> isFree = name -> {
-                String key = TrainNumbers.toKey(name);
+                String key = TrainNumbers.toSpellingKey(name);
                 return departuresByKey.getOrDefault(key, List.of()).stream()
                                 .noneMatch(departure -> maySelectDeparture(train, departure))
                         && trainsByKey.getOrDefault(key, List.of()).stream()

@@ -79,7 +79,15 @@ class NamedMergeTests extends ImportTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"IC 100, IC\u00a0100", "IC100, ic100", "0100, 100"})
+    @CsvSource({
+        "IC 100, IC\u00a0100",
+        "IC100, ic100",
+        "0100, 100",
+        "IC100, IC\u200b100",
+        "IC100, IC\u00ad100",
+        "IC100, IC100\ufe0f",
+        "IC100, IC 0100"
+    })
     void refusesTwoSpellingsOfOneName(String firstName, String secondName) {
         harness.setDecisions("t,%s,,,".formatted(firstName), "u,%s,,,".formatted(secondName));
         assertThatThrownBy(() -> load("t 100 A=8:00 B=8:30 C=9:00", "u 200 B=8:30 C=9:00 D=9:30"))

@@ -279,6 +279,30 @@ class OmittedInputTests extends ImportTestBase {
         assertThat(listOmittedInputs(trips)).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"E, F, 0", "A, B, 0", "E, F, 1"})
+    void acceptsANewTrainBehindAnotherWithTheDigitsOfAMerge(String firstStop, String lastStop, int dayOffset) {
+        String regionalTrip = "r RE100 %s=15:00 %s=17:00".formatted(firstStop, lastStop);
+        String newTrip = "n RE556 %s=16:00 %s=18:05".formatted(firstStop, lastStop);
+        harness.setDecisions("t,100,,,", "u,100,,,");
+        harness.dates = new DateRange(DATE.minusDays(1), DATE);
+        load(LISTINGS);
+        selectEdition(dayOffset);
+        load(
+                dayOffset == 0 ? LISTINGS[0] : "t 100 A=8:00",
+                dayOffset == 0 ? LISTINGS[1] : "u 200 B=8:30",
+                regionalTrip);
+        selectEdition(7);
+        assertThat(listOmittedInputs(LISTINGS[0], LISTINGS[1], regionalTrip, newTrip))
+                .isEmpty();
+    }
+
+    @Test
+    void findsRenumberedAndDivertedTripsBesideTheRowsOfEarlierTrips() {
+        assertThat(listOmittedInputsOfLaterTrips("p IC100 A=9:00 E=9:30 F=10:00", "q IC200 E=9:30 F=10:00 D=10:30"))
+                .containsExactly("TRAIN_NAMES");
+    }
+
     /** Keeps the rows of the merged trips, which no longer run because they have only one stop. */
     private List<String> listOmittedInputsOfLaterTrips(String firstTrip, String secondTrip) {
         harness.setDecisions("t,100,,,", "u,100,,,");

@@ -3,9 +3,11 @@ package io.cinnabar.timetable.load;
 import static io.cinnabar.timetable.load.ImportHarness.CLOSE_WITHDRAWN;
 import static io.cinnabar.timetable.load.ImportHarness.DATE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.load.Difference.Kind;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -113,6 +115,73 @@ class PrintedRowTests extends ImportTestBase {
         harness.calendarDateRows = "n,%s,1".formatted(DATE.plusDays(1));
         loadAfterConfirming(CLOSE_WITHDRAWN, "u - A=23:00 B=24:20 C=25:20", "v 100 B=0:20 C=1:20");
         assertSold("100", "A", "B");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"B=0:30 C=1:00 D=1:30", "C=1:10 D=1:30"})
+    void acceptsThePrintedRowsOfAPostponedTrainWithTwoServiceDates(String sectionCalls) {
+        String[] trips = {"t 100 A=23:00 B=24:30 C=25:00", "u 200 " + sectionCalls};
+        selectMergedNight(0);
+        load(trips);
+        sell("100", "B", "D");
+        selectMergedNight(1);
+        List<String> rows = listRows(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips));
+        harness.setDecisions(rows.get(1));
+        assertThatThrownBy(() -> load(trips)).hasMessageContaining("more than one day");
+        harness.setDecisions(rows.get(0), rows.get(1));
+        load(trips);
+        assertOnSale("100 ABCD 23:00");
+        assertSold("100", "C", "D");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, false, true", "8, true, true", "14, false, true", "8, false, false", "8, true, false"})
+    void asksAboutACancelledTrainThatUndatedRowsMergeUnderAnotherName(int hour, boolean keepsRow, boolean hasReturned) {
+        harness.setDecisions("t,100,,,", "u,100,,,");
+        load("t 100 A=8:00 B=8:20 C=8:40", "u 200 B=8:20 C=8:40 D=8:50", OTHER_TRIP);
+        sell("100", "B", "C");
+        harness.setDecisions(CANCELLATION_ROW);
+        load(CLOSE_WITHDRAWN, OTHER_TRIP);
+        String[] trips = {
+            "t IC100 A=%1$d:00 B=%1$d:20 C=%1$d:40".formatted(hour),
+            "u 200 B=%1$d:20 C=%1$d:40 D=%1$d:50".formatted(hour),
+            OTHER_TRIP
+        };
+        String mergingRows = "t,IC100,,,\nu,IC100,,,";
+        harness.setDecisions(mergingRows, keepsRow ? CANCELLATION_ROW : "");
+        List<String> rows = listRows(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips));
+        int rowIndex = hasReturned ? 0 : 2;
+        harness.setDecisions(mergingRows, rows.get(rowIndex), rows.get(rowIndex + 1));
+        assertThat(load(trips).createdCount()).isEqualTo(hasReturned ? 0 : 1);
+        assertThat(harness.buy(createId("100"), "B", "C", 0)).isFalse();
+        assertThat(harness.buy(createId("100"), "B", "C", 1)).isEqualTo(hasReturned);
+        harness.dates = new DateRange(DATE.plusDays(1), DATE.plusDays(7));
+        assertThat(load(trips).createdCount()).isEqualTo(14);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void printsTheRowsForANewTripBesideANamedTrain(boolean isCoupled, boolean keepsRow) {
+        String[] trips = {"t 100 A=8:00 B=8:30 C=9:00", "n 300 B=8:30 C=9:00 D=9:30"};
+        harness.setDecisions("t,100,,,");
+        load(trips[0]);
+        sell("100", "B", "C");
+        String namingRow = keepsRow ? "t,100,,," : "";
+        harness.setDecisions(namingRow);
+        List<String> rows = listRows(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips));
+        harness.setDecisions(namingRow, isCoupled ? rows.getLast() : rows.get(0) + "\n" + rows.get(1));
+        assertThat(load(trips).createdCount()).isEqualTo(isCoupled ? 1 : 0);
+        assertSold("100", "B", "C");
+    }
+
+    /** Rows merge the trip {@code t} of {@code dayOffset} days after {@code DATE} with {@code u} of the next date. */
+    private void selectMergedNight(int dayOffset) {
+        LocalDate date = DATE.plusDays(dayOffset);
+        harness.dates = new DateRange(DATE, DATE.plusDays(3));
+        harness.serviceDates = new DateRange(date, date);
+        harness.secondServiceTripId = "u";
+        harness.calendarDateRows = "n,%s,1\nunused,%s,1".formatted(date.plusDays(1), DATE);
+        harness.setDecisions("t,100,,,", "u,100@%s,%s,,".formatted(date, date.plusDays(1)));
     }
 
     private void cancelBookedTrain() {
