@@ -10,6 +10,10 @@ departure's calls and times, or a section and an identifier of it on its date or
 printed ones, still declare a new train. So do undated ones on another date and over three hours away, which each later run of a
 daily train is.
 
-**Test.** `PrintedRowTests.asksAboutACancelledTrainThatUndatedRowsMergeUnderAnotherName`.
+Random editions then showed a return with a new number, new trip ids and a shift of eight minutes. So after a stored cancellation,
+any such train on the same date, on a common section and within three hours needs a decision, as one without a row does.
+
+**Test.** `PrintedRowTests`: `asksAboutACancelledTrainThatUndatedRowsMergeUnderAnotherName` and
+`asksAboutAMergeWithNewIdentifiersNearACancelledTrain`.
 
 **Cost.** A merged replacement for a cancelled train needs dated rows once.

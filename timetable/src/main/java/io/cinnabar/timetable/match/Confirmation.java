@@ -215,7 +215,9 @@ public final class Confirmation {
                                 .map(train -> Candidate.compare(train, departure))
                                 .filter(Candidate::hasCommonSection))
                 .filter(rival -> rival.train().isMergedByUndatedRows()
-                        && (sharesIdentifier(rival) || resembles(rival.train(), departure)))
+                        && ((status == null && rival.hasSameDate())
+                                || sharesIdentifier(rival)
+                                || resembles(rival.train(), departure)))
                 .map(Candidate::train)
                 .filter(train -> changedTrains.containsKey(train) && changedTrains.get(train) == null)
                 .findFirst();

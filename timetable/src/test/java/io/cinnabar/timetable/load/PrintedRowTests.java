@@ -174,6 +174,17 @@ class PrintedRowTests extends ImportTestBase {
         assertSold("100", "B", "C");
     }
 
+    @Test
+    void asksAboutAMergeWithNewIdentifiersNearACancelledTrain() {
+        cancelBookedTrain();
+        String[] trips = {"p 110 A=22:08 B=22:38", "q 210 A=22:08 B=22:38 C=23:00", OTHER_TRIP};
+        harness.setDecisions("p,110,,,", "q,110,,,");
+        List<String> rows = listRows(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips));
+        harness.setDecisions("p,110,,,", "q,110,,,", rows.get(0), rows.get(1));
+        assertThat(load(trips).createdCount()).isZero();
+        assertSold("100", "A", "B");
+    }
+
     /** Rows merge the trip {@code t} of {@code dayOffset} days after {@code DATE} with {@code u} of the next date. */
     private void selectMergedNight(int dayOffset) {
         LocalDate date = DATE.plusDays(dayOffset);
