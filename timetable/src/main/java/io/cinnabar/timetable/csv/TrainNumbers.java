@@ -19,8 +19,8 @@ public final class TrainNumbers {
     private static final Pattern IGNORED_IN_KEY = Pattern.compile("^0+(?=.)|\\h");
 
     /** Format characters, variation selectors, the grapheme joiner and the Hangul fillers. */
-    private static final Pattern INVISIBLE_CHARACTER =
-            Pattern.compile("[\\p{Cf}\\x{FE00}-\\x{FE0F}\\x{034F}\\x{115F}\\x{1160}]");
+    private static final Pattern INVISIBLE_CHARACTER = Pattern.compile(
+            "[\\p{Cf}\\x{FE00}-\\x{FE0F}\\x{E0100}-\\x{E01EF}\\x{180B}-\\x{180F}\\x{034F}\\x{115F}\\x{1160}]");
 
     private static final Pattern LEADING_ZEROS = Pattern.compile("(?<![0-9])0+(?=[0-9])");
     private static final Pattern NON_LETTER = Pattern.compile("\\P{L}");

@@ -218,10 +218,10 @@ final class ImportHistory {
         return Optional.empty();
     }
 
-    /** A train that has had its own departure on the date of a merged one is another train. */
+    /** A train that ran unchanged beside a merged one is another. Less is no proof, since trains take over identifiers. */
     private boolean hasRunUnmergedOn(Train train, LocalDate date) {
         return hasUnmergedDeparture(train, date)
-                || listEntries(createTripKey(train)).stream()
+                && listEntries(createTripKey(train)).stream()
                         .anyMatch(entry -> entry.date().equals(date) && !entry.isMerged());
     }
 

@@ -86,6 +86,7 @@ class NamedMergeTests extends ImportTestBase {
         "IC100, IC\u200b100",
         "IC100, IC\u00ad100",
         "IC100, IC100\ufe0f",
+        "IC100, IC100\udb40\udd00",
         "IC100, IC 0100"
     })
     void refusesTwoSpellingsOfOneName(String firstName, String secondName) {

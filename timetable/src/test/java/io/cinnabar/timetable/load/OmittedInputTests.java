@@ -297,6 +297,20 @@ class OmittedInputTests extends ImportTestBase {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"v 102 A=10:00 B=10:30 C=11:00, t 102", "v IC100 E=15:00 F=16:00, v IC100"})
+    void findsMergedTripsThatTakeTheIdentifiersOfAFormerTrain(String formerTrip, String identifiers) {
+        harness.setDecisions("t,100,,,", "u,100,,,");
+        harness.dates = new DateRange(DATE.minusDays(1), DATE);
+        load(LISTINGS[0], LISTINGS[1], formerTrip);
+        selectEdition(14);
+        load("t 100 A=8:00", "u 200 B=8:30", "o 900 E=5:00 F=5:30");
+        harness.setDecisions();
+        selectEdition(21);
+        assertThat(listOmittedInputs(identifiers + " A=10:00 B=10:30 C=11:00", "u 202 B=10:30 C=11:00 D=11:30"))
+                .containsExactly("TRAIN_NAMES");
+    }
+
     @Test
     void findsRenumberedAndDivertedTripsBesideTheRowsOfEarlierTrips() {
         assertThat(listOmittedInputsOfLaterTrips("p IC100 A=9:00 E=9:30 F=10:00", "q IC200 E=9:30 F=10:00 D=10:30"))
