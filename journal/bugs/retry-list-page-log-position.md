@@ -12,13 +12,11 @@ full.
 engine executes at one position. One read over the whole state was rejected, since any reader could hold up every partition with it. Reading
 twice and comparing proves nothing, because a departure can open and close in between.
 
-A departure that is loaded during the call can still be missing, as it can between two pages. `DepartureLister.listPage` reads a page of up to 64 rows
-again in the same way.
-
-**Open:** A longer page in Java still joins several replies: one read declares at most 64 keys, and the client cannot keep reads in one batch.
+A departure that is loaded during the call can still be missing, as it can between two pages. HTTP and Java share `DepartureLister.listPage`;
+[longer lists](clients3-cli-list-positions.md) have a limit.
 
 **Test:** `DepartureListTests.aPageShowsTheStateOfItsLastBatchOfReads` is deterministic, `theRowsOfAPageAreFromOneLogPosition` races a writer over HTTP,
-and `ModelAgreementTests` covers the new read. For Java, `ConcurrentChangeTests.aShortPageOfDeparturesIsReadAtOneLogPosition`;
-`aLongPageOfDeparturesIsReadAtOneLogPosition` is expected to fail.
+and `ModelAgreementTests` covers the new read. For Java, `ConcurrentChangeTests.aShortPageOfDeparturesIsReadAtOneLogPosition` and
+`aLongPageOfDeparturesIsReadAtOneLogPosition`.
 
 **Cost:** One more round of reads for each page; not measured.

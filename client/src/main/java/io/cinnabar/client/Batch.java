@@ -45,6 +45,9 @@ final class Batch implements Comparable<Batch> {
 
     boolean isFinished;
 
+    /** Whether its reads must execute at one log position, so that a skipped read repeats all of them. */
+    boolean isIndivisible;
+
     /** Attempts that were sent and not refused: any of them may be applied. */
     private int unresolvedAttemptCount;
 
@@ -133,6 +136,9 @@ final class Batch implements Comparable<Batch> {
                             : ResultCode.read(result) == correctedCode && canMoveDeadline(offset, errorMillis));
             offset += Envelope.getLength(payload, offset);
         }
+        if (isIndivisible && !resent.isEmpty()) {
+            resent.set(0, callbacks.length);
+        }
         return resent;
     }
 
@@ -205,6 +211,7 @@ final class Batch implements Comparable<Batch> {
                 keptOperations.toArray(NO_OPERATIONS),
                 keptCallbacks.toArray(new ResultCallback<?>[0]));
         remainder.sequence = sequence;
+        remainder.isIndivisible = isIndivisible;
         remainder.expiryNanos = expiryNanos;
         remainder.unresolvedAttemptCount = unresolvedAttemptCount;
         remainder.hasAbsoluteDeadlines = hasAbsoluteDeadlines;

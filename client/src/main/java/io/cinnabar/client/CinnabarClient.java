@@ -98,6 +98,16 @@ public final class CinnabarClient implements AutoCloseable {
         return future;
     }
 
+    /**
+     * Executes 1 to 256 reads at one log position. They must fit in one frame. If their results exceed 4 MiB, the call may
+     * time out.
+     */
+    public <R> CompletableFuture<List<R>> submitTogether(List<? extends Operation<R>> reads) {
+        ListCallback<R> callback = new ListCallback<>(reads.size());
+        queue.addIndivisibleReads(reads, callback);
+        return callback.future;
+    }
+
     /** Makes a single attempt on one replica, reconnecting to it at once if necessary. */
     public <R> CompletableFuture<R> submitTo(int replicaId, Operation<R> operation) {
         requireReplicaId(replicaId);

@@ -10,6 +10,7 @@ import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.FrameType;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,33 @@ final class RequestQueue {
         finishAdd(failure, needsDrain, callback);
     }
 
+    /** Adds one frame that is never split. {@code callback} gets the outcome of each read, or one failure for all. */
+    <R> void addIndivisibleReads(List<? extends Operation<R>> operations, ResultCallback<R> callback) {
+        ByteWriter envelopes = new ByteWriter();
+        try {
+            ClientSettings.requireInRange("readCount", operations.size(), Frame.MAX_READ_COUNT);
+            for (Operation<R> operation : operations) {
+                if (operation.isCommand()) {
+                    throw new IllegalArgumentException("reads contains a command");
+                }
+                encodeEnvelope(operation, envelopes, 0, 0, 0);
+            }
+            ClientSettings.requireInRange("requestBytes", envelopes.getLength(), Frame.MAX_REQUEST_BYTES);
+        } catch (RuntimeException invalid) {
+            callback.onFailure(createMalformedFailure(invalid));
+            return;
+        }
+        Batch batch = new Batch(
+                FrameType.READS,
+                false,
+                Batch.ANY_REPLICA,
+                envelopes.finish(),
+                operations.toArray(new Operation<?>[0]),
+                Collections.nCopies(operations.size(), callback).toArray(new ResultCallback<?>[0]));
+        batch.isIndivisible = true;
+        addSealed(batch, callback);
+    }
+
     void addAdminRequest(AdminRequest request, int replicaId, ResultCallback<ReplicaStatus> callback) {
         ByteWriter payload = new ByteWriter();
         request.encode(payload);
@@ -120,7 +148,7 @@ final class RequestQueue {
             failure = checkAdmission();
             if (failure == null) {
                 sealed.add(batch);
-                inFlightCount++;
+                inFlightCount += batch.getCount();
                 inFlightBytes += batch.payload.length;
             }
             needsDrain = failure == null && claimDrain();
@@ -167,16 +195,10 @@ final class RequestQueue {
         long idLow = requestId == null ? nextRequestIdLow++ : requestId.getLeastSignificantBits();
         try {
             // The deadline is relative until the batch is first sent, because log time may not be known yet.
-            operation.encode(batch.envelopes, idHigh, idLow, relativeDeadline);
-            int end = batch.envelopes.getLength();
-            int length = Envelope.validate(batch.envelopes.getArray(), offset, end, operation.isCommand());
-            if (offset + length != end) {
-                throw new MalformedMessageException(
-                        "envelope length=%d, but wrote %d bytes".formatted(length, end - offset));
-            }
+            encodeEnvelope(operation, batch.envelopes, idHigh, idLow, relativeDeadline);
         } catch (RuntimeException invalid) {
             batch.envelopes.truncate(offset);
-            return new CinnabarException(Reason.MALFORMED, false, null, String.valueOf(invalid.getMessage()));
+            return createMalformedFailure(invalid);
         }
         batch.operations.add(operation);
         batch.callbacks.add(callback);
@@ -188,6 +210,22 @@ final class RequestQueue {
             seal(batch, replicaId);
         }
         return null;
+    }
+
+    private static void encodeEnvelope(
+            Operation<?> operation, ByteWriter envelopes, long idHigh, long idLow, long relativeDeadline) {
+        int offset = envelopes.getLength();
+        operation.encode(envelopes, idHigh, idLow, relativeDeadline);
+        int end = envelopes.getLength();
+        int length = Envelope.validate(envelopes.getArray(), offset, end, operation.isCommand());
+        if (offset + length != end) {
+            throw new MalformedMessageException(
+                    "envelope length=%d, but wrote %d bytes".formatted(length, end - offset));
+        }
+    }
+
+    private static CinnabarException createMalformedFailure(RuntimeException cause) {
+        return new CinnabarException(Reason.MALFORMED, false, null, String.valueOf(cause.getMessage()));
     }
 
     private void seal(OpenBatch batch, int replicaId) {

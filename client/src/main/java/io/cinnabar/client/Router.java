@@ -73,7 +73,7 @@ final class Router {
                     .filter(endpoint -> endpoint.state == State.SERVING)
                     .forEach(endpoint -> ping(endpoint, nowNanos));
         }
-        int probeCount = batch.isPinned() || !awaitingReplica.isEmpty()
+        int probeCount = batch.isPinned() || batch.isIndivisible || !awaitingReplica.isEmpty()
                 ? 0
                 : Math.min(batch.getCount() - 1, selector.countDueProbes(batch, nowNanos));
         for (int index = 0; index < probeCount; index++) {

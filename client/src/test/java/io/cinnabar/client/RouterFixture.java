@@ -15,6 +15,7 @@ import io.cinnabar.protocol.wire.ServingState;
 import io.cinnabar.protocol.wire.Welcome;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -154,6 +155,13 @@ final class RouterFixture implements Network {
                 future);
         submitQueued();
         return future;
+    }
+
+    CompletableFuture<List<String>> submitTogether(int count, boolean isCommand) {
+        ListCallback<String> callback = new ListCallback<>(count);
+        queue.addIndivisibleReads(Collections.nCopies(count, new FixedOperation(isCommand)), callback);
+        submitQueued();
+        return callback.future;
     }
 
     void submitPinnedRead(int replicaId) {

@@ -208,6 +208,44 @@ final class RouterTests {
     }
 
     @Test
+    void aSkippedReadRepeatsAllOfAnIndivisibleBatch() {
+        CompletableFuture<List<String>> future = fixture.submitTogether(2, false);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            ByteWriter results = new ByteWriter()
+                    .writeLong(RouterFixture.LOG_TIME)
+                    .writeInt(1)
+                    .writeEnum(ResultCode.EXECUTED)
+                    .writeInt(0);
+            fixture.respond(fixture.takeRequest(), FrameType.RESULTS, results);
+            assertThat(fixture.requests.element().countRequests()).isEqualTo(2);
+        }
+        assertThat(future).isNotDone();
+        fixture.answer(fixture.takeRequest(), ResultCode.EXECUTED);
+        assertThat(future).isCompletedWithValue(List.of(RouterFixture.RESULT, RouterFixture.RESULT));
+    }
+
+    @Test
+    void aLatencyProbeDoesNotSplitAnIndivisibleBatch() {
+        fixture.announceLoad(1);
+        for (int index = 0; index < 5000; index++) {
+            CompletableFuture<List<String>> future = fixture.submitTogether(4, false);
+            SentFrame frame = fixture.takeRequest();
+            assertThat(frame.countRequests()).isEqualTo(4);
+            fixture.passMillis(5);
+            fixture.answer(frame, ResultCode.EXECUTED);
+            assertThat(future).isCompleted();
+        }
+    }
+
+    @Test
+    void anInvalidIndivisibleBatchIsNotSent() {
+        assertFailure(fixture.submitTogether(0, false), Reason.MALFORMED, false);
+        assertFailure(fixture.submitTogether(257, false), Reason.MALFORMED, false);
+        assertFailure(fixture.submitTogether(1, true), Reason.MALFORMED, false);
+        assertThat(fixture.requests).isEmpty();
+    }
+
+    @Test
     void malformedResponseLeavesTheRequestToBeRetried() {
         CompletableFuture<String> future = fixture.submit(true);
         SentFrame first = fixture.takeRequest();

@@ -8,7 +8,6 @@ import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DeparturePage;
 import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.protocol.inventory.Query;
-import io.cinnabar.protocol.inventory.Result;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * moment during the call, and a departure that exists throughout appears exactly once. Thread-safe.
  */
 public final class DepartureLister {
+    /** The most rows that are read at one log position. With the longest names they take 1.5 MB. */
+    public static final int MAX_CONSISTENT_ROW_COUNT = 4096;
+
     private static final Comparator<DepartureSummary> BY_DATE_AND_TRAIN = Comparator.comparing(
                     (DepartureSummary summary) -> summary.id().getServiceDate())
             .thenComparing(summary -> summary.id().getTrain());
@@ -45,7 +47,7 @@ public final class DepartureLister {
                         unused -> rows.stream().sorted(BY_DATE_AND_TRAIN).toList());
     }
 
-    /** Is {@link #scanPage}, but a page of up to {@link Envelope#MAX_KEY_COUNT} rows is from one log position. */
+    /** Is {@link #scanPage}, but a page of up to {@link #MAX_CONSISTENT_ROW_COUNT} rows is from one log position. */
     public CompletableFuture<Page> listPage(DepartureFilter filter, long cursor, int maxCount) {
         return scanPage(filter, cursor, maxCount).thenCompose(page -> {
             if (!shouldReread(page.departures().size())) {
@@ -71,7 +73,7 @@ public final class DepartureLister {
 
     /**
      * Reads {@code rows} again at one log position, without definitions. Returns them unchanged if they exceed {@link
-     * Envelope#MAX_KEY_COUNT}, the limit of one read.
+     * #MAX_CONSISTENT_ROW_COUNT}.
      */
     public CompletableFuture<List<DepartureSummary>> rereadRows(List<DepartureSummary> rows) {
         return shouldReread(rows.size())
@@ -80,11 +82,21 @@ public final class DepartureLister {
     }
 
     private static boolean shouldReread(int rowCount) {
-        return rowCount > 1 && rowCount <= Envelope.MAX_KEY_COUNT;
+        return rowCount > 1 && rowCount <= MAX_CONSISTENT_ROW_COUNT;
     }
 
+    /** Finding the rows takes many reads, because one that searched the whole state would delay every sale. */
     private CompletableFuture<List<DepartureSummary>> readSummaries(List<DepartureId> departures) {
-        return submitter.submit(new Query.GetSummaries(departures), null).thenApply(Result::getValue);
+        List<Query.GetSummaries> reads = new ArrayList<>();
+        for (int index = 0; index < departures.size(); index += Envelope.MAX_KEY_COUNT) {
+            reads.add(new Query.GetSummaries(
+                    departures.subList(index, Math.min(index + Envelope.MAX_KEY_COUNT, departures.size()))));
+        }
+        return submitter
+                .submitTogether(reads)
+                .thenApply(results -> results.stream()
+                        .flatMap(result -> result.getValue().stream())
+                        .toList());
     }
 
     /** Returns the cursor of the row after the {@code maxCount} visited ones, if there is one. */

@@ -5,6 +5,7 @@ import io.cinnabar.client.CinnabarException;
 import io.cinnabar.client.CinnabarException.Reason;
 import io.cinnabar.protocol.Operation;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -14,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 public interface OperationSubmitter {
     /** Executes {@code operation}. A null {@code requestId} marks a read, or a command that no caller repeats. */
     <R> CompletableFuture<R> submit(Operation<R> operation, @Nullable UUID requestId);
+
+    /** Executes {@code reads} at one log position. Only {@link DepartureLister} needs it. */
+    default <R> CompletableFuture<List<R>> submitTogether(List<? extends Operation<R>> reads) {
+        throw new UnsupportedOperationException(getClass().getName() + " does not implement submitTogether");
+    }
 
     /** Returns the request id that the same front end of release 0.1 used for a call that now has {@code requestId}. */
     default UUID getFormerRequestId(UUID requestId) {
@@ -38,6 +44,11 @@ public interface OperationSubmitter {
             @Override
             public <R> CompletableFuture<R> submit(Operation<R> operation, @Nullable UUID requestId) {
                 return requestId == null ? client.submit(operation) : client.submit(operation, requestId, retention);
+            }
+
+            @Override
+            public <R> CompletableFuture<List<R>> submitTogether(List<? extends Operation<R>> reads) {
+                return client.submitTogether(reads);
             }
         };
     }

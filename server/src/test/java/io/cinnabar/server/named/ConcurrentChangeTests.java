@@ -219,7 +219,6 @@ class ConcurrentChangeTests extends NamedInventoryTestBase {
     }
 
     @Test
-    @ExpectedToFail("one read covers 64 departures, and the Java client cannot send several at one log position")
     void aLongPageOfDeparturesIsReadAtOneLogPosition() {
         assertPageHasOneLogPosition(Envelope.MAX_KEY_COUNT + 1);
     }
@@ -230,9 +229,19 @@ class ConcurrentChangeTests extends NamedInventoryTestBase {
     }
 
     @Test
-    @ExpectedToFail("one read covers 64 departures, and the Java client cannot send several at one log position")
     void aLongListOfDeparturesIsReadAtOneLogPosition() {
         assertListHasOneLogPosition(Envelope.MAX_KEY_COUNT + 1);
+    }
+
+    @Test
+    void aListAtTheLimitIsReadAtOneLogPosition() {
+        assertListHasOneLogPosition(DepartureLister.MAX_CONSISTENT_ROW_COUNT);
+    }
+
+    @Test
+    @ExpectedToFail("the results of one frame are bounded, and a read of the whole state would delay every sale")
+    void aListBeyondTheLimitIsReadAtOneLogPosition() {
+        assertListHasOneLogPosition(DepartureLister.MAX_CONSISTENT_ROW_COUNT + 1);
     }
 
     private void assertPageHasOneLogPosition(int departureCount) {
@@ -280,6 +289,15 @@ class ConcurrentChangeTests extends NamedInventoryTestBase {
             public <R> CompletableFuture<R> submit(Operation<R> operation, UUID requestId) {
                 beforeOperation.accept(operation);
                 return ConcurrentChangeTests.this.submit(operation, requestId);
+            }
+
+            @Override
+            public <R> CompletableFuture<List<R>> submitTogether(List<? extends Operation<R>> reads) {
+                beforeOperation.accept(reads.getFirst());
+                return CompletableFuture.completedFuture(reads.stream()
+                        .map(read ->
+                                ConcurrentChangeTests.this.submit(read, null).join())
+                        .toList());
             }
         };
     }

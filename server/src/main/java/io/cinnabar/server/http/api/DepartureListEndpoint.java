@@ -2,13 +2,8 @@ package io.cinnabar.server.http.api;
 
 import io.cinnabar.client.named.DepartureLister;
 import io.cinnabar.client.named.NamedDepartureSummary;
-import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.inventory.DepartureFilter;
-import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DeparturePage;
-import io.cinnabar.protocol.inventory.DepartureSummary;
-import io.cinnabar.protocol.inventory.Query;
-import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.server.http.Request;
 import io.cinnabar.server.http.Response;
@@ -17,7 +12,6 @@ import java.time.LocalDate;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the cluster's departures. */
@@ -29,17 +23,10 @@ final class DepartureListEndpoint {
             List<NamedDepartureSummary> departures,
             @Nullable String nextCursor) {}
 
-    /** Executes its reads at one log position. */
-    interface SummaryReader {
-        CompletableFuture<List<Result<List<DepartureSummary>>>> readTogether(List<Query.GetSummaries> reads);
-    }
-
     private final DepartureLister lister;
-    private final SummaryReader summaryReader;
 
-    DepartureListEndpoint(DepartureLister lister, SummaryReader summaryReader) {
+    DepartureListEndpoint(DepartureLister lister) {
         this.lister = lister;
-        this.summaryReader = summaryReader;
     }
 
     Route createRoute() {
@@ -52,34 +39,12 @@ final class DepartureListEndpoint {
                 findDate(request, "first_date"), findDate(request, "last_date"), request.findQueryParameter("train"));
         int limit = DepartureEndpoints.parseLimit(request);
         request.memory().reserve(limit * MAX_ROW_BYTES);
-        return readPage(filter, parseCursor(request), limit)
+        return lister.listPage(filter, parseCursor(request), limit)
                 .thenApply(page -> Response.createJson(new PageBody(
                         page.departures(),
                         page.nextCursor() == null
                                 ? null
                                 : HexFormat.of().toHexDigits(page.nextCursor().longValue()))));
-    }
-
-    CompletableFuture<DepartureLister.Page> readPage(DepartureFilter filter, long cursor, int limit) {
-        return lister.scanPage(filter, cursor, limit).thenCompose(this::rereadRows);
-    }
-
-    /** Finding the rows takes many reads, because one that searched the whole state would delay every sale. */
-    private CompletableFuture<DepartureLister.Page> rereadRows(DepartureLister.Page page) {
-        List<Query.GetSummaries> reads = page.departures().stream()
-                .map(row -> new DepartureId(row.train(), row.date()))
-                .gather(Gatherers.windowFixed(Envelope.MAX_KEY_COUNT))
-                .map(Query.GetSummaries::new)
-                .toList();
-        Long nextCursor = page.nextCursor();
-        return summaryReader
-                .readTogether(reads)
-                .thenApply(results -> new DepartureLister.Page(
-                        results.stream()
-                                .flatMap(result -> result.getValue().stream())
-                                .map(NamedDepartureSummary::from)
-                                .toList(),
-                        nextCursor));
     }
 
     private static @Nullable LocalDate findDate(Request request, String name) {

@@ -63,10 +63,7 @@ public final class HttpApi implements AutoCloseable {
             metrics.registerGauge(
                     "http_buffered_bytes", "Memory of large HTTP bodies.", () -> (double) server.getBufferedBytes());
             routes.addAll(new DepartureEndpoints(inventory, readInventory, keys).listRoutes());
-            routes.add(new DepartureListEndpoint(
-                            new DepartureLister(submitter),
-                            reads -> submitters.get().submitTogether(reads))
-                    .createRoute());
+            routes.add(new DepartureListEndpoint(new DepartureLister(submitter)).createRoute());
             routes.addAll(new BookingEndpoints(inventory, readInventory, keys).listRoutes());
             routes.addAll(new OperatorEndpoints(monitor, metrics, cluster.getReplicaCount()).listRoutes());
             routes.add(new ClusterEndpoint(cluster, replicaId, addresses, monitor, submitter).createRoute());
@@ -126,6 +123,11 @@ public final class HttpApi implements AutoCloseable {
             @Override
             public <R> CompletableFuture<R> submit(Operation<R> operation, @Nullable UUID requestId) {
                 return submitters.get().submit(operation, requestId);
+            }
+
+            @Override
+            public <R> CompletableFuture<List<R>> submitTogether(List<? extends Operation<R>> reads) {
+                return submitters.get().submitTogether(reads);
             }
 
             @Override

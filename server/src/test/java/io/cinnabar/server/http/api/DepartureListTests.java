@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.named.DepartureLister;
 import io.cinnabar.client.named.OperationSubmitter;
+import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -145,21 +147,28 @@ class DepartureListTests {
                 .toList();
         loadAll(departures.stream());
         AtomicInteger batchCount = new AtomicInteger();
-        // Runs on another thread than the client's callbacks, because it blocks.
-        DepartureListEndpoint endpoint = new DepartureListEndpoint(
-                lister,
-                reads -> CompletableFuture.supplyAsync(() -> {
-                    int delayMinutes = batchCount.incrementAndGet();
-                    departures.stream()
-                            .map(departure -> client.submit(new Command.SetDelay(departure, delayMinutes)))
-                            .toList()
-                            .forEach(change -> change.join().getValue());
-                    return reads.stream()
-                            .map(read -> client.submit(read).join())
-                            .toList();
-                }));
+        DepartureLister delayingLister = new DepartureLister(new OperationSubmitter() {
+            @Override
+            public <R> CompletableFuture<R> submit(Operation<R> operation, UUID requestId) {
+                return client.submit(operation);
+            }
 
-        assertThat(endpoint.readPage(new DepartureFilter(date, date, null), DeparturePage.FIRST_CURSOR, 1000)
+            @Override
+            public <R> CompletableFuture<List<R>> submitTogether(List<? extends Operation<R>> reads) {
+                // Runs on another thread than the client's callbacks, because it blocks.
+                return CompletableFuture.runAsync(() -> {
+                            int delayMinutes = batchCount.incrementAndGet();
+                            departures.stream()
+                                    .map(departure -> client.submit(new Command.SetDelay(departure, delayMinutes)))
+                                    .toList()
+                                    .forEach(change -> change.join().getValue());
+                        })
+                        .thenCompose(_ -> client.submitTogether(reads));
+            }
+        });
+
+        assertThat(delayingLister
+                        .listPage(new DepartureFilter(date, date, null), DeparturePage.FIRST_CURSOR, 1000)
                         .join()
                         .departures())
                 .hasSize(departures.size())
