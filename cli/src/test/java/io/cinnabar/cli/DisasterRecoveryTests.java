@@ -261,6 +261,10 @@ class DisasterRecoveryTests {
 
         cluster.start(3, directory.resolve("replica-3"));
         Invocation healthy = Invocation.run("status", "--client", clientFile, "--wait", "--json");
+        assertThat(Invocation.run("status", "--client", clientFile, "--wait", "--timeout", "30m")
+                        .exitCode())
+                .as("a timeout above the limit of one request")
+                .isZero();
         assertThat(healthy.assertExitCode(0).getText("/replicas/2/state")).isEqualTo("serving");
         assertThat(healthy.getNode("/replicas/2/voting").asBoolean()).isTrue();
         assertThat(healthy.getNode("/replicas/2/complete").asBoolean()).isTrue();

@@ -10,6 +10,8 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
@@ -89,10 +91,13 @@ public abstract class ClientCommand implements Callable<Integer> {
     protected final CinnabarClient getClient() throws IOException {
         if (client == null) {
             ClientSettings settings = ClientSettings.load(findClientFile());
-            client = CinnabarClient.connect(
-                    timeout == null
-                            ? settings
-                            : settings.toBuilder().requestTimeout(timeout).build());
+            if (timeout != null) {
+                // A wait for the cluster consists of many requests, and may outlast the limit of one.
+                settings = settings.toBuilder()
+                        .requestTimeout(Collections.min(List.of(timeout, CinnabarClient.MAX_RETENTION)))
+                        .build();
+            }
+            client = CinnabarClient.connect(settings);
         }
         return client;
     }
