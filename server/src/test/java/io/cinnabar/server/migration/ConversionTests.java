@@ -101,19 +101,8 @@ class ConversionTests {
 
     @Test
     void conversionBeforeAnEntryOfVersionThreeGivesTheDigestsOfThatRelease() {
-        List<Long> digests = new ArrayList<>();
-        for (RecordedHistory history : HISTORIES) {
-            MemoryFileSystem files = new MemoryFileSystem(1);
-            try (CheckpointStore store = CheckpointStore.open(files, StoreSettings.DEFAULT, Runnable::run);
-                    Conversion conversion = new InventoryMigration(files).startConversion()) {
-                history.entries().forEach(conversion::replayEntry);
-                conversion.storeCheckpoint(store, FormatVersion.THIRD);
-            }
-            digests.add(readDigest(files));
-        }
-
         // As commit 8a3e90a computes them.
-        assertThat(digests)
+        assertThat(computeDigests(FormatVersion.THIRD))
                 .containsExactly(
                         -1328172407286742119L,
                         5197200394878253829L,
@@ -121,6 +110,19 @@ class ConversionTests {
                         1859682073575395509L,
                         -3676930949271135350L,
                         -1216043649607559589L);
+    }
+
+    @Test
+    void conversionBeforeAnEntryOfVersionFiveGivesTheDigestsOfThatRelease() {
+        // As commit 18c5dd31 computes them.
+        assertThat(computeDigests(FormatVersion.FIFTH))
+                .containsExactly(
+                        -3564592174182966900L,
+                        -7637633206072801743L,
+                        3277691928123911238L,
+                        -1595564171699273318L,
+                        3420755907386945095L,
+                        1072471852029841266L);
     }
 
     @Test
@@ -320,6 +322,20 @@ class ConversionTests {
             assertThat(storage.restartState().isDamaged()).isTrue();
             assertThat(InventoryMigration.hasOldCheckpoint(files)).isTrue();
         }
+    }
+
+    private static List<Long> computeDigests(int formatVersion) {
+        List<Long> digests = new ArrayList<>();
+        for (RecordedHistory history : HISTORIES) {
+            MemoryFileSystem files = new MemoryFileSystem(1);
+            try (CheckpointStore store = CheckpointStore.open(files, StoreSettings.DEFAULT, Runnable::run);
+                    Conversion conversion = new InventoryMigration(files).startConversion()) {
+                history.entries().forEach(conversion::replayEntry);
+                conversion.storeCheckpoint(store, formatVersion);
+            }
+            digests.add(readDigest(files));
+        }
+        return digests;
     }
 
     private static void convert(MemoryFileSystem files, RecordedHistory history) {
