@@ -20,10 +20,13 @@ public final class FormatVersion {
     /** Commit e23d75b8. Like each later version, it opens the state of {@link #THIRD} as it is, and has other rules. */
     public static final int FOURTH = 4;
 
-    /** Release 0.2.0. */
+    /** Commit 18c5dd31. */
     public static final int FIFTH = 5;
 
-    public static final int CURRENT = FIFTH;
+    /** Release 0.2.0. */
+    public static final int SIXTH = 6;
+
+    public static final int CURRENT = SIXTH;
 
     private static final int VALUE_BITS = 16;
 

@@ -1,10 +1,12 @@
 package io.cinnabar.inventory;
 
 import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.deduplication.ResultPolicy;
 import io.cinnabar.engine.deduplication.ResultStore;
 import io.cinnabar.engine.deduplication.StoredResult;
 import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.inventory.KeyedCommand;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +37,17 @@ final class FormerResults {
         return isTransient ? null : stored;
     }
 
-    static boolean hasEqualFingerprint(byte[] array, int offset, StoredResult stored) {
-        return stored.fingerprint() == ResultPolicy.DEFAULT.getFingerprint(array, offset);
+    /** Returns whether the command is that of a probe, and carries the fingerprint that it has with its details. */
+    static boolean carriesFingerprint(byte[] array, int offset, ExecutionContext context) {
+        return context.getFormatVersion() >= FormatVersion.SIXTH
+                && (Envelope.getDeadline(array, offset) & KeyedCommand.FORMER_FINGERPRINT_FLAG) != 0;
+    }
+
+    static boolean hasEqualFingerprint(byte[] array, int offset, ExecutionContext context, StoredResult stored) {
+        int fingerprint = carriesFingerprint(array, offset, context)
+                ? (int) Envelope.getDeadline(array, offset)
+                : ResultPolicy.DEFAULT.getFingerprint(array, offset);
+        return stored.fingerprint() == fingerprint;
     }
 
     /**
@@ -44,7 +55,7 @@ final class FormerResults {
      * its shape is checked too, and no receipt confirms an erasure.
      */
     boolean canAnswer(byte[] array, int offset, ExecutionContext context, StoredResult stored) {
-        if (!hasEqualFingerprint(array, offset, stored)) {
+        if (!hasEqualFingerprint(array, offset, context, stored)) {
             return false;
         }
         ByteReader result = new ByteReader(stored.result());

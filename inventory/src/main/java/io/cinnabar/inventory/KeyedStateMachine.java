@@ -18,6 +18,7 @@ import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Hashes;
 import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.protocol.inventory.DescribedReceipt;
 import io.cinnabar.protocol.inventory.KeyedCommand;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Rejection;
@@ -75,6 +76,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
 
     private final ReceiptDescriber describer = new ReceiptDescriber();
     private final FormerResults formerResults = new FormerResults(describer);
+    private final AcceptanceMarkers acceptanceMarkers = new AcceptanceMarkers();
     private final ResultStore results = new ResultStore();
     private final AppliedRequests appliedRequests = new AppliedRequests();
     private final ByteWriter commandResult = new ByteWriter();
@@ -83,6 +85,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     private boolean shouldStoreResult;
 
     private boolean isIdReused;
+    private boolean isFormerResult;
     private KeyRetention retention = KeyRetention.GUARDED;
 
     KeyedStateMachine(StateMachine delegate) {
@@ -251,8 +254,11 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         }
         StoredResult former = findFormerResult(array, keyedOffset, context);
         if (former != null) {
-            return getMarker(array, keyedOffset) == KeyedCommand.PROBE_MARKER
-                    || FormerResults.hasEqualFingerprint(array, offset, former);
+            return isProbeWithoutFingerprint(array, keyedOffset, context)
+                    || FormerResults.hasEqualFingerprint(array, offset, context, former);
+        }
+        if (isRefusedByMarker(array, offset, context)) {
+            return true;
         }
         commandResult.truncate(0);
         if (!delegate.answerWithoutGrowth(array, offset, context, commandResult)) {
@@ -260,7 +266,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         }
         result.writeString("").writeBytes(commandResult.getArray(), 0, commandResult.getLength());
         Request command = describer.getRequest();
-        if (command.opcode != Opcode.HOLD && command.opcode != Opcode.BUY) {
+        if (!isSale(command)) {
             // Any other rejection is the same under the caller's own request id, where it is also stored.
             return new ByteReader(commandResult.getArray(), 1, 1)
                     .readEnum(CAUSES)
@@ -275,7 +281,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     /** The empty result of a probe asks for the command with its details. */
     private boolean answerFromFormerResult(byte[] array, int keyedOffset, ExecutionContext context, ByteWriter result) {
         StoredResult former = findFormerResult(array, keyedOffset, context);
-        if (former == null || getMarker(array, keyedOffset) == KeyedCommand.PROBE_MARKER) {
+        if (former == null || isProbeWithoutFingerprint(array, keyedOffset, context)) {
             return former != null;
         }
         int offset = getContentOffset(array, keyedOffset);
@@ -285,6 +291,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         }
         commandResult.truncate(0);
         commandResult.writeBytes(former.result());
+        isFormerResult = true;
         writeKeyedResult(array, offset, hasReceipt, context, result);
         return true;
     }
@@ -295,14 +302,35 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
                 : formerResults.findResult(array, getContentOffset(array, keyedOffset), context);
     }
 
+    private static boolean isProbeWithoutFingerprint(byte[] array, int keyedOffset, ExecutionContext context) {
+        return getMarker(array, keyedOffset) == KeyedCommand.PROBE_MARKER
+                && !FormerResults.carriesFingerprint(array, getContentOffset(array, keyedOffset), context);
+    }
+
+    /** A sale whose booking id is used gets that rejection instead, which has the booking's reference. */
+    private boolean isRefusedByMarker(byte[] array, int offset, ExecutionContext context) {
+        Request command = describer.getRequest();
+        return acceptanceMarkers.hasMarker(command, context)
+                && !(isSale(command) && delegate.answerWithoutGrowth(array, offset, context, new ByteWriter()));
+    }
+
+    private static boolean isSale(Request command) {
+        return command.opcode == Opcode.HOLD || command.opcode == Opcode.BUY;
+    }
+
     /** Fills {@link #commandResult} and returns true, unless the attempt has no result. */
     private boolean resolveCommand(byte[] array, int keyedOffset, ExecutionContext context) {
         commandResult.truncate(0);
         byte marker = getMarker(array, keyedOffset);
         int offset = getContentOffset(array, keyedOffset);
         StoredResult former = findFormerResult(array, keyedOffset, context);
-        if (marker == KeyedCommand.PROBE_MARKER) {
-            // Only the command with its details has the fingerprint of a former result.
+        isFormerResult = former != null;
+        if (former == null && isRefusedByMarker(array, offset, context)) {
+            isIdReused = true;
+            return false;
+        }
+        if (marker == KeyedCommand.PROBE_MARKER
+                && (former == null || isProbeWithoutFingerprint(array, keyedOffset, context))) {
             return former == null && delegate.answerWithoutGrowth(array, offset, context, commandResult);
         }
         if (marker == KeyedCommand.FORMER_RESULT_MARKER && former == null) {
@@ -314,7 +342,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
             commandResult.writeBytes(former.result());
             // An erasure is refused here, and must stay refused once the former result has expired.
             leavesUsedId = leavesUsedId
-                    && FormerResults.hasEqualFingerprint(array, offset, former)
+                    && FormerResults.hasEqualFingerprint(array, offset, context, former)
                     && !isApplied(array, keyedOffset, context);
         } else if (leavesUsedId && isApplied(array, keyedOffset, context)) {
             isIdReused = true;
@@ -357,6 +385,9 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         boolean hasReceipt = describer.wrap(array, offset);
         if (!resolveCommand(array, keyedOffset, context)) {
             shouldStoreResult = false;
+            if (isIdReused) {
+                acceptanceMarkers.extendMarker(describer.getRequest(), context);
+            }
             return;
         }
         writeKeyedResult(array, offset, hasReceipt, context, result);
@@ -372,7 +403,11 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         boolean isFourthVersion = context.getFormatVersion() >= FormatVersion.FOURTH;
         retention = KeyRetention.select(describer.getRequest(), isAccepted);
         if (isAccepted && hasReceipt) {
-            describer.describeReceipt(reader, context).write(result.writeBoolean(true));
+            DescribedReceipt receipt = describer.describeReceipt(reader, context);
+            if (isFormerResult && context.getFormatVersion() >= FormatVersion.SIXTH) {
+                receipt = describer.addCommandReference(receipt);
+            }
+            receipt.write(result.writeBoolean(true));
             if (isFourthVersion && !delegate.isAdministrative(array, offset)) {
                 result.writeByte(UNPRIVILEGED_MARKER);
             }

@@ -16,6 +16,8 @@ import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.DefinitionCodec;
 import io.cinnabar.protocol.inventory.DescribedReceipt;
+import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.Parts;
 import io.cinnabar.protocol.inventory.Seat;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +59,21 @@ final class ReceiptDescriber {
             lines.add(describeLine(request.lines[index], receipt));
         }
         return new DescribedReceipt(reference, status, version, expiryTime, lines);
+    }
+
+    /** For an ended booking, release 0.1 reported the command's reference, which may have replaced the caller's. */
+    DescribedReceipt addCommandReference(DescribedReceipt receipt) {
+        if (receipt.reference() != null || request.keyCount > Limits.MAX_DEPARTURES_PER_BOOKING) {
+            return receipt;
+        }
+        List<BookingReference.Key> keys = new ArrayList<>(request.keyCount);
+        for (int keyIndex = 0; keyIndex < request.keyCount; keyIndex++) {
+            keys.add(new BookingReference.Key(
+                    Envelope.getSegmentKey(request.array, request.offset, keyIndex),
+                    Parts.toCoachMask(Envelope.getPartMask(request.array, request.offset, keyIndex))));
+        }
+        BookingReference reference = new BookingReference(new BookingId(request.idHigh, request.idLow), keys);
+        return new DescribedReceipt(reference, receipt.status(), receipt.version(), 0, List.of());
     }
 
     /** Returns whether {@code receipt}, which another command may have got at any time, fits the current definitions. */

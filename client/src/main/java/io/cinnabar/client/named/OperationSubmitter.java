@@ -26,6 +26,14 @@ public interface OperationSubmitter {
         return requestId;
     }
 
+    /** Returns whether the low half of {@code requestId} is random or a hash, and so identifies its request. */
+    default boolean isLowHalfUnique(UUID requestId) {
+        return switch (requestId.version()) {
+            case 3, 4, 5, 7 -> requestId.variant() == 2;
+            default -> false;
+        };
+    }
+
     /** Returns what to report for {@code failure} while an earlier attempt of the same call may still take effect. */
     default Throwable markOutcomeUnknown(Throwable failure) {
         if (failure instanceof CinnabarException refused) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.KeyedCommand;
+import io.cinnabar.protocol.inventory.KeyedCommand.FormerId;
 import io.cinnabar.protocol.inventory.Result;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -37,13 +38,13 @@ final class PendingRequest<T> {
         if (!request.isLongLived()) {
             return submit(request.createExecution(command));
         }
-        UUID formerId = deriveFormerId(formerSalt);
+        FormerId formerId = deriveFormerId(formerSalt);
         return submitAfterProbe(command, formerId, () -> submit(request.createExecution(command, formerId)));
     }
 
     /** Is {@link #execute}, but returns {@code rejection} instead of executing {@code command}. */
     CompletableFuture<NamedResult<T>> findResult(Command<?> command, long formerSalt, NamedRejection rejection) {
-        UUID formerId = deriveFormerId(formerSalt);
+        FormerId formerId = deriveFormerId(formerSalt);
         return submitAfterProbe(
                 command,
                 formerId,
@@ -53,19 +54,21 @@ final class PendingRequest<T> {
                                 outcome.isPresent() ? recordOutcome(outcome.get()) : NamedResult.reject(rejection)));
     }
 
-    private UUID deriveFormerId(long formerSalt) {
-        return FormerIds.deriveId(submitter.getFormerRequestId(requestId), formerSalt);
+    private FormerId deriveFormerId(long formerSalt) {
+        return new FormerId(
+                FormerIds.deriveId(submitter.getFormerRequestId(requestId), formerSalt),
+                submitter.isLowHalfUnique(requestId));
     }
 
     private CompletableFuture<NamedResult<T>> submitAfterProbe(
-            Command<?> command, UUID formerId, Supplier<CompletableFuture<NamedResult<T>>> attempt) {
+            Command<?> command, FormerId formerId, Supplier<CompletableFuture<NamedResult<T>>> attempt) {
         Command<?> withoutDetails = removeDetails(command);
         if (withoutDetails == null) {
             return attempt.get();
         }
         // A retry must not write details to the log again, since they may have been erased.
         return submitter
-                .submit(request.createProbe(withoutDetails, formerId), requestId)
+                .submit(request.createProbe(command, withoutDetails, formerId), requestId)
                 .thenCompose(
                         outcome -> outcome.isPresent() ? completedFuture(recordOutcome(outcome.get())) : attempt.get());
     }

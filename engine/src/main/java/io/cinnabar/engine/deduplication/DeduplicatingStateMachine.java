@@ -1,7 +1,5 @@
 package io.cinnabar.engine.deduplication;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.cinnabar.engine.ExecutionContext;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.ForwardingStateMachine;
@@ -14,7 +12,6 @@ import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
-import io.cinnabar.protocol.Hashes;
 import io.cinnabar.protocol.ResultCode;
 
 /**
@@ -29,7 +26,6 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     private static final int CAPACITY_BYTES = 512 << 20;
     private static final int FULL_IMAGE_CAPACITY_BYTES = 128 << 20;
     private static final int RESERVE_DIVISOR = 16;
-    private static final Hasher64 HASHER = Hashing.komihash5_0();
 
     private final ResultPolicy policy;
     private final int capacityBytes;
@@ -235,17 +231,5 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     /** The keys of later parts belong to other partitions, so no command finds such a record as its first. */
     private static long getRecordKey(byte[] array, int offset, int part) {
         return Envelope.getSegmentKey(array, offset, 0) + part;
-    }
-
-    /** Covers the keys and the body, but not the deadline, which a retry through another front end may change. */
-    static int computeFingerprint(byte[] array, int offset) {
-        int bodyOffset = Envelope.getCommandBodyOffset(array, offset);
-        long hash = HASHER.hashBytesToLong(array, bodyOffset, offset + Envelope.getLength(array, offset) - bodyOffset);
-        for (int keyIndex = 0; keyIndex < Envelope.getKeyCount(array, offset); keyIndex++) {
-            hash = Hashes.hashId(
-                    hash ^ Envelope.getSegmentKey(array, offset, keyIndex),
-                    Envelope.getPartMask(array, offset, keyIndex));
-        }
-        return (int) hash;
     }
 }

@@ -1,6 +1,7 @@
 package io.cinnabar.engine.deduplication;
 
 import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.CommandFingerprints;
 import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
 
@@ -14,7 +15,7 @@ public interface ResultPolicy {
     long ID_REUSED = -2;
 
     default int getFingerprint(byte[] array, int offset) {
-        return DeduplicatingStateMachine.computeFingerprint(array, offset);
+        return CommandFingerprints.computeFingerprint(array, offset);
     }
 
     /** Returns the retention end, from format version 5, of a long-lived record that an earlier version stored. */

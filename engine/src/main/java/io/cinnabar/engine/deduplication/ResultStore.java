@@ -157,6 +157,20 @@ public final class ResultStore {
         append(segment, record.writeBytes(stored.result()), logTime);
     }
 
+    /** Is {@link #insert}, but only extends the retention of a retained result with the same key and request id. */
+    public void insertOrExtend(Segment segment, StoredResult stored, long logTime) {
+        int record = findRecord(segment, stored.key(), stored.idHigh(), stored.idLow(), logTime);
+        if (record == Image.NULL) {
+            insert(segment, stored, logTime);
+        } else {
+            extendRetention(segment, record, stored.retentionEnd());
+        }
+    }
+
+    public boolean containsResult(Segment segment, long key, long idHigh, long idLow, long logTime) {
+        return findRecord(segment, key, idHigh, idLow, logTime) != Image.NULL;
+    }
+
     /** Passes the results that a shared segment retains at {@code logTime}, in an order that depends on its history. */
     public static void forEachResult(Segment segment, long logTime, Consumer<StoredResult> consumer) {
         Image image = segment.getImage();

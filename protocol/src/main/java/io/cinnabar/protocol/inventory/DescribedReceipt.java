@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A {@link Receipt} with names in place of indexes, which stays meaningful after a definition is replaced or retired.
  *
- * @param reference null if the booking no longer exists
+ * @param reference null if the booking no longer exists, unless release 0.1 ended it
  */
 public record DescribedReceipt(
         @Nullable BookingReference reference,

@@ -2,6 +2,7 @@ package io.cinnabar.protocol.inventory;
 
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.CommandFingerprints;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Hashes;
 import io.cinnabar.protocol.MalformedMessageException;
@@ -55,11 +56,24 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
      */
     public static final byte SHARED_ID_LOOKUP = 2;
 
+    /** In the wrapped envelope's deadline field, whose low 32 bits are then the fingerprint of a probe's whole command. */
+    public static final long FORMER_FINGERPRINT_FLAG = 1L << 32;
+
+    /** In the wrapped envelope's deadline field: {@link FormerId#isLowHalfUnique}. */
+    public static final long UNIQUE_LOW_HALF_FLAG = 1L << 33;
+
     public static final int MAX_MESSAGE_LENGTH = 1000;
 
     // These constants locate stored results, so they cannot change.
     private static final long FIRST_HOME_SEGMENT_KEY = 0x4B45_5953_0000_0000L;
     private static final int HOME_SEGMENT_COUNT = 256;
+
+    /**
+     * The request id under which release 0.1 would send a command.
+     *
+     * @param isLowHalfUnique whether no other request has the low half of {@code id}, which depends on no definition
+     */
+    public record FormerId(UUID id, boolean isLowHalfUnique) {}
 
     /**
      * What all attempts at one request have in common.
@@ -79,25 +93,31 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
 
         /** Returns an attempt that executes {@code command}, unless the request has a result. */
         public KeyedCommand<T> createExecution(Command<?> command) {
-            return new KeyedCommand<>(this, MARKER, command, null, new byte[0]);
+            return new KeyedCommand<>(this, MARKER, command, null, 0, new byte[0]);
         }
 
         /** Is {@link #createExecution(Command)}, but also finds a result that release 0.1 stored under {@code formerId}. */
-        public KeyedCommand<T> createExecution(Command<?> command, UUID formerId) {
-            return new KeyedCommand<>(this, FORMER_ID_MARKER, command, formerId, new byte[0]);
+        public KeyedCommand<T> createExecution(Command<?> command, FormerId formerId) {
+            return new KeyedCommand<>(this, FORMER_ID_MARKER, command, formerId, 0, new byte[0]);
         }
 
         /**
-         * Returns an attempt that never executes {@code command}, which may therefore lack its details. It gets the
-         * request's result, or a rejection that the booking's id, reference, version or status causes, or else nothing.
+         * Returns an attempt that never executes {@code command}, and so sends only {@code withoutDetails}. It gets the
+         * request's result, that of release 0.1, a rejection that the booking's id, reference, version or status causes, or else nothing.
          */
-        public Operation<Optional<Outcome<T>>> createProbe(Command<?> command, UUID formerId) {
-            return new Probe<>(new KeyedCommand<>(this, PROBE_MARKER, command, formerId, new byte[0]));
+        public Operation<Optional<Outcome<T>>> createProbe(
+                Command<?> command, Command<?> withoutDetails, FormerId formerId) {
+            ByteWriter envelope = new ByteWriter();
+            command.encode(envelope, 0, formerId.id.getLeastSignificantBits(), 0);
+            long fingerprintField = FORMER_FINGERPRINT_FLAG
+                    | Integer.toUnsignedLong(CommandFingerprints.computeFingerprint(envelope.getArray(), 0));
+            return new Probe<>(
+                    new KeyedCommand<>(this, PROBE_MARKER, withoutDetails, formerId, fingerprintField, new byte[0]));
         }
 
         /** Returns an attempt that gets the request's result, or that of {@code command} in release 0.1, or else nothing. */
-        public Operation<Optional<Outcome<T>>> createFormerResultLookup(Command<?> command, UUID formerId) {
-            return new Probe<>(new KeyedCommand<>(this, FORMER_RESULT_MARKER, command, formerId, new byte[0]));
+        public Operation<Optional<Outcome<T>>> createFormerResultLookup(Command<?> command, FormerId formerId) {
+            return new Probe<>(new KeyedCommand<>(this, FORMER_RESULT_MARKER, command, formerId, 0, new byte[0]));
         }
 
         /** Returns an attempt that makes {@code rejection} the request's result, unless it has one. */
@@ -112,7 +132,7 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
                 reference.write(result);
                 Varints.write(result, rejection.currentVersion());
             }
-            return new KeyedCommand<>(this, MARKER, null, null, result.finish());
+            return new KeyedCommand<>(this, MARKER, null, null, 0, result.finish());
         }
     }
 
@@ -139,25 +159,28 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
     private final Request<T> request;
     private final byte marker;
     private final @Nullable Command<?> command;
-    private final @Nullable UUID formerId;
+    private final @Nullable FormerId formerId;
+    private final long wrappedDeadlineField;
     private final byte[] rejection;
 
     private KeyedCommand(
-            Request<T> request, byte marker, @Nullable Command<?> command, @Nullable UUID formerId, byte[] rejection) {
+            Request<T> request,
+            byte marker,
+            @Nullable Command<?> command,
+            @Nullable FormerId formerId,
+            long fingerprintField,
+            byte[] rejection) {
         this.request = request;
         this.marker = marker;
         this.command = command;
         this.formerId = formerId;
+        this.wrappedDeadlineField =
+                fingerprintField | (formerId != null && formerId.isLowHalfUnique ? UNIQUE_LOW_HALF_FLAG : 0);
         this.rejection = rejection;
     }
 
     public static long getHomeSegmentKey(long requestIdHigh, long requestIdLow) {
         return FIRST_HOME_SEGMENT_KEY + Math.floorMod(Hashes.hashId(requestIdHigh, requestIdLow), HOME_SEGMENT_COUNT);
-    }
-
-    /** Returns whether {@code operation} is from {@link Request#createProbe}. */
-    public static boolean isProbe(Operation<?> operation) {
-        return operation instanceof Probe<?> probe && probe.attempt.marker == PROBE_MARKER;
     }
 
     /** Reads a result that must be a rejection. */
@@ -178,8 +201,12 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
         int commandKeyCount = 0;
         if (command != null) {
             ByteWriter envelope = new ByteWriter();
-            UUID commandId = formerId != null ? formerId : new UUID(requestIdHigh, requestIdLow);
-            command.encode(envelope, commandId.getMostSignificantBits(), commandId.getLeastSignificantBits(), 0);
+            UUID commandId = formerId != null ? formerId.id : new UUID(requestIdHigh, requestIdLow);
+            command.encode(
+                    envelope,
+                    commandId.getMostSignificantBits(),
+                    commandId.getLeastSignificantBits(),
+                    wrappedDeadlineField);
             content = envelope.finish();
             commandKeyCount = Envelope.getKeyCount(content, 0);
         }

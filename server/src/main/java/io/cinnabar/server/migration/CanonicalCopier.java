@@ -6,6 +6,7 @@ import io.cinnabar.engine.deduplication.StoredResult;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.engine.partition.State;
+import io.cinnabar.inventory.AcceptanceMarkers;
 import io.cinnabar.inventory.state.BookingDraft;
 import io.cinnabar.inventory.state.BookingTable;
 import io.cinnabar.inventory.state.StoredDeparture;
@@ -56,6 +57,7 @@ final class CanonicalCopier {
     private final int formatVersion;
     private final DetailsCopier detailsCopier;
     private final ResultStore results = new ResultStore();
+    private final AcceptanceMarkers acceptanceMarkers = new AcceptanceMarkers();
     private final StoredDeparture sourceDeparture = new StoredDeparture();
     private final StoredDeparture targetDeparture = new StoredDeparture();
     private final StoredDeparture otherDeparture = new StoredDeparture();
@@ -110,6 +112,9 @@ final class CanonicalCopier {
         for (int pass = 0; pass < passCount; pass++) {
             for (StoredResult result : listResults(shared, pass, passCount)) {
                 results.insert(target.getSharedSegment(partitionNumber), result, logTime);
+                if (formatVersion >= FormatVersion.SIXTH) {
+                    acceptanceMarkers.markIfAccepted(target.getSharedSegment(partitionNumber), result, logTime);
+                }
             }
         }
     }

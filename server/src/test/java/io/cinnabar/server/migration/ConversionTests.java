@@ -8,6 +8,7 @@ import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.SynchronousEngine;
 import io.cinnabar.engine.checkpoint.CheckpointLoader;
+import io.cinnabar.engine.deduplication.ResultStore;
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.partition.State;
@@ -123,6 +124,28 @@ class ConversionTests {
                         -1595564171699273318L,
                         3420755907386945095L,
                         1072471852029841266L);
+    }
+
+    @Test
+    void conversionBeforeAnEntryOfVersionSixMarksTheAcceptedResults() {
+        Set<List<Long>> expected = new HashSet<>();
+        Set<List<Long>> actual = new HashSet<>();
+        for (RecordedHistory history : HISTORIES) {
+            MemoryFileSystem files = new MemoryFileSystem(1);
+            convert(files, history);
+            inspectState(files, (engine, point) -> {
+                for (int number = 0; number < Partition.COUNT; number++) {
+                    ResultStore.forEachResult(engine.getState().getSharedSegment(number), point.logTime(), stored -> {
+                        if (stored.result().length == 0) {
+                            actual.add(List.of(stored.key() + 1, stored.idLow()));
+                        } else if (new ByteReader(stored.result()).readBoolean()) {
+                            expected.add(List.of(stored.key(), stored.idLow()));
+                        }
+                    });
+                }
+            });
+        }
+        assertThat(actual).isNotEmpty().isEqualTo(expected);
     }
 
     @Test

@@ -17,7 +17,10 @@ import io.cinnabar.engine.deduplication.ResultStore;
 import io.cinnabar.engine.deduplication.StoredResult;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.partition.Segment;
+import io.cinnabar.inventory.AcceptanceMarkers;
+import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Hashes;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.inventory.BookingId;
@@ -26,6 +29,7 @@ import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.Change;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.KeyedCommand;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Receipt;
@@ -33,6 +37,7 @@ import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.inventory.Seat;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
@@ -50,7 +55,26 @@ class FormerResultTests extends NamedInventoryTestBase {
     private static final NamedLineRequest LINE = createLine("1", "second", 1);
     private static final Command.SetSalesOpen CLOSING = new Command.SetSalesOpen(DEPARTURE, false);
 
-    private final UUID key = UUID.randomUUID();
+    private record FlaglessAttempt<R>(Operation<R> attempt) implements Operation<R> {
+        @Override
+        public boolean isCommand() {
+            return true;
+        }
+
+        @Override
+        public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
+            attempt.encode(writer, requestIdHigh, requestIdLow, deadline);
+            byte[] array = writer.getArray();
+            Envelope.setDeadline(array, Envelope.getCommandBodyOffset(array, 0) + KeyedCommand.CONTENT_OFFSET, 0);
+        }
+
+        @Override
+        public R decodeResult(ByteReader reader) {
+            return attempt.decodeResult(reader);
+        }
+    }
+
+    private UUID key = UUID.randomUUID();
     private int definitionHash;
     private Command.Buy sale;
 
@@ -134,8 +158,10 @@ class FormerResultTests extends NamedInventoryTestBase {
                 submitFormer(cancellation, deriveId(0, 0)).getRejection().currentReference();
         submitFormer(new Command.Cancel(current), deriveId(0, 1)).getValue();
 
-        assertThat(second.update(cancellation, key).join().requireValue().status())
-                .isEqualTo(BookingStatus.CANCELLED);
+        NamedReceipt retried = second.update(cancellation, key).join().requireValue();
+        assertThat(retried.status()).isEqualTo(BookingStatus.CANCELLED);
+        assertThat(retried.reference()).isEqualTo(current.toString());
+        assertThat(first.update(cancellation, key).join().requireValue()).isEqualTo(retried);
     }
 
     @ParameterizedTest
@@ -226,19 +252,111 @@ class FormerResultTests extends NamedInventoryTestBase {
         assertThat(countBookings("1")).isZero();
     }
 
-    @Test
-    @ExpectedToFail("the id under which release 0.1 stored the result depends on the replaced definition")
-    void aCancelledSaleIsNotRepeatedAfterItsDefinitionWasReplaced() {
+    /** The first front end has the replaced definition in its cache. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCancelledSaleIsNotRepeatedAfterItsDefinitionWasReplaced(boolean isCached) {
+        cancel(buy(LINE));
         sellAndCancel();
+        load("1", "Bern", COACHES.reversed());
+        for (int dayCount : new int[] {29, 0}) {
+            assertThatThrownBy(() -> buy(isCached ? first : second, key, LINE))
+                    .hasMessageContaining("REQUEST_ID_REUSED");
+            advanceTime(Duration.ofDays(dayCount));
+        }
+        assertThat(countBookings("1")).isZero();
+    }
+
+    @Test
+    void aSaleIsNotRejectedBecauseItsDepartureWasRetired() {
+        sellAndCancel();
+        operate(CLOSING);
+        operate(new Command.RetireDeparture(DEPARTURE));
+        assertThatThrownBy(() -> buy(second, key, LINE)).hasMessageContaining("REQUEST_ID_REUSED");
+    }
+
+    @Test
+    void aBlockIsNotRepeatedAfterItsDefinitionWasReplaced() {
+        submitFormer(
+                        new Command.SetSeatsBlocked(DEPARTURE, List.of(new Seat(0, 0)), true, definitionHash),
+                        deriveSaleId())
+                .getValue();
+        load("1", "Bern", COACHES.reversed());
+        assertThatThrownBy(() -> second.setSeatsBlocked(DEPARTURE, List.of(new NamedSeat("A", "1")), true, key)
+                        .join())
+                .hasMessageContaining("REQUEST_ID_REUSED");
+    }
+
+    @Test
+    void aLiveSaleGetsItsReferenceAfterItsDefinitionWasReplaced() {
+        Receipt receipt = submitFormer(sale, deriveSaleId()).getValue();
+        load("1", "Bern HB", COACHES);
+        assertThat(buy(second, key, LINE).rejection().currentReference())
+                .isEqualTo(receipt.reference().toString());
+    }
+
+    @Test
+    @ExpectedToFail("only the replaced definition gives the fingerprint and the names of the result")
+    void aLiveSaleGetsItsReceiptAfterItsDefinitionWasReplaced() {
+        submitFormer(sale, deriveSaleId()).getValue();
+        load("1", "Bern", COACHES.reversed());
+        buy(second, key, LINE).requireValue();
+    }
+
+    @Test
+    void anotherSaleMayShareTheLowHalfOfATimeBasedId() {
+        sellAndCancelUnderTimeBasedId();
+        UUID laterKey = new UUID(key.getMostSignificantBits() + (1L << 32), key.getLeastSignificantBits());
+        buy(second, laterKey, LINE).requireValue();
+    }
+
+    @Test
+    @ExpectedToFail("the low half of a time-based id does not identify its request")
+    void aCancelledSaleWithATimeBasedIdIsNotRepeatedAfterItsDefinitionWasReplaced() {
+        sellAndCancelUnderTimeBasedId();
         load("1", "Bern", COACHES.reversed());
         var _ = catchThrowable(() -> buy(second, key, LINE));
         assertThat(countBookings("1")).isZero();
     }
 
     @Test
-    @ExpectedToFail("only the command with its details has the fingerprint that release 0.1 stored")
-    void theRetryOfASaleSendsNoDetails() {
+    void aHoldsKeyCanStillPurchaseIt() {
+        Receipt hold = submitFormer(new Command.Hold(sale.id(), sale.lines()), deriveSaleId())
+                .getValue();
+        second.update(new Command.Purchase(hold.reference(), 1, DETAILS), key)
+                .join()
+                .requireValue();
+    }
+
+    /** Clients of commit 18c5dd31 leave the wrapped deadline field zero. */
+    @Test
+    void aProbeWithoutTheFingerprintLeadsToTheReceipt() {
+        Receipt receipt = sellAndCancel();
+        OperationSubmitter submitter = new OperationSubmitter() {
+            @Override
+            public <R> CompletableFuture<R> submit(Operation<R> operation, UUID requestId) {
+                return FormerResultTests.this.submit(
+                        requestId == null ? operation : new FlaglessAttempt<>(operation), requestId);
+            }
+        };
+        assertThat(buy(first.withSubmitter(submitter), key, LINE).requireValue().reference())
+                .isEqualTo(receipt.reference().toString());
+        assertThat(countBookings("1")).isZero();
+    }
+
+    @Test
+    void aSaleWithOtherDetailsIsRefused() {
         sellAndCancel();
+        assertThatThrownBy(() ->
+                        first.buy(sale.id(), List.of(LINE), new byte[] {1}, key).join())
+                .hasMessageContaining("REQUEST_ID_REUSED");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theRetryOfASaleSendsNoDetails(boolean isAtMemoryLimit) {
+        sellAndCancel();
+        isMemoryFull = isAtMemoryLimit;
         ByteWriter envelopes = new ByteWriter();
         OperationSubmitter recorder = new OperationSubmitter() {
             @Override
@@ -253,6 +371,12 @@ class FormerResultTests extends NamedInventoryTestBase {
         assertThat(new String(envelopes.finish(), ISO_8859_1)).doesNotContain(new String(DETAILS, ISO_8859_1));
     }
 
+    private void sellAndCancelUnderTimeBasedId() {
+        key = UUID.fromString("3f2504e0-4f89-11d3-9a0c-0305e82c3301");
+        sale = new Command.Buy(BookingId.from(key), sale.lines(), DETAILS);
+        sellAndCancel();
+    }
+
     private Receipt sellAndCancel() {
         Receipt receipt = submitFormer(sale, deriveSaleId()).getValue();
         submitFormer(new Command.Cancel(receipt.reference()), null).getValue();
@@ -263,7 +387,18 @@ class FormerResultTests extends NamedInventoryTestBase {
         engine.setFormatVersion(FormatVersion.SECOND);
         Result<T> result = submit(command, requestId).join();
         engine.setFormatVersion(FormatVersion.CURRENT);
+        markAcceptedResults();
         return result;
+    }
+
+    /** As the conversion does. */
+    private void markAcceptedResults() {
+        Segment shared = engine.getState().getSharedSegment(Partition.getNumber(DEPARTURE.getSegmentKey()));
+        List<StoredResult> results = new ArrayList<>();
+        ResultStore.forEachResult(shared, logTime, results::add);
+        results.removeIf(stored -> stored.key() != DEPARTURE.getSegmentKey());
+        shared.getImage().setWritable(true);
+        results.forEach(stored -> new AcceptanceMarkers().markIfAccepted(shared, stored, logTime));
     }
 
     private UUID deriveSaleId() {

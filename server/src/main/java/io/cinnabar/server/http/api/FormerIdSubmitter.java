@@ -37,9 +37,7 @@ final class FormerIdSubmitter implements OperationSubmitter {
 
         @Override
         public Optional<R> decodeResult(ByteReader reader) {
-            return reader.getRemaining() == 0 && !KeyedCommand.isProbe(attempt)
-                    ? Optional.empty()
-                    : Optional.of(attempt.decodeResult(reader));
+            return reader.getRemaining() == 0 ? Optional.empty() : Optional.of(attempt.decodeResult(reader));
         }
     }
 
@@ -78,6 +76,11 @@ final class FormerIdSubmitter implements OperationSubmitter {
     @Override
     public UUID getFormerRequestId(UUID requestId) {
         return formerId;
+    }
+
+    @Override
+    public boolean isLowHalfUnique(UUID requestId) {
+        return true; // It is a hash of the key.
     }
 
     @Override

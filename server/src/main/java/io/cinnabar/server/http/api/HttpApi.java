@@ -136,6 +136,11 @@ public final class HttpApi implements AutoCloseable {
             }
 
             @Override
+            public boolean isLowHalfUnique(UUID requestId) {
+                return true; // It is a hash of the key.
+            }
+
+            @Override
             public Throwable markOutcomeUnknown(Throwable failure) {
                 return failure instanceof ProblemException problem
                         ? problem.withUnknownOutcome()

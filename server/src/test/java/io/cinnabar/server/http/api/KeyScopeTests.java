@@ -10,6 +10,10 @@ import io.cinnabar.client.named.NamedResult;
 import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.SynchronousEngine;
+import io.cinnabar.engine.deduplication.StoredResult;
+import io.cinnabar.engine.partition.Partition;
+import io.cinnabar.engine.partition.Segment;
+import io.cinnabar.inventory.AcceptanceMarkers;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
@@ -39,6 +43,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -68,6 +73,7 @@ class KeyScopeTests implements OperationSubmitter {
     private final SynchronousEngine engine = new SynchronousEngine(InventoryStateMachine.create());
     private final NamedInventory inventory = new NamedInventory(this, NamedInventory.DEFAULT_CACHE_CAPACITY);
     private final IdempotencyKeys keys = new IdempotencyKeys(this, new FormerRequestIds(), false);
+    private final List<byte[]> envelopes = new ArrayList<>();
     private long logTime = 1_800_000_000_000L;
 
     @BeforeEach
@@ -187,22 +193,7 @@ class KeyScopeTests implements OperationSubmitter {
     @ParameterizedTest
     @ValueSource(strings = {KEY, RANDOM_UUID_KEY, TIME_UUID_KEY})
     void aCancelledSaleOfTheFirstReleasesGetsItsReceipt(String key) throws Exception {
-        UUID id = hashAsSent(key);
-        int hash = submit(new Query.GetDeparture(DEPARTURE), null)
-                .join()
-                .getValue()
-                .definitionHash();
-        engine.setFormatVersion(FormatVersion.SECOND);
-        Receipt receipt = execute(
-                new Command.Buy(
-                        BookingId.from(id),
-                        List.of(new LineRequest.BestAvailable(DEPARTURE, 0, 1, 0, 1, hash)),
-                        DETAILS),
-                new UUID(
-                        id.getMostSignificantBits() ^ Hashes.hashId(Hashes.hashId(1, hash), 0),
-                        id.getLeastSignificantBits()));
-        execute(new Command.Cancel(receipt.reference()), null);
-        engine.setFormatVersion(FormatVersion.CURRENT);
+        Receipt receipt = storeCancelledSale(key);
 
         NamedReceipt retried = buySeats(FIRST_TOKEN, key, 1);
         assertThat(retried.reference()).isEqualTo(receipt.reference().toString());
@@ -293,6 +284,33 @@ class KeyScopeTests implements OperationSubmitter {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {KEY, RANDOM_UUID_KEY, TIME_UUID_KEY})
+    void aSaleOfTheFirstReleasesIsRetriedWithoutItsDetails(String key) throws Exception {
+        storeCancelledSale(key);
+        envelopes.clear();
+        buySeats(FIRST_TOKEN, key, 1);
+        assertThat(envelopes)
+                .isNotEmpty()
+                .noneSatisfy(envelope -> assertThat(envelope).endsWith(DETAILS));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {KEY, RANDOM_UUID_KEY, TIME_UUID_KEY})
+    void aCancelledSaleOfTheFirstReleasesIsRefusedAfterItsDefinitionWasReplaced(String key) throws Exception {
+        storeCancelledSale(key);
+        long segmentKey = DEPARTURE.getSegmentKey();
+        Segment shared = engine.getState().getSharedSegment(Partition.getNumber(segmentKey));
+        shared.getImage().setWritable(true);
+        StoredResult accepted = new StoredResult(
+                segmentKey, 0, hashAsSent(key).getLeastSignificantBits(), 0, logTime, false, new byte[] {1});
+        new AcceptanceMarkers().markIfAccepted(shared, accepted, logTime);
+        execute(createLoad(DEPARTURE, "1"), null);
+
+        assertThatThrownBy(() -> buySeats(FIRST_TOKEN, key, 1)).hasMessageEndingWith("idempotency-key-reused");
+        buySeats(FIRST_TOKEN, "order-2", 1);
+    }
+
     @Test
     void aClosingOfTheFirstReleasesGetsItsResultAndThenAUsedId() throws Exception {
         engine.setFormatVersion(FormatVersion.SECOND);
@@ -311,6 +329,7 @@ class KeyScopeTests implements OperationSubmitter {
         UUID id = requestId == null ? UUID.randomUUID() : requestId;
         ByteWriter envelope = new ByteWriter();
         operation.encode(envelope, id.getMostSignificantBits(), id.getLeastSignificantBits(), logTime + 600_000);
+        envelopes.add(envelope.finish());
         ByteWriter result = new ByteWriter();
         if (operation.isCommand()) {
             engine.executeCommand(envelope.finish(), 0, logTime, result);
@@ -326,6 +345,26 @@ class KeyScopeTests implements OperationSubmitter {
                 CompletableFuture.failedFuture(new ProblemException(ProblemType.DEADLINE_EXCEEDED));
             case DEADLINE_TOO_FAR, RESULT_STORE_FULL -> throw new AssertionError("unexpected result code");
         };
+    }
+
+    private Receipt storeCancelledSale(String key) throws Exception {
+        UUID id = hashAsSent(key);
+        int hash = submit(new Query.GetDeparture(DEPARTURE), null)
+                .join()
+                .getValue()
+                .definitionHash();
+        engine.setFormatVersion(FormatVersion.SECOND);
+        Receipt receipt = execute(
+                new Command.Buy(
+                        BookingId.from(id),
+                        List.of(new LineRequest.BestAvailable(DEPARTURE, 0, 1, 0, 1, hash)),
+                        DETAILS),
+                new UUID(
+                        id.getMostSignificantBits() ^ Hashes.hashId(Hashes.hashId(1, hash), 0),
+                        id.getLeastSignificantBits()));
+        execute(new Command.Cancel(receipt.reference()), null);
+        engine.setFormatVersion(FormatVersion.CURRENT);
+        return receipt;
     }
 
     /** Stores what release 0.1 did for an exchange to the whole of {@code departure} while its sales were closed. */
