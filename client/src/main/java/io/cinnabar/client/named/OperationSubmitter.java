@@ -34,6 +34,11 @@ public interface OperationSubmitter {
         };
     }
 
+    /** Returns whether {@code failure} is the cluster's refusal of an attempt's request id. */
+    default boolean isRequestIdReused(Throwable failure) {
+        return failure instanceof CinnabarException refused && refused.getReason() == Reason.REQUEST_ID_REUSED;
+    }
+
     /** Returns what to report for {@code failure} while an earlier attempt of the same call may still take effect. */
     default Throwable markOutcomeUnknown(Throwable failure) {
         if (failure instanceof CinnabarException refused) {

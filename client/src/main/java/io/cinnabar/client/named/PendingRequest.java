@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.KeyedCommand;
 import io.cinnabar.protocol.inventory.KeyedCommand.FormerId;
+import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Result;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -81,8 +82,24 @@ final class PendingRequest<T> {
         return attempts.thenCompose(this::storeRejection).exceptionallyCompose(failure -> {
             Throwable cause =
                     failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+            if (hasUnstoredResult && submitter.isRequestIdReused(cause)) {
+                return failAfterFence(cause);
+            }
             return CompletableFuture.failedFuture(hasUnstoredResult ? submitter.markOutcomeUnknown(cause) : cause);
         });
+    }
+
+    /**
+     * Every repeat ends with {@code refusal}, so an unknown outcome would never resolve. A short-lived result with another
+     * fingerprint makes it known, since it refuses the delayed copies of earlier attempts. No caller sees that result.
+     */
+    private CompletableFuture<NamedResult<T>> failAfterFence(Throwable refusal) {
+        KeyedCommand<?> fence = KeyedCommand.Request.forDeparture(~request.fingerprint(), false)
+                .createRejection(new Rejection(Rejection.Cause.DEPARTURE_NOT_FOUND, Rejection.NO_LINE, null, 0), "");
+        return submitter
+                .submit(fence, requestId)
+                .handle((outcome, failure) -> failure == null ? refusal : submitter.markOutcomeUnknown(refusal))
+                .thenCompose(CompletableFuture::failedFuture);
     }
 
     private CompletableFuture<NamedResult<T>> storeRejection(NamedResult<T> result) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.cinnabar.client.CinnabarException;
 import io.cinnabar.client.named.NamedInventory;
 import io.cinnabar.client.named.NamedLineRequest;
 import io.cinnabar.client.named.NamedReceipt;
@@ -342,6 +343,36 @@ class FormerResultTests extends NamedInventoryTestBase {
         assertThat(buy(first.withSubmitter(submitter), key, LINE).requireValue().reference())
                 .isEqualTo(receipt.reference().toString());
         assertThat(countBookings("1")).isZero();
+    }
+
+    @Test
+    void aRefusalBehindAStaleReferenceHasAKnownOutcomeAndStopsDelayedCopies() {
+        load("2");
+        BookingId id = parseReference(buy(LINE, createLine("2"))).id();
+        Command.EraseDetails erasure =
+                new Command.EraseDetails(new BookingReference(id, DEPARTURE), Command.ANY_VERSION);
+        BookingReference current =
+                submitFormer(erasure, deriveId(0, 0)).getRejection().currentReference();
+        submitFormer(new Command.EraseDetails(current, Command.ANY_VERSION), deriveId(0, 1))
+                .getValue();
+        List<Operation<?>> attempts = new ArrayList<>();
+        NamedInventory inventory = first.withSubmitter(new OperationSubmitter() {
+            @Override
+            public <R> CompletableFuture<R> submit(Operation<R> operation, UUID requestId) {
+                attempts.add(operation);
+                return FormerResultTests.this.submit(operation, requestId).exceptionally(failure -> {
+                    throw new CinnabarException(
+                            CinnabarException.Reason.valueOf(failure.getMessage()), false, null, "refused");
+                });
+            }
+        });
+
+        for (int dayCount : new int[] {0, 1, 0}) {
+            assertThatThrownBy(() -> inventory.update(erasure, key).join())
+                    .hasMessageContaining("REQUEST_ID_REUSED (not applied)");
+            assertThatThrownBy(() -> submit(attempts.getFirst(), key).join()).hasMessageContaining("REQUEST_ID_REUSED");
+            advanceTime(Duration.ofDays(dayCount));
+        }
     }
 
     @Test

@@ -46,6 +46,9 @@ final class FormerIdSubmitter implements OperationSubmitter {
     private volatile boolean isAbsent;
     private volatile boolean isRecorded;
 
+    /** Whether an attempt other than a lookup was refused under {@link #formerId}. Only its fence can follow. */
+    private volatile boolean isRefused;
+
     FormerIdSubmitter(OperationSubmitter delegate, UUID formerId) {
         this.delegate = delegate;
         this.formerId = formerId;
@@ -54,7 +57,7 @@ final class FormerIdSubmitter implements OperationSubmitter {
     @Override
     public <R> CompletableFuture<R> submit(Operation<R> operation, @Nullable UUID requestId) {
         // Once its first item is found, a request with several commands continues under the ids that it began with.
-        if (requestId == null || (!requestId.equals(formerId) && !isAbsent)) {
+        if (requestId == null || isRefused || (!requestId.equals(formerId) && !isAbsent)) {
             return delegate.submit(operation, requestId);
         }
         return delegate.submit(new Lookup<>(operation), requestId)
@@ -69,7 +72,10 @@ final class FormerIdSubmitter implements OperationSubmitter {
                         return CompletableFuture.completedFuture(result.get());
                     }
                     isRecorded = true;
-                    return delegate.submit(operation, requestId);
+                    return delegate.submit(operation, requestId)
+                            .whenComplete((_, failure) -> isRefused = failure != null
+                                    && requestId.equals(formerId)
+                                    && ProblemException.hasType(failure, ProblemType.IDEMPOTENCY_KEY_REUSED));
                 });
     }
 
@@ -81,6 +87,11 @@ final class FormerIdSubmitter implements OperationSubmitter {
     @Override
     public boolean isLowHalfUnique(UUID requestId) {
         return true; // It is a hash of the key.
+    }
+
+    @Override
+    public boolean isRequestIdReused(Throwable failure) {
+        return isRefused;
     }
 
     @Override

@@ -141,6 +141,11 @@ public final class HttpApi implements AutoCloseable {
             }
 
             @Override
+            public boolean isRequestIdReused(Throwable failure) {
+                return ProblemException.hasType(failure, ProblemType.IDEMPOTENCY_KEY_REUSED);
+            }
+
+            @Override
             public Throwable markOutcomeUnknown(Throwable failure) {
                 return failure instanceof ProblemException problem
                         ? problem.withUnknownOutcome()

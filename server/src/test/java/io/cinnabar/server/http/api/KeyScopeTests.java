@@ -33,6 +33,7 @@ import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Stop;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.server.http.Caller;
+import io.cinnabar.server.http.Problem;
 import io.cinnabar.server.http.ProblemException;
 import io.cinnabar.server.http.ProblemType;
 import io.cinnabar.server.http.Request;
@@ -173,7 +174,11 @@ class KeyScopeTests implements OperationSubmitter {
         runWithKey("", KEY, List.of(), (target, id) -> target.update(erasure, id));
         advanceDays(405);
         assertThatThrownBy(() -> runWithKey(FIRST_TOKEN, KEY, List.of(), (target, id) -> target.update(erasure, id)))
-                .hasMessageEndingWith("idempotency-key-reused");
+                .hasMessageEndingWith("idempotency-key-reused")
+                .cause()
+                .isInstanceOfSatisfying(
+                        ProblemException.class,
+                        refusal -> assertThat(refusal.getProblem().outcome()).isEqualTo(Problem.Outcome.NOT_APPLIED));
     }
 
     @Test
@@ -345,6 +350,11 @@ class KeyScopeTests implements OperationSubmitter {
                 CompletableFuture.failedFuture(new ProblemException(ProblemType.DEADLINE_EXCEEDED));
             case DEADLINE_TOO_FAR, RESULT_STORE_FULL -> throw new AssertionError("unexpected result code");
         };
+    }
+
+    @Override
+    public Throwable markOutcomeUnknown(Throwable failure) {
+        return failure instanceof ProblemException problem ? problem.withUnknownOutcome() : failure;
     }
 
     private Receipt storeCancelledSale(String key) throws Exception {
