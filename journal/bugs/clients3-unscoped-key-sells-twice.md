@@ -14,6 +14,11 @@ ignore a result with another fingerprint, also one that an earlier build stored.
 **Open:** Once the fingerprint is gone, the state is the same whichever application made the sale. So the second one gets
 `duplicate-booking`, with the first one's reference; accepting it would also accept the late retry.
 
+**Tried:** Ignoring the used booking id in the lookup. The second application could then sell, but the first one's late retry made a second booking, in three
+tests of `KeyScopeTests`, so it was undone. No complete fix is possible: a request without TLS names no application, so two applications that send one body under one key
+leave the same log. Different bodies could be told apart only by a fingerprint kept with every booking and used id, which existing bookings lack. The reference cannot
+be withheld either, since it is how the first application finds its booking.
+
 **Test:** `KeyScopeTests.anotherApplicationsEqualKeyDoesNotMakeALateRetrySellAgain` and
 `theResultOfAnotherRequestHidesNeitherABookingIdNorAUsedId`. `anotherApplicationCanSellUnderAKeyWhoseResultIsGone` is expected to fail.
 

@@ -7,7 +7,11 @@ got `duplicate-booking`. Through the binary protocol a seller can likewise store
 
 **Cause:** The request id and the default booking id are a public hash of the token's name and the key, and a seller may choose any id.
 
-**Why it is open:** No fix was built. Ids would have to depend on a secret that sellers cannot read and that survives a restore, so on new replicated
+**Tried:** Selling under a second derived id after `duplicate-booking`. The test below then passed, but a late retry made a second booking
+(`IdempotencyKeyTests.anUpperCaseUuidOfAnEarlierReleaseFindsItsResultOrItsBooking` got 201), so it was undone. Both tests start from a booking under the key's id and no
+result under the key, and need opposite answers. A refused sale is the lesser error.
+
+**Why it is open:** Ids would have to depend on a secret that sellers cannot read and that survives a restore, so on new replicated
 state. Every key would still have to be looked up under its public id, or the retries of keys that commit 8a3e90a used would sell again. A booking does
 not record who made it or when, so one that a seller puts under that id equals an earlier sale whose result is gone, and must refuse the
 request. A secret could therefore protect only clusters that start empty. Random UUID keys are not affected.
