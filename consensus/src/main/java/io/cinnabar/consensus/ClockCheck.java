@@ -43,6 +43,11 @@ final class ClockCheck {
         responseMillis[replicaId - 1] = context.getNowMillis();
     }
 
+    boolean isSilent(int replicaId) {
+        return replicaId != context.replicaId
+                && context.getNowMillis() - responseMillis[replicaId - 1] >= CONNECTED_TIMEOUT_MILLIS;
+    }
+
     /** Starts or restarts the check, unless the rate limit applies: a clock that keeps jumping must not delay commands. */
     void startCheck(long nextRound) {
         long nowMillis = context.getNowMillis();
@@ -73,15 +78,18 @@ final class ClockCheck {
         RaftSettings settings = context.settings;
         int freshCount = 0;
         int aheadCount = 0;
+        int connectedAheadCount = 0;
         int expectedCount = 0;
         int connectedCount = 0;
         for (int offset = 0; offset < readingRounds.length; offset++) {
+            boolean isConnected = offset + 1 == context.replicaId || context.isKnownConnected(offset + 1);
             if (readingRounds[offset] >= firstRound) {
                 freshCount++;
                 aheadCount += isAhead[offset] ? 1 : 0;
+                connectedAheadCount += isAhead[offset] && isConnected ? 1 : 0;
             } else if (startMillis - responseMillis[offset] < settings.electionTimeoutMillis()) {
                 expectedCount++;
-                connectedCount += context.isKnownConnected(offset + 1) ? 1 : 0;
+                connectedCount += isConnected ? 1 : 0;
             }
         }
         if (freshCount < context.quorumSize) {
@@ -97,9 +105,12 @@ final class ClockCheck {
             return;
         }
         // A majority that is ahead steps log time in the next round, unless one of its replicas has stopped.
+        long confirmationTimeoutMillis = connectedAheadCount >= context.quorumSize
+                ? Math.max(CONNECTED_TIMEOUT_MILLIS, settings.electionTimeoutMillis())
+                : settings.electionTimeoutMillis();
         long deadlineMillis = (quorumMillis - startMillis)
                 + (isMajorityAhead
-                        ? Math.max(quorumMillis, undecidedMillis) + settings.electionTimeoutMillis()
+                        ? Math.max(quorumMillis, undecidedMillis) + confirmationTimeoutMillis
                         : quorumMillis + settings.graceMillis());
         if (aheadCount + expectedCount < context.quorumSize || nowMillis >= deadlineMillis) {
             firstRound = 0;

@@ -135,7 +135,7 @@ final class LogClock {
             pendingDriftMillis = 0;
             check.resetRateLimit();
         } else {
-            double errorMillis = context.getQuorumValue(wallReadings.clone()) - timeMillis;
+            double errorMillis = computeErrorMillis();
             double maxSlewMillis = MAX_SLEW_RATE * elapsedMillis;
             timeMillis += Math.clamp(errorMillis, -maxSlewMillis, maxSlewMillis);
         }
@@ -146,6 +146,20 @@ final class LogClock {
             }
             check.countReadings(readingRounds, isStillAhead);
         }
+    }
+
+    /**
+     * Returns how far a majority is ahead of log time. A silent replica's reading ages, and must not count as behind: beside
+     * one slow clock, log time would lose 1% of the silence, and the step at its end would expire holds early.
+     */
+    private double computeErrorMillis() {
+        double errorMillis = context.getQuorumValue(wallReadings.clone()) - timeMillis;
+        if (errorMillis >= 0) {
+            return errorMillis;
+        }
+        long[] maxReadings = new long[wallReadings.length];
+        Arrays.setAll(maxReadings, offset -> check.isSilent(offset + 1) ? Long.MAX_VALUE : wallReadings[offset]);
+        return Math.min(0, context.getQuorumValue(maxReadings) - timeMillis);
     }
 
     /**

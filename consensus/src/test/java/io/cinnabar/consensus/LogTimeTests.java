@@ -89,6 +89,28 @@ class LogTimeTests {
         assertThat(getErrorMillis(cluster)).isBetween(-200L, 20L);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, false, false", "3, true, false", "3, false, true", "5, false, false", "5, true, true"})
+    void slowClockBesideSilentReplicasLeavesNoStepForTheirReturn(
+            int replicaCount, boolean isLeaderSlow, boolean isPaused) {
+        TestCluster cluster = new TestCluster(replicaCount);
+        TestReplica leader = cluster.waitUntilStable();
+        List<TestReplica> followers = cluster.getOthers(List.of(leader));
+        (isLeaderSlow ? leader : followers.getLast()).wallOffsetMillis = -HOUR_MILLIS;
+        for (TestReplica silent : followers.subList(0, replicaCount / 2)) {
+            if (isPaused) {
+                silent.isPaused = true;
+            } else {
+                cluster.kill(silent);
+            }
+        }
+
+        cluster.run(120_000);
+        cluster.commit(leader);
+
+        assertThat(getErrorMillis(cluster)).isBetween(-150L, 0L);
+    }
+
     @Test
     void clocksThatAreWrongOneAfterAnotherDuringAnElectionStepNothing() {
         TestCluster cluster = new TestCluster(3);
@@ -337,6 +359,46 @@ class LogTimeTests {
         }
 
         assertFirstCommandHasTheCurrentTime(cluster, leader);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"800", "1400", "4000"})
+    void firstCommandAfterAnOutageWaitsForBothReadingsOnASlowLink(int roundTripMillis) {
+        TestCluster cluster = new TestCluster(3);
+        cluster.commit(cluster.waitUntilStable());
+        cluster.replicas.forEach(cluster::kill);
+        cluster.run(24_000);
+        cluster.replicas.get(1).wallOffsetMillis = -30_000;
+        cluster.replicas.forEach(cluster::restart);
+        cluster.runUntil(() -> cluster.replicas.getFirst().raft.getRole() == Role.CANDIDATE);
+
+        for (int elapsedMillis = 1;
+                cluster.getLeader() == null || cluster.propose(cluster.getLeader()) == Raft.REFUSED;
+                elapsedMillis++) {
+            assertThat(elapsedMillis).isLessThan(2 * roundTripMillis + 100);
+            cluster.hold(packet -> packet.from() == 3);
+            if (elapsedMillis % roundTripMillis == 0) {
+                cluster.deliverHeld(_ -> true);
+            }
+            cluster.step();
+        }
+        cluster.commit(cluster.getLeader());
+
+        assertThat(getErrorMillis(cluster)).isBetween(-100L - roundTripMillis, 0L);
+    }
+
+    @Test
+    void fastFollowerThatPausesBeforeItConfirmsAJumpDelaysCommandsForFiveSeconds() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica leader = cluster.waitUntilStable();
+        TestReplica fast = cluster.getOthers(List.of(leader)).getFirst();
+        leader.wallOffsetMillis = HOUR_MILLIS;
+        fast.wallOffsetMillis = HOUR_MILLIS;
+        cluster.run(2);
+        fast.isPaused = true;
+
+        assertThat(cluster.runUntil(() -> cluster.propose(leader) != Raft.REFUSED))
+                .isBetween(4_900L, 5_020L);
     }
 
     @ParameterizedTest
