@@ -8,7 +8,7 @@ then ended there.
 **Fix.** `StopMapping` first maps the stations with one call, and then a repeated call only between the same neighbors. The
 first version failed 3 of 600 seeds of the property test: when one edition removed the later call and added the earlier, the
 station still had one call. A call that changes both its order and its time now counts as removed. `LoadDeparture`, and so
-`PUT`, keeps its documented rule.
+`PUT`, had [the same bug](load-repeated-station.md).
 
 **Test.** `StopMappingTests`, `RandomDisruptionTests`.
 

@@ -1,5 +1,7 @@
 package io.cinnabar.inventory;
 
+import static io.cinnabar.inventory.StopMatcher.DROPPED;
+
 import io.cinnabar.inventory.state.BookingDraft;
 import io.cinnabar.inventory.state.BookingTable;
 import io.cinnabar.inventory.state.Line;
@@ -15,9 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -26,18 +26,16 @@ import java.util.stream.IntStream;
  * change; live bookings and blocked seats follow. This is rare, and takes time proportional to the bookings.
  */
 final class DefinitionReplacement {
-    private static final int DROPPED = -1;
-
     private final StoredDeparture departure;
     private final BookingDraft booking;
     private final DepartureDefinition oldDefinition;
     private final DepartureDefinition newDefinition;
     private final List<Integer> liveShares = new ArrayList<>();
 
-    /** The new index of each old stop, or {@link #DROPPED}. */
+    /** The new index of each old stop, or {@link StopMatcher#DROPPED}. */
     private final int[] newStops;
 
-    /** The new packed seat of each old packed seat, or {@link #DROPPED}. */
+    /** The new packed seat of each old packed seat, or {@link StopMatcher#DROPPED}. */
     private final int[] newSeats = new int[Limits.MAX_SEATS_PER_DEPARTURE];
 
     DefinitionReplacement(Workspace workspace, DepartureDefinition oldDefinition, DepartureDefinition newDefinition) {
@@ -45,18 +43,19 @@ final class DefinitionReplacement {
         this.newDefinition = newDefinition;
         departure = workspace.departures.get(0);
         booking = workspace.booking;
-        newStops = new int[oldDefinition.stops().size()];
         BookingTable table = departure.getBookings();
         table.forEachShare(share -> {
             if (table.isLive(share)) {
                 liveShares.add(share);
             }
         });
-        if (workspace.request.opcode == Opcode.REPLACE_DEPARTURE) {
-            System.arraycopy(workspace.request.newStopIndexes, 0, newStops, 0, newStops.length);
-        } else {
-            matchStops();
-        }
+        newStops = workspace.request.opcode == Opcode.REPLACE_DEPARTURE
+                ? Arrays.copyOf(
+                        workspace.request.newStopIndexes, oldDefinition.stops().size())
+                : StopMatcher.matchStops(
+                        oldDefinition.stops(),
+                        newDefinition.stops(),
+                        workspace.departures.getContext().getFormatVersion());
         matchSeats();
     }
 
@@ -96,18 +95,6 @@ final class DefinitionReplacement {
             }
             departure.getSeats().setOccupied(booking, true);
             departure.getBookings().update(share, booking);
-        }
-    }
-
-    /** Matches the n-th old stop with a code to the n-th new stop with that code. */
-    private void matchStops() {
-        Map<String, Integer> searchStarts = new HashMap<>();
-        for (int stopIndex = 0; stopIndex < newStops.length; stopIndex++) {
-            String code = oldDefinition.stops().get(stopIndex).code();
-            newStops[stopIndex] = newDefinition.findStop(code, searchStarts.getOrDefault(code, 0));
-            if (newStops[stopIndex] != DROPPED) {
-                searchStarts.put(code, newStops[stopIndex] + 1);
-            }
         }
     }
 

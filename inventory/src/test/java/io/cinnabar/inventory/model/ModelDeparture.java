@@ -262,9 +262,25 @@ final class ModelDeparture {
 
     private int matchStop(int stopIndex, DepartureDefinition replacement) {
         String code = definition.stops().get(stopIndex).code();
-        int occurrence = listStopIndexes(definition, code).indexOf(stopIndex);
+        List<Integer> calls = listStopIndexes(definition, code);
         List<Integer> candidates = listStopIndexes(replacement, code);
-        return occurrence < candidates.size() ? candidates.get(occurrence) : -1;
+        if (calls.size() > 1 || candidates.size() > 1) {
+            for (int index = 0; index < definition.stops().size(); index++) {
+                String otherCode = definition.stops().get(index).code();
+                List<Integer> oldIndexes = listStopIndexes(definition, otherCode);
+                List<Integer> newIndexes = listStopIndexes(replacement, otherCode);
+                if (oldIndexes.size() == 1 && newIndexes.size() == 1) {
+                    boolean isAfter = stopIndex > index;
+                    calls = calls.stream()
+                            .filter(call -> (call > oldIndexes.getFirst()) == isAfter)
+                            .toList();
+                    candidates = candidates.stream()
+                            .filter(call -> (call > newIndexes.getFirst()) == isAfter)
+                            .toList();
+                }
+            }
+        }
+        return calls.size() == candidates.size() ? candidates.get(calls.indexOf(stopIndex)) : -1;
     }
 
     private static List<Integer> listStopIndexes(DepartureDefinition definition, String code) {
