@@ -49,7 +49,8 @@ public record Rejection(
         DEPARTURE_CHANGED("the departure has changed since it was listed"),
         BOOKINGS_NOT_CONFIRMED(
                 "the train has not arrived, and the deletion of its purchased bookings is not confirmed"),
-        BOOKING_ENDED("the booking with this id was cancelled, was released or has expired"),
+        BOOKING_ENDED(
+                "the booking with this id was cancelled, was released or has expired, or it left its departures too long ago to be traced"),
         BOOKING_MOVED("the booking with this id has moved to other departures"),
         CONCURRENT_IMPORT("another import has changed departures since this one compared them");
 

@@ -166,6 +166,38 @@ class KeyRetentionTests extends NamedInventoryTestBase {
     }
 
     @Test
+    void anExchangeWithAnotherOrderOfLineNumbersIsAnotherRequest() {
+        load("2");
+        BookingReference reference = parseReference(buy(createLine("1"), createLine("2")));
+        List<NamedLineRequest> lines = List.of(
+                new NamedLineRequest("1", DATE, null, null, null, null, null),
+                new NamedLineRequest("2", DATE, null, null, null, null, null));
+        NamedReceipt receipt = first.exchange(reference, 1, List.of(1, 0), lines, null, key)
+                .join()
+                .requireValue();
+
+        assertThatThrownBy(() -> first.exchange(reference, 1, List.of(0, 1), lines, null, key)
+                        .join())
+                .hasMessageContaining("REQUEST_ID_REUSED");
+        assertThat(second.exchange(reference, 1, List.of(1, 0), lines, null, key)
+                        .join()
+                        .requireValue())
+                .isEqualTo(receipt);
+    }
+
+    @Test
+    @ExpectedToFail("storing the rejection would let a client grow a state that is past its limit")
+    void aKeyThatWasRejectedAtTheMemoryLimitRefusesAnotherRequest() {
+        NamedReceipt cancelled = buy(createLine("1"));
+        cancel(cancelled);
+        isMemoryFull = true;
+        first.update(new Command.Cancel(parseReference(cancelled)), key).join();
+        isMemoryFull = false;
+
+        assertThatThrownBy(() -> buy(first, key, createLine("1"))).hasMessageContaining("REQUEST_ID_REUSED");
+    }
+
+    @Test
     void aRejectionThatCanCeaseIsNotGivenAtTheMemoryLimit() {
         NamedReceipt held = first.hold(List.of(createLine("1")), 60_000, UUID.randomUUID())
                 .join()

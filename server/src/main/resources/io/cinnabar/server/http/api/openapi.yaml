@@ -1077,7 +1077,7 @@ components:
         - const: urn:cinnabar:problem:booking-moved
           description: "409: the booking with this id has moved to other departures"
         - const: urn:cinnabar:problem:booking-ended
-          description: "410: the booking with this id was cancelled, was released or has expired"
+          description: "410: the booking with this id was cancelled, was released or has expired, or it left its departures too long ago to be traced"
         - const: urn:cinnabar:problem:hold-expired
           description: "410: the hold has expired"
         - const: urn:cinnabar:problem:body-too-large
