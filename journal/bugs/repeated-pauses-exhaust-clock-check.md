@@ -6,3 +6,5 @@
 - **Fix.** `ClockCheck.restartCheck` has no rate limit. It applies only to a pending wait, and only a pause of over a second causes it.
 - **Test.** `LogTimeTests.repeatedPausesDoNotEndTheWaitForTheClocks`.
 - **Cost.** Two rounds of messages after each such pause.
+- **Not reproduced.** On an overloaded machine, that test found the replicas not ready 60 s after the pauses three times, and kept no logs. It did not recur in 24 cycles of
+  the same script at commit 18c5dd31, nor in 26 at 07f616c2 and bbe50890, at load averages of up to 100 on 32 cores. The cause is unknown.

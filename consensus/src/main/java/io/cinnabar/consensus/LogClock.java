@@ -28,8 +28,8 @@ final class LogClock {
 
     private final boolean[] isAhead;
 
-    /** The first round that started after all clocks in {@link #isAhead} had been seen ahead. */
-    private long confirmationRound;
+    /** For each clock in {@link #isAhead}, the first round that started after it was seen ahead. */
+    private final long[] confirmationRounds;
 
     private final ClockCheck check;
     private final ClockDrift drift;
@@ -42,6 +42,7 @@ final class LogClock {
         wallReadings = new long[context.replicaCount];
         readingRounds = new long[context.replicaCount];
         isAhead = new boolean[context.replicaCount];
+        confirmationRounds = new long[context.replicaCount];
         check = new ClockCheck(context);
         drift = new ClockDrift(context);
     }
@@ -183,15 +184,28 @@ final class LogClock {
             boolean wasAhead = isAhead[offset];
             isAhead[offset] = isAheadOfLogTime(wallReadings[offset]);
             if (isAhead[offset] && !wasAhead) {
-                confirmationRound = nextRound;
+                confirmationRounds[offset] = nextRound;
             }
         }
-        return context.getQuorumValue(selectReadings(confirmationRound));
+        // Any of these rounds may confirm a majority, so another clock that keeps crossing the threshold delays
+        // nothing.
+        long wallMillis = 0;
+        for (int offset = 0; offset < wallReadings.length; offset++) {
+            if (isAhead[offset]) {
+                wallMillis = Math.max(wallMillis, context.getQuorumValue(selectReadings(confirmationRounds[offset])));
+            }
+        }
+        return wallMillis;
     }
 
+    /** Returns the readings from {@code minRound} on of the clocks that were ahead before it, and 0 for the others. */
     private long[] selectReadings(long minRound) {
         long[] readings = new long[wallReadings.length];
-        Arrays.setAll(readings, offset -> readingRounds[offset] >= minRound ? wallReadings[offset] : 0);
+        Arrays.setAll(
+                readings,
+                offset -> isAhead[offset] && confirmationRounds[offset] <= minRound && readingRounds[offset] >= minRound
+                        ? wallReadings[offset]
+                        : 0);
         return readings;
     }
 }

@@ -414,6 +414,26 @@ class LogTimeTests {
     }
 
     @Test
+    void clockAtTheStepThresholdDoesNotDelayTheStepOfAMajority() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica leader = cluster.waitUntilStable();
+        TestReplica wrong = cluster.getOthers(List.of(leader)).getFirst();
+        cluster.delayMillis = 10;
+        cluster.run(1_000);
+        cluster.nowMillis += 30_000;
+        cluster.replicas.forEach(replica -> replica.monotonicOffsetMillis -= 30_000);
+
+        int stepCount = 0;
+        do {
+            wrong.wallOffsetMillis = -29_000L + (stepCount++ % 10 < 5 ? 50 : -50);
+            cluster.step();
+        } while (stepCount < 10_000 && cluster.propose(leader) == Raft.REFUSED);
+        cluster.run(30);
+
+        assertThat(getErrorMillis(cluster)).isBetween(-200L, 0L);
+    }
+
+    @Test
     void newLeaderBesideAWrongClockWaitsFiveSecondsForAPausedReplica() {
         TestCluster cluster = new TestCluster(3);
         TestReplica paused = cluster.waitUntilStable();
