@@ -10,6 +10,7 @@
  *  - Every pre-vote succeeds, and no timeout has a length.
  *  - The rollback counter is a choice: a peer may expose a rollback at any time, or never.
  *  - The leader's in-memory tail reaches every follower that holds the log through the leader's gap.
+ *  - Votes and campaigns depend only on the log, so they include those of a replica without a state or with damaged details.
  * Not modelled: unsynced metadata (no message or log write precedes its sync), and torn writes.
  */
 
@@ -49,6 +50,9 @@
 #endif
 #ifndef STALLS
 #define STALLS 0 /* times that a disk stalls, so that its log writes stay unsynced for any number of steps */
+#endif
+#ifndef LATE_CONFIRMATION
+#define LATE_CONFIRMATION 0 /* 1: a leader stays unconfirmed for any number of steps, as a forced one without a state does */
 #endif
 #ifndef PARTIAL
 #define PARTIAL 0 /* 1: a leader may send the entries of earlier terms without its own */
@@ -255,7 +259,7 @@ inline becomeLeader(c) {
     WRITE_LOG(c, log[c] | FIRST_ENTRY(term[c]));
     electedLog[term[c]] = log[c];
     if
-    :: MAY_CONFIRM_LEADER(c) -> confirm(c)
+    :: !LATE_CONFIRMATION && MAY_CONFIRM_LEADER(c) -> confirm(c)
     :: else
     fi
 }

@@ -7,6 +7,4 @@ An undamaged forced log was erased too.
 
 **Fix.** It takes the checkpoint and its damage from the same functions as a start. `UpgradeTests.discardGapKeepsAForcedLogThatContinuesAnOldCheckpoint` fails without that. It costs nothing.
 
-**Open.** During that upgrade, a peer's state does not cover a forced replica's damage, so `--discard-gap` loses the sales after the damage. The forced replica
-does not campaign without a state, its longer log defeats the other candidates, and they send no state before a commit. A fix must let a replica lead during its repair, or send a
-state of 0.1. Neither was attempted. `UpgradeTests.forcedLogContinuesTheStateOfAPeerThatIsStillConverting` is expected to fail.
+[A later fix](forced-damage-during-upgrade.md) lets a peer's state cover a forced replica's damage during that upgrade.

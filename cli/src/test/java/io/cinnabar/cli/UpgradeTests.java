@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Starts five replicas of release 0.1.2 that were killed. Replicas 1 to 3 have a checkpoint of 40 bookings and a log of
@@ -129,11 +128,39 @@ class UpgradeTests {
     }
 
     @Test
-    @ExpectedToFail("a forced replica without a state does not campaign, and its peers send none before a commit")
     void forcedLogContinuesTheStateOfAPeerThatIsStillConverting() throws IOException {
         Files.delete(directory.resolve("replica-1/data/checkpoint.manifest"));
         forceFirstReplica();
 
+        assertKeepsAllBookings();
+    }
+
+    /** Only replica 4 knows a skip point, so the forced replica must leave the next term to it. */
+    @Test
+    void forcedLogWithoutAStateCommitsAlthoughItsMajorityNeedsASkip() throws IOException {
+        Files.delete(directory.resolve("replica-1/data/checkpoint.manifest"));
+        Files.delete(directory.resolve("replica-4/data/log-0000000001"));
+        Directories.clear(directory.resolve("replica-5/data"));
+        Invocation.run("force-vote", directory.resolve("replica-5").toString(), "--accept-data-loss")
+                .assertExitCode(0);
+        forceFirstReplica();
+
+        assertKeepsAllBookings();
+    }
+
+    @Test
+    void forcedReplicaKeepsItsVoteWithDamagedDataInAnOldCheckpoint() throws IOException {
+        forceFirstReplica();
+        for (Path file : findFiles("checkpoint-[0-9]+\\.data")) {
+            if (file.startsWith(directory.resolve("replica-1"))) {
+                Files.write(file, new byte[(int) Files.size(file)]);
+            }
+        }
+
+        assertKeepsAllBookings();
+    }
+
+    private void assertKeepsAllBookings() throws IOException {
         try (EmbeddedCluster cluster = new EmbeddedCluster(directory, InventoryStateMachine::create).startAll();
                 CinnabarClient client =
                         CinnabarClient.connect(ClientSettings.load(cluster.getClientPropertiesFile()).toBuilder()

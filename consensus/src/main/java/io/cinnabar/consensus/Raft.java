@@ -305,6 +305,19 @@ public final class Raft {
     }
 
     /**
+     * Reports whether only a transfer can restore the state. While true, a forced disk stays forced, and as the leader
+     * it steps down whenever commits stall.
+     */
+    public void setStateMissing(boolean isStateMissing) {
+        context.setStateMissing(isStateMissing);
+    }
+
+    /** Returns whether the disk votes because of {@link RaftMetadata#forceVoting}. */
+    public boolean isForced() {
+        return context.metadata.getDiskState() == RaftMetadata.DiskState.FORCED;
+    }
+
+    /**
      * Makes this replica stale because its stored state is damaged. It is not released before the next {@link
      * #installSnapshot}, which discards the whole log and may lower the commit index. The mark survives restarts.
      */

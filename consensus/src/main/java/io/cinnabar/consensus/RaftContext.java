@@ -60,6 +60,7 @@ final class RaftContext {
     private long previousSyncedIndex;
     private long syncProgressMillis;
     private boolean isCatchingUp;
+    private boolean isStateMissing;
     private boolean hasKnownLeader;
 
     /** The log time of the last entry, and the first tick at which the log ended with that time. */
@@ -254,6 +255,14 @@ final class RaftContext {
         } else if (role instanceof Campaigner) {
             becomeFollower();
         }
+    }
+
+    boolean isStateMissing() {
+        return isStateMissing;
+    }
+
+    void setStateMissing(boolean newValue) {
+        isStateMissing = newValue;
     }
 
     RoleState getRole() {

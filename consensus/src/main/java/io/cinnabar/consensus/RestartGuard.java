@@ -330,6 +330,9 @@ final class RestartGuard {
 
     /** Trusts the disk from now on: it holds everything that any earlier incarnation may have acknowledged. */
     void confirm() {
+        if (context.isStateMissing()) {
+            return; // Without its force, the next start would be stale, and could discard the log after the damage.
+        }
         isConfirmed = true;
         if (metadata.getDiskState() != DiskState.INTACT) {
             LOGGER.info(

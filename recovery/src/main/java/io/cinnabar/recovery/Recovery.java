@@ -246,7 +246,8 @@ public final class Recovery {
         switch (message) {
             case StatusRequest request -> {
                 // A peer that is behind does not campaign, so it must not wait for a log that may be damaged.
-                server.handleStatusRequest(peerId, request, !isRepairing(), isCompleteCopy(), canServeState());
+                boolean canServeLog = rejoin == null || rejoin.canServeLog();
+                server.handleStatusRequest(peerId, request, canServeLog, isCompleteCopy(), canServeState());
             }
             case FetchRequest request -> server.handleRequest(peerId, request);
             case LeaseRenewal renewal -> snapshotLeases.renew(peerId, renewal);

@@ -66,6 +66,11 @@ final class Rejoin {
     /** Whether an I/O error has stopped the state, so that it should come from the peers although the log goes on. */
     private boolean isStateUnreadable;
 
+    /** Whether a forced replica replicates and campaigns during its repair; see {@link #resumeLogIfNeeded}. */
+    private boolean isLogResumed;
+
+    private long resumeDeadlineNanos;
+
     private int remainingTransferCount = MAX_TRANSFER_FAILURES;
 
     private long nextCheckpointNanos;
@@ -102,6 +107,7 @@ final class Rejoin {
         isStateUnreadable = checkpointCondition == CheckpointCondition.UNREADABLE;
         this.checkpointCondition = isStateUnreadable ? CheckpointCondition.TRUSTED : checkpointCondition;
         startNanos = context.getNanos();
+        resumeDeadlineNanos = startNanos + MARKER_TIMEOUT_NANOS;
         report = new RejoinReport(context);
         report.recordEvent("recovery_started");
         sources = new SourceSet(context.replicaId(), context.replicaCount());
@@ -128,6 +134,10 @@ final class Rejoin {
 
     boolean isRepairing() {
         return checkpointCondition == CheckpointCondition.DAMAGED;
+    }
+
+    boolean canServeLog() {
+        return !isRepairing() || isLogResumed;
     }
 
     /** Returns whether no damage or I/O error is known that keeps the local files from restoring the state. */
@@ -183,7 +193,7 @@ final class Rejoin {
             servingCriterion.reset();
             return;
         }
-        if (phase instanceof Replaying || log.hasGap() || isStateUnreadable) {
+        if (phase instanceof Replaying || log.hasGap() || isStateUnreadable || isLogResumed) {
             logCatchUp.pull(log);
         }
 
@@ -254,7 +264,7 @@ final class Rejoin {
         statePuller.stop();
         servingCriterion.reset();
         logCatchUp.getPuller().stop();
-        logCatchUp.setMode(isRepairing() ? Mode.SUSPENDED : Mode.FOLLOWING);
+        logCatchUp.setMode(canServeLog() ? Mode.FOLLOWING : Mode.SUSPENDED);
         probe.startRound();
         return new Planning(context.getNanos() + delayNanos, isReplayStuck);
     }
@@ -297,6 +307,7 @@ final class Rejoin {
             loadCheckpointIfAbsent(state);
         }
         if (route == Route.NONE) {
+            resumeLogIfNeeded(log);
             return planning;
         }
         LOGGER.info(
@@ -313,10 +324,26 @@ final class Rejoin {
             }
             return new Replaying();
         }
-        if (!log.hasGap()) {
+        if (!log.hasGap() && !isLogResumed) {
             logCatchUp.setMode(Mode.SUSPENDED);
         }
         return new Transferring(new Transfer(context, effects, sources, report, isReusable));
+    }
+
+    /**
+     * A peer that converts the state of an earlier release serves it only after a commit, and no peer wins an election
+     * against a longer forced log. So that log leads without a state, if it continues the log of a complete copy.
+     */
+    private void resumeLogIfNeeded(LogView log) {
+        long lastUnloggedIndex = getLastUnloggedIndex(log);
+        if (canServeLog() || !log.isForced() || sources.countCompleteCopiesAfter(lastUnloggedIndex - 1) == 0) {
+            resumeDeadlineNanos = context.getNanos() + MARKER_TIMEOUT_NANOS;
+        } else if (context.getNanos() - resumeDeadlineNanos >= 0) {
+            LOGGER.info(
+                    "no peer serves a state yet, so the forced log is replicated after index={}", lastUnloggedIndex);
+            isLogResumed = true;
+            logCatchUp.setMode(Mode.FOLLOWING);
+        }
     }
 
     /** Returns whether a peer can supply a snapshot that loses nothing, although it need not be ahead of the log. */
@@ -366,6 +393,7 @@ final class Rejoin {
                 effects.add(new InstallSnapshot(sources.getHighestTerm(), committed.point()));
                 checkpointCondition = CheckpointCondition.TRUSTED;
                 isStateUnreadable = false;
+                isLogResumed = false;
                 // A second transfer would discard this state, and could end just as far behind.
                 remainingTransferCount = 0;
                 if (isSuspended) {

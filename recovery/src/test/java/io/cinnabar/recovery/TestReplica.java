@@ -241,6 +241,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
                 !isBehindLeaderTail(),
                 isMarkedForRepair,
                 false,
+                false,
                 canAppend());
     }
 

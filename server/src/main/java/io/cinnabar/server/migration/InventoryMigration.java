@@ -68,6 +68,21 @@ public final class InventoryMigration implements Migration {
     }
 
     @Override
+    public void verifyCheckpoint() {
+        if (point.index() == 0) {
+            return;
+        }
+        try (OldCheckpoint checkpoint = new OldCheckpoint(fileSystem)) {
+            checkpoint.verifyExtents();
+        } catch (UnreadableFileException e) {
+            throw e;
+        } catch (DamagedFileException e) {
+            damage = e;
+            point = LogPoint.ORIGIN;
+        }
+    }
+
+    @Override
     public void checkLog(OpenedLog log) {
         InventoryConversion conversion = createConversion();
         try {

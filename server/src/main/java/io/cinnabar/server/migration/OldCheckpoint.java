@@ -29,6 +29,15 @@ final class OldCheckpoint implements OldState {
         }
     }
 
+    void verifyExtents() {
+        for (int row = 0; row < manifest.getSegmentCount(); row++) {
+            files.readExtent(manifest.getHeadExtent(row));
+        }
+        for (int row = 0; row < manifest.getDetailsExtentCount(); row++) {
+            files.readExtent(manifest.getDetailsExtent(row));
+        }
+    }
+
     @Override
     public LogPoint getPoint() {
         return manifest.getPoint();

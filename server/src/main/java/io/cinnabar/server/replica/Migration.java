@@ -28,6 +28,9 @@ public interface Migration extends AutoCloseable {
         }
 
         @Override
+        public void verifyCheckpoint() {}
+
+        @Override
         public void checkLog(OpenedLog log) {
             throw new StorageException("this state machine cannot open the data of an earlier release");
         }
@@ -59,6 +62,9 @@ public interface Migration extends AutoCloseable {
     /** Returns why the old checkpoint is unusable. */
     @Nullable
     DamagedFileException getDamage();
+
+    /** Reads the whole old checkpoint, which is unusable from then on if it is damaged. It blocks, and changes no file. */
+    void verifyCheckpoint();
 
     /** Throws {@link StorageException} if replaying the whole log would fail. It blocks, and changes no file. */
     void checkLog(OpenedLog log);

@@ -87,6 +87,7 @@ final class RecoveryDriver implements RecoveryHost {
         for (List<RecoveryEffect> effects = recovery.poll(); !effects.isEmpty(); effects = recovery.poll()) {
             effects.forEach(this::applyEffect);
         }
+        raft.setStateMissing(recovery.isRepairing());
     }
 
     @Override
@@ -112,6 +113,7 @@ final class RecoveryDriver implements RecoveryHost {
                 raft.isBehindLeaderTail(),
                 isVoting(),
                 raft.isAwaitingRepair(),
+                raft.isForced(),
                 raft.canSkip(),
                 raft.canAppendCommitted());
     }

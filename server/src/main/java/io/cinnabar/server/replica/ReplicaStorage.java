@@ -71,7 +71,7 @@ public record ReplicaStorage(
         try (DataDirectory directory = DataDirectory.open(fileSystem, identity);
                 CheckpointStore checkpoints = CheckpointStore.open(fileSystem, StoreSettings.DEFAULT, _ -> {});
                 Migration migration = migrationFactory.apply(fileSystem)) {
-            LogPoint checkpoint = getPoint(checkpoints, migration);
+            LogPoint checkpoint = findUsablePoint(checkpoints, migration, isForced(directory, identity));
             boolean hasDamagedRange = isForced(directory, identity) && needsLaterCheckpoint(fileSystem, checkpoint);
             OpenedLog opened = hasDamagedRange
                     ? Log.openIntactPrefix(fileSystem, LogSettings.DEFAULT, checkpoint)
@@ -96,6 +96,14 @@ public record ReplicaStorage(
                 return true;
             }
         }
+    }
+
+    /** Is {@link #getPoint}, but verifies a forced replica's old checkpoint: damage that is found later ends the force. */
+    private static LogPoint findUsablePoint(CheckpointStore checkpoints, Migration migration, boolean isForced) {
+        if (isForced && checkpoints.getPoint().index() == 0) {
+            migration.verifyCheckpoint();
+        }
+        return getPoint(checkpoints, migration);
     }
 
     /** Returns the point of the checkpoint that the log continues, which may be of an earlier release. */
@@ -172,7 +180,7 @@ public record ReplicaStorage(
             }
             CheckpointStore checkpoints = CheckpointStore.open(fileSystem, settings.store(), background);
             boolean hasCheckpoint = checkpoints.getPoint().index() > 0;
-            LogPoint point = getPoint(checkpoints, migration);
+            LogPoint point = findUsablePoint(checkpoints, migration, isForced(directory, identity));
             OpenedLog log = openLog(fileSystem, settings.log(), point, isForced(directory, identity));
             if (hasCheckpoint) {
                 // A crash may have interrupted their deletion.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.file.FileSystem;
@@ -130,6 +131,40 @@ class ForcedVoteScenarioTests {
             scenario.getMachines().forEach(SimulatedMachine::kill);
             scenario.startAll();
             scenario.checkPurchased(lastPurchase);
+        }
+    }
+
+    /** A stalled replay offers no state, like a conversion from an earlier release. */
+    @Test
+    void forcedLogLeadsWithoutAStateAndStaysForcedUntilItHasOne() {
+        try (Scenario scenario =
+                new Scenario(3, new TestProfile().setMaxBacklogEntries(20).setCheckpointMillis(600_000))) {
+            SimulatedMachine lost = scenario.getLeader();
+            SimulatedMachine lagging = scenario.listFollowers().getFirst();
+            SimulatedMachine forced = scenario.listFollowers().getLast();
+            scenario.storeCheckpoint();
+            Command.Buy damagedPurchase = scenario.buySeat(lost, 0);
+            appendEntries(scenario, true);
+            lagging.kill();
+            Command.Buy lastPurchase = scenario.buySeat(lost, 1);
+            scenario.getMachines().forEach(SimulatedMachine::kill);
+            lost.getDisk().erase();
+            forced.forceVoting();
+            LogDamage.MISSING_FILE.inject(forced, damagedPurchase);
+
+            scenario.startAll();
+            scenario.waitUntil(() -> Scenario.hasReached(lagging, "engine_started"));
+            lagging.stall(ExecutorKind.BACKGROUND, 10 * EventQueue.SECOND);
+            scenario.waitUntil(() -> forced.getStatus().role() == ReplicaStatus.Role.LEADER);
+            scenario.runMillis(500);
+            ReplicaStatus status = forced.getStatus();
+            scenario.getMachines().forEach(SimulatedMachine::losePower);
+            scenario.startAll();
+
+            scenario.checkPurchased(damagedPurchase);
+            scenario.checkPurchased(lastPurchase);
+            assertThat(status.role()).isEqualTo(ReplicaStatus.Role.LEADER);
+            assertThat(status.appliedIndex()).isZero();
         }
     }
 
