@@ -135,7 +135,7 @@ hidden int peer, storedLog, keptLog, maySkip, damagedReplica, undamaged;
  * All disks but those of `survivors` are lost, however many, and the operator forces a vote. Every survivor that sees a
  * holder then skips, all at once and by reports from before any of these skips. That must lose no committed entry that
  * an undamaged survivor without a gap had stored. The log of `damagedReplica` (N for none) can yield no state, which a
- * forced start finds before it reports.
+ * forced start finds before it reports, or its details are damaged. It votes, but reports no complete copy.
  */
 inline checkForcedVote() {
     storedLog = 0; keptLog = 0;

@@ -282,7 +282,9 @@ public final class Recovery {
     }
 
     private boolean isCompleteCopy() {
-        return !context.host().getLogView().hasGap() && (rejoin == null || rejoin.isStorageUsable());
+        return !context.host().getLogView().hasGap()
+                && !context.host().getStateView().hasDamagedDetails()
+                && (rejoin == null || rejoin.isStorageUsable());
     }
 
     /** A replica with a large backlog serves no state, since the markers that it passes are old. */

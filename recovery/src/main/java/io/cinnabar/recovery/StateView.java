@@ -7,6 +7,7 @@ package io.cinnabar.recovery;
  * @param queuedBytes the size of the queued entries
  * @param hasLargeBacklog whether over {@link RecoverySettings#maxBacklogEntries} of the local log await dispatch
  * @param pendingPartitionCount the partitions whose images have not been installed
+ * @param hasDamagedDetails whether a file of details is known to be damaged
  */
 public record StateView(
         Origin origin,
@@ -14,7 +15,8 @@ public record StateView(
         long queuedBytes,
         long appliedIndex,
         boolean hasLargeBacklog,
-        int pendingPartitionCount) {
+        int pendingPartitionCount,
+        boolean hasDamagedDetails) {
     /** What a state is built on. */
     public enum Origin {
         /** There is no state, or it was discarded. */

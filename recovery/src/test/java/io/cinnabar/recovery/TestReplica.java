@@ -248,7 +248,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     @Override
     public StateView getStateView() {
         if (engine == null) {
-            return new StateView(origin, 1, 0, 0, false, 0);
+            return new StateView(origin, 1, 0, 0, false, 0, false);
         }
         return new StateView(
                 origin,
@@ -256,7 +256,8 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
                 queuedEntries.stream().mapToLong(LogEntry::getEncodedLength).sum(),
                 engine.getAppliedPoint().index(),
                 false,
-                engine.getPendingPartitionCount());
+                engine.getPendingPartitionCount(),
+                false);
     }
 
     @Override

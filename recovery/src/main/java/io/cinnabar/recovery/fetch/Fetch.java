@@ -2,6 +2,7 @@ package io.cinnabar.recovery.fetch;
 
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.recovery.message.Query;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One request's worth of work. It may be sent several times, but only one response is processed at a time. */
@@ -21,6 +22,11 @@ public interface Fetch {
      *     again, so the effects until then must be repeatable
      */
     Runnable process(ByteReader body);
+
+    /** Returns the fetches that replace this one after a refusal, or none if it is to be repeated as a whole. */
+    default List<Fetch> splitFetch() {
+        return List.of();
+    }
 
     /** Produces work on the core thread. */
     interface Supplier {

@@ -102,6 +102,7 @@ public final class FetchScheduler {
         Request request = removeRequest(peerId, refusal.requestId());
         if (request != null && request.isInFlight) {
             request.source.recordFailure(context.getNanos(), PROBE_INTERVAL_NANOS);
+            splitJob(request.job);
             abandon(request);
         }
     }
@@ -156,6 +157,15 @@ public final class FetchScheduler {
     private @Nullable Request removeRequest(int peerId, long requestId) {
         Request request = requestsById.get(requestId);
         return request != null && request.source.getPeerId() == peerId ? requestsById.remove(requestId) : null;
+    }
+
+    /** No source may have all of the work, although each part is on some source. */
+    private void splitJob(Job job) {
+        if (!job.isObsolete()) {
+            List<Fetch> parts = job.fetch.splitFetch();
+            job.isAnswered = !parts.isEmpty();
+            parts.forEach(part -> retryQueue.add(new Job(part)));
+        }
     }
 
     private void abandon(Request request) {

@@ -11,6 +11,8 @@ import io.cinnabar.recovery.message.Query;
 import io.cinnabar.recovery.message.Query.DetailsQuery;
 import io.cinnabar.storage.checkpoint.DetailsRecords;
 import java.nio.LongBuffer;
+import java.util.Arrays;
+import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +94,18 @@ final class DetailsFetcher implements Fetch.Supplier {
         @Override
         public Query getQuery() {
             return new DetailsQuery(session.getSnapshotIndex(), LongBuffer.wrap(ids));
+        }
+
+        @Override
+        public List<Fetch> splitFetch() {
+            if (ids.length == 1) {
+                return List.of();
+            }
+            unstoredBatchCount += isStored ? 1 : 0;
+            int middleIndex = ids.length / 2;
+            return List.of(
+                    new RecordsFetch(Arrays.copyOfRange(ids, 0, middleIndex), isStored),
+                    new RecordsFetch(Arrays.copyOfRange(ids, middleIndex, ids.length), isStored));
         }
 
         @Override

@@ -46,7 +46,7 @@ final class DiskMonitor {
             ReplicaStorage storage,
             Executor core,
             Runnable checkpointRequest,
-            Consumer<String> lossListener,
+            Consumer<DamagedFileException> lossListener,
             SpaceListener spaceListener) {
         this.spaceListener = spaceListener;
         this.environment = environment;
@@ -63,7 +63,7 @@ final class DiskMonitor {
                     if (!areDetailsLost) {
                         onDamage(damage);
                     } else if (!(damage instanceof UnreadableFileException)) {
-                        lossListener.accept(damage.toString());
+                        lossListener.accept(damage);
                     }
                 });
     }

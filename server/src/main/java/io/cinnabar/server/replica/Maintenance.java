@@ -59,7 +59,7 @@ final class Maintenance {
                 storage,
                 core,
                 () -> proposals.propose(EntryType.CHECKPOINT, new byte[0]),
-                damageListener,
+                state::reportLostDetails,
                 this::applyDiskBudget);
         purges = new PurgeScheduler(environment, settings.maintenance(), storage, core, observer);
         budget = new DiskBudget(disk.getFreeBytes(), 0, 0, 0, 0, 0);

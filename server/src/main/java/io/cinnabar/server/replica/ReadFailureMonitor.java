@@ -1,6 +1,7 @@
 package io.cinnabar.server.replica;
 
 import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.UnreadableFileException;
 import java.time.Duration;
 import java.util.concurrent.Executor;
@@ -10,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Repeats the failed reads of data files with backoff, and has details that stay unreadable fetched from the peers.
+ * Repeats the failed reads of data files with backoff, and has details that are damaged or stay unreadable fetched from the peers.
  * Until then only the requests for those details fail. Confined to the core thread.
  */
 final class ReadFailureMonitor {
@@ -24,7 +25,7 @@ final class ReadFailureMonitor {
     private final ReplicaEnvironment environment;
     private final CheckpointStore store;
     private final Executor core;
-    private final Consumer<? super UnreadableFileException> timeoutListener;
+    private final Consumer<? super DamagedFileException> timeoutListener;
     private long intervalNanos = MIN_INTERVAL_NANOS;
     private long retryNanos;
     private boolean isRetrying;
@@ -36,7 +37,7 @@ final class ReadFailureMonitor {
             ReplicaEnvironment environment,
             CheckpointStore store,
             Executor core,
-            Consumer<? super UnreadableFileException> timeoutListener) {
+            Consumer<? super DamagedFileException> timeoutListener) {
         this.environment = environment;
         this.store = store;
         this.core = core;
@@ -44,14 +45,21 @@ final class ReadFailureMonitor {
         retryNanos = environment.getNanos();
     }
 
-    /** @param hasLocalState false while the state is being replaced anyway */
-    void tick(long nowNanos, boolean hasLocalState) {
-        if (failure == null || !hasLocalState) {
+    /**
+     * @param mayReplaceState false while the state is being replaced anyway, or a peer is fetching it
+     * @param damage see {@link StateHolder#getDetailsDamage}
+     */
+    void tick(long nowNanos, boolean mayReplaceState, @Nullable DamagedFileException damage) {
+        DamagedFileException cause = damage == null ? failure : damage;
+        if (!mayReplaceState) {
             waitStartNanos = nowNanos;
-        } else if (environment.getReplicaCount() > 1 && nowNanos - waitStartNanos > getTimeoutNanos()) {
+        } else if (cause == null) {
+            waitStartNanos = nowNanos;
+            timeoutCount = 0;
+        } else if (environment.getReplicaCount() > 1 && nowNanos - waitStartNanos > getTimeoutNanos(damage != null)) {
             waitStartNanos = nowNanos;
             timeoutCount++;
-            timeoutListener.accept(failure);
+            timeoutListener.accept(cause);
         }
         if (isRetrying || nowNanos - retryNanos < intervalNanos) {
             return;
@@ -69,8 +77,10 @@ final class ReadFailureMonitor {
     }
 
     /** Replicas that share the cause do not all give up their state at once, nor again and again. */
-    private long getTimeoutNanos() {
-        return (TIMEOUT_NANOS + (environment.getReplicaId() - 1) * TIMEOUT_STEP_NANOS)
+    private long getTimeoutNanos(boolean isDamaged) {
+        // Unlike an I/O error, damage does not end by itself.
+        long baseNanos = isDamaged && timeoutCount == 0 ? 0 : TIMEOUT_NANOS;
+        return (baseNanos + (environment.getReplicaId() - 1) * TIMEOUT_STEP_NANOS)
                 << Math.min(timeoutCount, MAX_TIMEOUT_SHIFT);
     }
 
@@ -83,7 +93,6 @@ final class ReadFailureMonitor {
             LOGGER.info("no file of details is unreadable any more");
         }
         failure = newFailure;
-        timeoutCount = failure == null ? 0 : timeoutCount;
         intervalNanos = store.hasFailedReads() ? Math.min(2 * intervalNanos, MAX_INTERVAL_NANOS) : MIN_INTERVAL_NANOS;
     }
 }

@@ -1,6 +1,7 @@
 package io.cinnabar.server.replica;
 
 import io.cinnabar.consensus.Raft;
+import io.cinnabar.engine.BatchResults;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.protocol.Refusal;
 import java.util.ArrayDeque;
@@ -8,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Makes reads linearizable: asks Raft for a read index after they arrive, and dispatches them behind that entry.
@@ -26,6 +29,7 @@ final class ReadPipeline {
     private final ArrayDeque<RequestGroup> unanswered = new ArrayDeque<>();
     private List<Read> unrequested = new ArrayList<>();
     private long lastRoundId;
+    private BooleanSupplier hasDamagedDetails = () -> false;
 
     ReadPipeline(RequestSettings settings, LatencyMonitor latencyMonitor) {
         this.settings = settings;
@@ -70,7 +74,24 @@ final class ReadPipeline {
             if (read.readIndex() > dispatchedIndex || !engine.hasReadCapacity()) {
                 return;
             }
-            engine.dispatchReads(read.batch().envelopes(), 0, read.batch().count(), read.group()::complete);
+            RequestGroup group = read.group();
+            int readCount = read.batch().count();
+            engine.dispatchReads(
+                    read.batch().envelopes(), 0, readCount, results -> completeReads(group, readCount, results));
+        }
+    }
+
+    void setDetailsDamageCheck(BooleanSupplier check) {
+        hasDamagedDetails = check;
+    }
+
+    /** A sender repeats skipped reads on this replica, but turns to another after a refusal. */
+    private void completeReads(RequestGroup group, int readCount, BatchResults results) {
+        if (hasDamagedDetails.getAsBoolean()
+                && IntStream.range(0, readCount).allMatch(index -> results.getResult(index).length == 0)) {
+            group.refuse(Refusal.RECOVERING);
+        } else {
+            group.complete(results);
         }
     }
 

@@ -90,9 +90,10 @@ public final class Replica implements RequestHandler, AutoCloseable {
         commands = new CommandPipeline(environment.incarnation(), settings.requests(), proposals, latencyMonitor);
         requests = new RequestPath(commands, reads, core, environment.nanoClock());
         state = new StateHolder(environment, settings, storage.checkpoints(), core, observer, this::repairState);
+        reads.setDetailsDamageCheck(() -> state.getDetailsDamage() != null);
         maintenance =
                 new Maintenance(environment, settings, storage, state, proposals, core, observer, this::repairState);
-        readFailures = new ReadFailureMonitor(environment, storage.checkpoints(), core, this::handleDamage);
+        readFailures = new ReadFailureMonitor(environment, storage.checkpoints(), core, this::replaceUnreadableState);
         health = new HealthMonitor(
                 settings.raft(), raftEffects, requests, maintenance.getMemoryMonitor(), environment.wallClock());
         applier = new StateApplier(environment, settings, storage, raft, state, core, new ApplierListener());
@@ -326,7 +327,8 @@ public final class Replica implements RequestHandler, AutoCloseable {
         if (isLeader && recovery.isLogOverLimit()) {
             leadership.transferLeadership(Raft.NO_REPLICA);
         }
-        readFailures.tick(nowNanos, applier.isBasedOnCheckpoint());
+        readFailures.tick(
+                nowNanos, applier.isBasedOnCheckpoint() && !recovery.isServingTransfer(), state.getDetailsDamage());
         if (applier.isCurrent()) {
             requests.setDiskFull(maintenance.isDiskFull());
         }
@@ -409,12 +411,16 @@ public final class Replica implements RequestHandler, AutoCloseable {
     /** An I/O error may end, and may have hit a majority, so the replica keeps its log and its vote. */
     private void handleDamage(RuntimeException damage) {
         if (damage instanceof UnreadableFileException) {
-            LOGGER.error("the state will be fetched from the peers, or read again: {}", damage.getMessage());
-            repairCount++;
-            recovery.replaceUnreadableState();
+            replaceUnreadableState(damage);
         } else {
             repairState(damage.toString());
         }
+    }
+
+    private void replaceUnreadableState(RuntimeException cause) {
+        LOGGER.error("the state will be fetched from the peers, or read again: {}", cause.getMessage());
+        repairCount++;
+        recovery.replaceUnreadableState();
     }
 
     private void repairState(String cause) {
@@ -431,7 +437,10 @@ public final class Replica implements RequestHandler, AutoCloseable {
     public ReplicaStatus getStatus() {
         Engine engine = state.getEngine();
         LogPoint applied = engine.isStarted() ? engine.getAppliedPoint() : LogPoint.ORIGIN;
-        boolean hasWholeState = raft.getVotingState().isVoting() && !raft.isBehindLeaderTail() && !isRecovering();
+        boolean hasWholeState = raft.getVotingState().isVoting()
+                && !raft.isBehindLeaderTail()
+                && !isRecovering()
+                && state.getDetailsDamage() == null;
         long highestCommitIndex = Math.max(raft.getLeaderCommitIndex(), peerCommits.getHighestCommitIndex());
         return new ReplicaStatus(
                 environment.getReplicaId(),
@@ -443,7 +452,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 raft.getTerm(),
                 raft.getLeaderId(),
                 isServing(),
-                recoveryDriver.isVoting() && !health.isDiskStalled(),
+                recoveryDriver.isVoting() && raft.isMetadataDurable() && !health.isDiskStalled(),
                 raft.getLeaderCommitIndex(),
                 applied.index(),
                 applied.position(),

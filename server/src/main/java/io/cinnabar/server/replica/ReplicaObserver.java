@@ -24,6 +24,9 @@ public interface ReplicaObserver {
     /** The replica has found its state damaged or diverged. Its next metadata write records that. */
     default void onRepairStarted() {}
 
+    /** Reports whether the state uses a damaged file of details, whose reads are skipped. */
+    default void onDetailsDamageChanged(boolean isDamaged) {}
+
     /** Reports that every log and checkpoint file from before the start of a purge is deleted. */
     default void onFilesPurged() {}
 }

@@ -117,7 +117,8 @@ final class StateApplier implements AutoCloseable {
                 isMigrating()
                         || raft.getCommitIndex() - getDispatchedIndex()
                                 > settings.recovery().maxBacklogEntries(),
-                engine.getPendingPartitionCount());
+                engine.getPendingPartitionCount(),
+                state.getDetailsDamage() != null);
     }
 
     void loadCheckpoint() {

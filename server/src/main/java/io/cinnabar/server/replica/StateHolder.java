@@ -44,6 +44,7 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     private final List<Snapshot> digestSnapshots = new ArrayList<>();
     private volatile Engine engine;
     private @Nullable FileDetailsStore details;
+    private @Nullable DamagedFileException detailsDamage;
     private int engineGeneration;
 
     /** Peers have a digest to compare with only at a marker. */
@@ -52,7 +53,7 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     /** Whether a running checkpoint could not retain the undo log of one more snapshot. */
     private boolean isUndoMemoryShort;
 
-    /** Calls {@code damageListener} on core if the state is damaged or differs from the majority's. */
+    /** Calls {@code damageListener} on core if the state differs from the majority's, or has other damage than {@link #getDetailsDamage}. */
     StateHolder(
             ReplicaEnvironment environment,
             ReplicaSettings settings,
@@ -97,6 +98,22 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         return Objects.requireNonNull(details);
     }
 
+    /** Returns the damage of a file of details that the state uses and the peers must replace, or null. */
+    @Nullable
+    DamagedFileException getDetailsDamage() {
+        return detailsDamage;
+    }
+
+    /** Reports details that the scrubber has found to be damaged or missing. */
+    void reportLostDetails(DamagedFileException damage) {
+        if (canReplaceFile(damage)) {
+            FileDetailsStore currentDetails = getDetails();
+            environment.executors().background().execute(() -> currentDetails.reportDamage(damage));
+        } else {
+            damageListener.accept(damage.toString());
+        }
+    }
+
     DigestMonitor getDigestMonitor() {
         return digestMonitor;
     }
@@ -129,6 +146,11 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         FileDetailsStore newDetails = new FileDetailsStore(
                 store, base, environment.executors().background(), damage -> reportDamage(generation, damage));
         details = newDetails;
+        setDetailsDamage(base.getDetailsRuns().stream()
+                .map(run -> run.getFile().getDamage())
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null));
         return engine.start(point, FormatVersion.CURRENT, newDetails, source);
     }
 
@@ -273,9 +295,25 @@ final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     /** Thread-safe. */
     private void reportDamage(int generation, DamagedFileException damage) {
         core.execute(() -> {
-            if (generation == engineGeneration) {
+            if (generation != engineGeneration) {
+                return;
+            }
+            if (canReplaceFile(damage)) {
+                LOGGER.error("details are damaged, and will be fetched from the peers: {}", damage.getMessage());
+                setDetailsDamage(damage);
+            } else {
                 damageListener.accept(damage.toString());
             }
         });
+    }
+
+    private void setDetailsDamage(@Nullable DamagedFileException damage) {
+        detailsDamage = damage;
+        observer.onDetailsDamageChanged(damage != null);
+    }
+
+    /** No command reads details, so their damage affects neither the log nor the images. */
+    private boolean canReplaceFile(DamagedFileException damage) {
+        return environment.getReplicaCount() > 1 && CheckpointStore.isDetailsFile(damage.getPath());
     }
 }

@@ -72,6 +72,10 @@ public final class CheckpointStore implements AutoCloseable {
         return DataFile.Kind.LINES.parseId(name) >= 0 || DataFile.Kind.DETAILS.parseId(name) >= 0;
     }
 
+    public static boolean isDetailsFile(String path) {
+        return DataFile.Kind.DETAILS.parseId(path.substring(path.lastIndexOf('/') + 1)) >= 0;
+    }
+
     public StoreSettings getSettings() {
         return settings;
     }

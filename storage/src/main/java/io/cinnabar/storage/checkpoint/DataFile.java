@@ -58,7 +58,7 @@ public final class DataFile {
     private final AtomicReference<@Nullable FailedRead> failedRead = new AtomicReference<>();
     private volatile long length;
     private volatile long syncedLength;
-    private volatile boolean isDamaged;
+    private volatile @Nullable DamagedFileException damage;
     private volatile @Nullable FileHandle handle;
 
     /** Serializes syncs, so that a failure is seen by every caller whose writes it may have lost. */
@@ -89,7 +89,12 @@ public final class DataFile {
 
     /** Returns whether a read has returned wrong bytes, or has failed and not succeeded since. */
     public boolean isDamaged() {
-        return isDamaged || failedRead.get() != null;
+        return damage != null || failedRead.get() != null;
+    }
+
+    /** Returns the last result of {@link #reportDamage}, or null. */
+    public @Nullable DamagedFileException getDamage() {
+        return damage;
     }
 
     /** Returns whether the file may hold bytes that the state dropped before the last purge began. */
@@ -99,8 +104,9 @@ public final class DataFile {
 
     /** Marks the file as damaged and returns the exception to throw. */
     public DamagedFileException reportDamage(long position, String reason) {
-        isDamaged = true;
-        return new DamagedFileException(fileSystem.getPath(name), position, reason);
+        DamagedFileException newDamage = new DamagedFileException(fileSystem.getPath(name), position, reason);
+        damage = newDamage;
+        return newDamage;
     }
 
     long getId() {

@@ -14,6 +14,8 @@ import io.cinnabar.storage.file.MemoryFileSystem.RestoreMode;
 import io.cinnabar.verification.simulation.check.Counter;
 import io.cinnabar.verification.simulation.client.Attempt;
 import io.cinnabar.verification.simulation.client.Workload;
+import io.cinnabar.verification.simulation.cluster.EventQueue;
+import io.cinnabar.verification.simulation.cluster.ExecutorKind;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,7 +124,6 @@ class DiskScenarioTests {
     }
 
     @Test
-    @ExpectedToFail(value = "any damage to the state makes a replica stale", withExceptions = AssertionError.class)
     void replicaWithDamagedDetailsVotesDuringItsRepair() {
         try (Scenario scenario = new Scenario(3, new TestProfile().setCheckpointMillis(60_000))) {
             SimulatedMachine follower = scenario.listFollowers().getFirst();
@@ -142,6 +143,115 @@ class DiskScenarioTests {
             scenario.checkPurchased(purchase);
 
             assertThat(isVoting).as("the follower votes with its intact log").isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 2", "3, 3", "5, 3", "5, 5"})
+    void majorityWithDifferentDamagedDetailsRepairsItself(int replicaCount, int damagedCount) {
+        try (Scenario scenario = new Scenario(replicaCount, new TestProfile().setCheckpointMillis(60_000))) {
+            List<Command.Buy> purchases = damageDifferentDetails(scenario, damagedCount);
+
+            scenario.waitUntil(() -> scenario.getMachines().stream()
+                    .allMatch(machine -> machine.getStatus().isFullMember()));
+
+            purchases.forEach(scenario::checkPurchased);
+            scenario.getMachines().forEach(SimulatedMachine::losePower);
+            scenario.startAll();
+            purchases.forEach(scenario::checkPurchased);
+        }
+    }
+
+    @Test
+    void readOfDamagedDetailsIsRefusedSoThatItsClientTurnsToAnotherReplica() {
+        try (Scenario scenario = new Scenario(3, new TestProfile().setCheckpointMillis(60_000))) {
+            Command.Buy purchase = damageDifferentDetails(scenario, 3).getLast();
+            SimulatedMachine damaged = scenario.getMachines().getLast();
+
+            Attempt read = Attempt.sendReads(
+                    scenario.context, damaged, List.of(new Query.GetBooking(purchase.id(), Scenario.DEPARTURE)));
+            scenario.waitUntil(read::isAnswered);
+
+            assertThat(damaged.isServing()).isTrue();
+            assertThat(read.hasResults()).isFalse();
+        }
+    }
+
+    @Test
+    void bareMajorityWithDamagedDetailsSellsAndIsNotComplete() {
+        try (Scenario scenario = new Scenario(3, new TestProfile().setCheckpointMillis(60_000))) {
+            scenario.network.setBulkBlocked(true);
+            List<Command.Buy> purchases = damageDifferentDetails(scenario, 2);
+            SimulatedMachine damaged = scenario.getMachines().getFirst();
+            scenario.getMachines().getLast().kill();
+            scenario.network.setBulkBlocked(false);
+
+            for (int seatIndex = 2; seatIndex < 10; seatIndex++) {
+                scenario.runMillis(10_000);
+                purchases.add(scenario.buySeat(damaged, seatIndex));
+                assertThat(damaged.getStatus().health().isComplete()).isFalse();
+            }
+
+            scenario.startAll();
+            purchases.forEach(scenario::checkPurchased);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "a start that finds damage makes a replica stale", withExceptions = AssertionError.class)
+    void replicaThatRestartsWithDamagedDetailsVotesDuringItsRepair() {
+        try (Scenario scenario = new Scenario(3, new TestProfile().setCheckpointMillis(60_000))) {
+            scenario.network.setBulkBlocked(true);
+            List<Command.Buy> purchases = damageDifferentDetails(scenario, 1);
+            SimulatedMachine damaged = scenario.getMachines().getFirst();
+            damaged.kill();
+            damaged.start();
+            scenario.runMillis(3000);
+            boolean isVoting = damaged.getStatus().isVoting();
+            scenario.network.setBulkBlocked(false);
+            purchases.forEach(scenario::checkPurchased);
+
+            assertThat(isVoting).as("the replica votes with its intact log").isTrue();
+        }
+    }
+
+    /** Damages the details of one purchase on each of the first {@code damagedCount} replicas, which then read them. */
+    private static List<Command.Buy> damageDifferentDetails(Scenario scenario, int damagedCount) {
+        List<Command.Buy> purchases = new ArrayList<>();
+        for (int index = 0; index < damagedCount; index++) {
+            purchases.add(scenario.buySeat(scenario.getLeader(), index));
+        }
+        scenario.storeCheckpoint();
+        for (int index = 0; index < damagedCount; index++) {
+            SimulatedMachine machine = scenario.getMachines().get(index);
+            Command.Buy purchase = purchases.get(index);
+            Corruption.flipBitIn(machine, "checkpoint", purchase.details());
+            Attempt.sendReads(
+                    scenario.context, machine, List.of(new Query.GetBooking(purchase.id(), Scenario.DEPARTURE)));
+        }
+        scenario.runMillis(300);
+        return purchases;
+    }
+
+    @Test
+    void replicaReportsVotingOnlyOnceItsClearedStaleFlagIsDurable() {
+        try (Scenario scenario = new Scenario(3)) {
+            SimulatedMachine leader = scenario.getLeader();
+            SimulatedMachine erased = scenario.listFollowers().getFirst();
+            erased.kill();
+            erased.getDisk().erase();
+            erased.start();
+            scenario.waitUntil(() -> erased.getStatus().health().isStale());
+            scenario.waitUntil(() -> erased.getStatus().appliedIndex() > 0);
+            erased.stall(ExecutorKind.METADATA, EventQueue.SECOND);
+
+            scenario.waitUntil(() -> erased.getStatus().isFullMember());
+            erased.losePower();
+            leader.kill();
+            erased.start();
+
+            scenario.buySeat(erased, 0);
+            leader.start();
         }
     }
 

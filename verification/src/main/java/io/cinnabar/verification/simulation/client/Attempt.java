@@ -29,6 +29,7 @@ public final class Attempt implements RequestBatch.Callback {
     private final ReplicaChecker checker;
     private final int earlierRepairCount;
     private final long earlierFailedReadCount;
+    private final boolean hadDamagedDetails;
     private final boolean wasFetchingDetails;
     private final List<TrackedCommand> commands;
     private final List<TrackedRead> reads;
@@ -51,6 +52,7 @@ public final class Attempt implements RequestBatch.Callback {
         checker = machine.getChecker();
         earlierRepairCount = checker.getStartedRepairCount();
         earlierFailedReadCount = machine.getDisk().getFailedReadCount();
+        hadDamagedDetails = checker.hasDamagedDetails();
         wasFetchingDetails = checker.isFetchingDetails();
         startIndex = context.oracle().getLastIndex();
     }
@@ -123,7 +125,8 @@ public final class Attempt implements RequestBatch.Callback {
     }
 
     private void checkRead(TrackedRead read, byte[] reply) {
-        boolean hasFoundDamage = checker.getStartedRepairCount() > earlierRepairCount
+        boolean hasFoundDamage = hadDamagedDetails
+                || checker.getStartedRepairCount() > earlierRepairCount
                 || machine.getDisk().getFailedReadCount() > earlierFailedReadCount;
         read.checkReply(replicaId, reply, hasFoundDamage || wasFetchingDetails || checker.isFetchingDetails());
         if (reply.length == 0 && !read.isList() && !hasFoundDamage && machine.isServing()) {

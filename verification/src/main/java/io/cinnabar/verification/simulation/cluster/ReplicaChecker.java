@@ -30,6 +30,7 @@ public final class ReplicaChecker implements ReplicaObserver {
     private long countedRecoveryMillis = -1;
     private int repairCount;
     private int startedRepairCount;
+    private boolean hasDamagedDetails;
 
     /** The statuses until one must show that the replica has stopped serving; 0 if none must. */
     private int remainingServingStatusCount;
@@ -126,6 +127,18 @@ public final class ReplicaChecker implements ReplicaObserver {
     public void onRepairStarted() {
         startedRepairCount++;
         repairListener.run();
+    }
+
+    @Override
+    public void onDetailsDamageChanged(boolean isDamaged) {
+        hasDamagedDetails = isDamaged;
+        if (isDamaged) {
+            onRepairStarted();
+        }
+    }
+
+    public boolean hasDamagedDetails() {
+        return hasDamagedDetails;
     }
 
     /** From here on no crash may bring a wrong state back. */
