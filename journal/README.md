@@ -5,6 +5,7 @@ of their time; [performance](../docs/performance.md) has the current ones. Entri
 state layout of release 0.1, which [images](state-images.md) replaced.
 
 [`bugs/`](bugs) has one file for each bug that a test found: its symptom, cause, fix, test and cost.
+[`repro-changes/`](repro-changes/README.md) has the changes to the scripts that first showed them.
 
 ## Design
 
@@ -93,3 +94,4 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [Safe defaults](safe-defaults.md)
 - [Contradictions in the manual](manual-contradictions.md)
 - [The time of the full test suite](test-time.md)
+- [Leads that the fixes had not tried](untried-leads.md)

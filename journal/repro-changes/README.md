@@ -1,0 +1,27 @@
+# Changes to the scripts that reproduce bugs
+
+Each bug of commit 8a3e90a was reported with a script on real processes, which is not in this repository. Fixes changed a step of
+nine scripts, and two more passed without reaching their trigger. Apply `NAME.diff` with `patch -p1` in the directory that contains `NAME/`.
+
+Each changed script exits with 1 on 8a3e90a, with 0 on 18c5dd31, and with 0 on both under `--control`. A model that wrote none of the fixes made and ran the changes.
+
+| Script | Why the original no longer applies | Why the copy is as strict |
+|---|---|---|
+| [durability-read-outage-erases-log](durability-read-outage-erases-log.diff) | A read error is no longer damage, so it logs another message and leaves no `checkpoint.verify`. | It accepts either message, and creates that file, so the start still verifies the checkpoint during the errors. |
+| [engine-full-partition-overflows](engine-full-partition-overflows.diff) | Its results are [kept for 130 s](../bugs/retry-repeat-delayed-past-retention.md) instead of 60 s, and it waited 120 s. | It waits 70 s longer. The load and the verdict are unchanged. |
+| [engine-retirement-raises-memory](engine-retirement-raises-memory.diff) | It passed vacuously: [free blocks](../bugs/engine-free-blocks-exceed-memory-limit.md) ended its sales at a utilization of 0.70, where the bug's growth would refuse nothing. | It sells slowly until all departures refuse, and requires a utilization above 0.95 that falls with the retirement. It falls from 0.98 to 0.64, and rose to 1.13. The control takes 17 minutes, so the timeout of its client is longer. |
+| [environment-cloned-replica-votes-twice](environment-cloned-replica-votes-twice.diff) | It passed vacuously: it ended before the partition, because the clone [is refused](../bugs/duplicate-stops-cluster.md) while the original is connected. | It requires a running clone, partitions the cluster anyway, and waits 40 s for a second majority. Replica 3 then admits the clone, but sells nothing. |
+| [import-frequency-ambiguity](import-frequency-ambiguity.diff) | The fix is the column `start_time`, as the report proposed, which its rows lack. | It also tries such a row. The booking must then be at the new time, with its seat still taken. |
+| [import-known-k1-k3](import-known-k1-k3.diff) | Its cases shared a cluster, so one case's `--feed-name` [counted as omitted](../bugs/clients2-omitted-feed-name.md) in the next. | Each case has its own cluster and unchanged inputs. One is exempt; see below. |
+| [import-sale-during-import](import-sale-during-import.diff) | It sold when an unrelated retimed train had changed. Those now load last, so the sale came too late. | The unrelated trains are shortened instead, and load first. The sale must still fall between the comparison and its train's replacement. |
+| [import-skip-conflicts-takeover](import-skip-conflicts-takeover.diff) | It counted any sale on train 200. In `retimed`, that train is held back and stays on sale at its former time, 6.5 hours after the booked one. | Only a sale at exactly that time is exempt. |
+| [retry-known-k8-short-retention](retry-known-k8-short-retention.diff) | Its filler names of 1,000 characters [get 400](../bugs/client-stop-name-hang.md), which stores nothing. | Four times as many names of 250 characters store more bytes. A retry after seven hours is sold, so they do shorten the retention. |
+| [retry-memory-limit-rejection](retry-memory-limit-rejection.diff) | It required 409 first. The answer is now 503 `memory-full`, which the report allowed. | A 409 must still repeat. After a 503, the retry must succeed, and a further retry must return that result. |
+| [retry-used-id-overwritten](retry-used-id-overwritten.diff) | A result is kept for 150 s instead of 10 s, so its repeat after 11 s got the first receipt, which it took for a second purchase. | It repeats after 155 s, and accepts only `BOOKING_ENDED`. |
+
+## What still shows
+
+- `import-known-k1-k3` reaches all 13 cases. All show on 8a3e90a, and on 18c5dd31 the import refuses 12. `k3_listed_with_two_numbers` still sells twice. The script prints
+  that but exits with 0, because its feed [equals that of two coupled trains](../bugs/import-known-k1-k3.md#what-remains).
+- `retry-known-k8-short-retention` fails on 18c5dd31 with 24,000 fillers instead of 14,400: the rejected sale is sold after 11 minutes. That is
+  [the open part](../bugs/retry-known-k8-short-retention.md) of its bug.
