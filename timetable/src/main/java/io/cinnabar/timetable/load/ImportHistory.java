@@ -60,6 +60,8 @@ final class ImportHistory {
     private record StopsKey(LocalDate date, String numberKey, int stopsHash) {}
 
     private final Timetable timetable;
+    private final DepartureReader reader;
+    private final Map<Entry, Optional<Itinerary>> itinerariesByEntry = new HashMap<>();
     private final DateRange dates;
     private final Set<String> lineKeys;
 
@@ -73,12 +75,13 @@ final class ImportHistory {
     private final Map<Object, List<Entry>> entriesByKey = new HashMap<>();
 
     private final Set<Object> mergedKeys = new HashSet<>();
-    private final Set<StopsKey> unmergedStops = new HashSet<>();
+    private final Map<StopsKey, Entry> unmergedStops = new HashMap<>();
     private final NavigableSet<LocalDate> loadedDates = new TreeSet<>();
     private final Set<DayOfWeek> loadedWeekdays = EnumSet.noneOf(DayOfWeek.class);
 
-    ImportHistory(Timetable timetable, String feedName, List<DepartureSummary> summaries) {
+    ImportHistory(Timetable timetable, String feedName, List<DepartureSummary> summaries, DepartureReader reader) {
         this.timetable = timetable;
+        this.reader = reader;
         dates = timetable.settings().dates();
         lineKeys = summaries.isEmpty() ? Set.of() : LineNumbers.findKeys(timetable.trains());
         List<Entry> allEntries = new ArrayList<>();
@@ -97,10 +100,12 @@ final class ImportHistory {
         for (Entry entry : entries) {
             loadedDates.add(entry.date());
             if (!entry.isMerged()) {
-                unmergedStops.add(new StopsKey(
-                        entry.date(),
-                        entry.tripKey().numberKey(),
-                        entry.record().getPartHash(DefinitionPart.STOPS)));
+                unmergedStops.put(
+                        new StopsKey(
+                                entry.date(),
+                                entry.tripKey().numberKey(),
+                                entry.record().getPartHash(DefinitionPart.STOPS)),
+                        entry);
             }
             loadedWeekdays.add(entry.date().getDayOfWeek());
             for (Object key :
@@ -121,6 +126,26 @@ final class ImportHistory {
                 .toList();
     }
 
+    /** Returns the records of the nearest loaded dates of each imported date that has a train, but no record. */
+    List<ImportRecord> listNearestRecordsOfNewDates() {
+        if (loadedDates.isEmpty()) {
+            return List.of();
+        }
+        Set<LocalDate> nearestDates = timetable.trains().stream()
+                .map(Train::getDate)
+                .distinct()
+                .filter(date -> dates.contains(date) && !loadedDates.contains(date))
+                .flatMap(date -> {
+                    long dayCount = computeNearestDistance(loadedDates, date);
+                    return Stream.of(date.minusDays(dayCount), date.plusDays(dayCount));
+                })
+                .collect(Collectors.toSet());
+        return entries.stream()
+                .filter(entry -> nearestDates.contains(entry.date()))
+                .map(Entry::record)
+                .toList();
+    }
+
     /** Returns the nearest record, of any feed, that has both the number and the trip id of {@code train}. */
     Optional<ImportRecord> findTripRecord(Train train) {
         return Optional.ofNullable(nearestEntriesByTrip.get(createTripKey(train)))
@@ -128,8 +153,8 @@ final class ImportHistory {
     }
 
     /** Returns a train of {@code newTrains} that has no row, although it may be a trip that rows merged. */
-    Optional<Train> findOmittedMerge(List<Train> newTrains, DepartureReader reader) {
-        if (mergedKeys.isEmpty()) {
+    Optional<Train> findOmittedMerge(List<Train> newTrains) {
+        if (mergedKeys.isEmpty() || newTrains.isEmpty()) {
             return Optional.empty();
         }
         List<Train> mergedTrains = Stream.concat(
@@ -150,19 +175,19 @@ final class ImportHistory {
                         || mergedIndex.findAlong(train.getItinerary(), Matching.MAX_SHIFT_SECONDS).stream()
                                 .anyMatch(merged -> mayBeListingOf(train, merged)))
                 .findFirst()
-                .or(() -> findListingAtMergedTimes(unnamedTrains, feedIndex, reader))
+                .or(() -> findListingAtMergedTimes(unnamedTrains, feedIndex))
                 .or(() -> unnamedTrains.stream()
                         .filter(train -> followsDroppedMerge(train, droppedDates))
                         .findFirst())
-                .or(() -> findListingOfRenumberedMerge(unnamedTrains, feedIndex, droppedMerges, reader));
+                .or(() -> findListingOfRenumberedMerge(unnamedTrains, feedIndex, droppedMerges));
     }
 
-    /** Finds one of two trains that run together, if either has a merged departure's trip id or digits in a new number. */
+    /**
+     * Finds one of two trains that run together, if either has a merged departure's trip id or digits in a new number, or
+     * led a merge on the nearest date of its weekday.
+     */
     private Optional<Train> findListingOfRenumberedMerge(
-            List<Train> unnamedTrains,
-            ItineraryIndex<Train> feedIndex,
-            Set<Entry> droppedMerges,
-            DepartureReader reader) {
+            List<Train> unnamedTrains, ItineraryIndex<Train> feedIndex, Set<Entry> droppedMerges) {
         Map<Object, List<Entry>> mergesByIdentifier = new HashMap<>();
         entries.stream()
                 .filter(Entry::isMerged)
@@ -172,7 +197,10 @@ final class ImportHistory {
                                 .computeIfAbsent(key, _ -> new ArrayList<>())
                                 .add(entry)));
         Set<Train> candidates = new HashSet<>(unnamedTrains);
-        Map<Entry, Optional<Itinerary>> itinerariesByEntry = new HashMap<>();
+        Set<Map.Entry<String, LocalDate>> currentMerges = timetable.trains().stream()
+                .filter(train -> train.getMerge() == Train.Merge.BY_NAME)
+                .map(train -> Map.entry(train.getName(), train.getDate()))
+                .collect(Collectors.toSet());
         for (Train train : timetable.trains()) {
             if (train.getMerge() == Train.Merge.BY_NAME) {
                 continue;
@@ -192,24 +220,34 @@ final class ImportHistory {
                     separateTrips.add(entry.tripKey());
                 }
             }
-            long mergeDistance = relatedMerges.stream()
+            List<Entry> renumberedMerges = relatedMerges.stream()
                     .filter(entry -> !separateTrips.contains(entry.tripKey()))
                     .filter(entry -> entry.tripKey().tripHash() == tripKey.tripHash()
                             || droppedMerges.contains(entry)
-                            || itinerariesByEntry
-                                    .computeIfAbsent(entry, _ -> readItinerary(entry, reader))
+                            || readItinerary(entry)
                                     .map(itinerary -> hasCommonStation(train, itinerary))
                                     .orElse(true))
+                    .toList();
+            long mergeDistance = renumberedMerges.stream()
                     .mapToLong(entry -> computeDistance(entry.date(), train.getDate()))
                     .max()
                     .orElse(-1);
-            if (mergeDistance < 0) {
+            List<Entry> merges = Stream.concat(renumberedMerges.stream(), findMergeOnWeekday(train).stream())
+                    .toList();
+            if (merges.isEmpty()) {
                 continue;
             }
+            // The leading trip of a missing merge may have taken another train's number, stops and times.
+            boolean mayLeadMissingMerge = !entriesByKey.containsKey(tripKey)
+                    && merges.stream()
+                            .anyMatch(entry -> entry.tripKey().tripHash() == tripKey.tripHash()
+                                    && !currentMerges.contains(Map.entry(entry.name(), train.getDate())));
             Optional<Train> listing = streamPossibleListings(train, feedIndex)
-                    .flatMap(other -> Stream.of(train, other))
-                    .filter(candidate ->
-                            candidates.contains(candidate) && !hasRunUnmergedWithin(candidate, mergeDistance))
+                    .flatMap(other -> Stream.of(train, other)
+                            .filter(candidates::contains)
+                            .filter(candidate -> (mayLeadMissingMerge && candidate.equals(train))
+                                    || (mergeDistance >= 0 && !hasRunUnmergedWithin(candidate, mergeDistance))
+                                    || !hasRunBeside(other, train, merges)))
                     .findFirst();
             if (listing.isPresent()) {
                 return listing;
@@ -220,13 +258,64 @@ final class ImportHistory {
 
     /** A train that ran unchanged beside a merged one is another. Less is no proof, since trains take over identifiers. */
     private boolean hasRunUnmergedOn(Train train, LocalDate date) {
-        return hasUnmergedDeparture(train, date)
-                && listEntries(createTripKey(train)).stream()
-                        .anyMatch(entry -> entry.date().equals(date) && !entry.isMerged());
+        return listEntries(createTripKey(train)).stream()
+                .anyMatch(entry -> entry.date().equals(date)
+                        && !entry.isMerged()
+                        && entry.record().getPartHash(DefinitionPart.STOPS) == hashStops(train, date));
     }
 
-    private static Optional<Itinerary> readItinerary(Entry entry, DepartureReader reader) {
-        return reader.readDefinition(entry.summary()).join().map(definition -> Itinerary.fromStops(definition.stops()));
+    /** Returns the nearest departure of a single trip on its weekday, if rows merged that. */
+    private Optional<Entry> findMergeOnWeekday(Train train) {
+        TripKey tripKey = createTripKey(train);
+        if (train.getMerge() != Train.Merge.NONE || !mergedKeys.contains(tripKey) || !dates.contains(train.getDate())) {
+            return Optional.empty();
+        }
+        return findNearestEntry(train, listEntries(tripKey).stream().filter(entry -> hasSameWeekday(entry, train)))
+                .filter(Entry::isMerged);
+    }
+
+    /**
+     * Returns whether {@code candidate} has had its own departure on a date of {@code merges}, or has run together with one of
+     * them or with {@code neighbor} as two departures. A run without them is no evidence, because a merged trip can run alone.
+     */
+    private boolean hasRunBeside(Train candidate, Train neighbor, List<Entry> merges) {
+        Set<LocalDate> mergedDates = merges.stream().map(Entry::date).collect(Collectors.toSet());
+        if (listEntries(createTripKey(candidate)).stream()
+                        .anyMatch(entry -> !entry.isMerged() && mergedDates.contains(entry.date()))
+                || mergedDates.stream().anyMatch(date -> hasUnmergedDeparture(candidate, date))) {
+            return true;
+        }
+        List<Entry> ownEntries = streamOwnEntries(candidate).toList();
+        List<Entry> otherEntries =
+                Stream.concat(merges.stream(), streamOwnEntries(neighbor)).toList();
+        return loadedDates.stream()
+                .flatMap(date -> streamEntriesOn(date, ownEntries, candidate))
+                .anyMatch(entry -> streamEntriesOn(entry.date(), otherEntries, neighbor)
+                        .anyMatch(otherEntry -> haveRunTogether(entry, otherEntry)));
+    }
+
+    /** Returns the {@code candidates} of {@code date}, and its entry with the train's number, stops and times of day. */
+    private Stream<Entry> streamEntriesOn(LocalDate date, List<Entry> candidates, Train train) {
+        return Stream.concat(
+                candidates.stream().filter(entry -> entry.date().equals(date)),
+                findUnmergedDeparture(train, date).stream());
+    }
+
+    private boolean haveRunTogether(Entry entry, Entry otherEntry) {
+        return !entry.equals(otherEntry)
+                && readItinerary(entry)
+                        .flatMap(first -> readItinerary(otherEntry)
+                                .filter(second -> areCloserThan(first, second, LISTING_SHIFT_SECONDS)
+                                        || new Alignment(first, second).overlapsInTime()))
+                        .isPresent();
+    }
+
+    private Optional<Itinerary> readItinerary(Entry entry) {
+        return itinerariesByEntry.computeIfAbsent(
+                entry,
+                _ -> reader.readDefinition(entry.summary())
+                        .join()
+                        .map(definition -> Itinerary.fromStops(definition.stops())));
     }
 
     private static boolean hasCommonStation(Train train, Itinerary itinerary) {
@@ -256,8 +345,7 @@ final class ImportHistory {
     }
 
     /** Finds a train that runs with another at a merged departure's stops and time of day, whatever their identifiers. */
-    private Optional<Train> findListingAtMergedTimes(
-            List<Train> unnamedTrains, ItineraryIndex<Train> feedIndex, DepartureReader reader) {
+    private Optional<Train> findListingAtMergedTimes(List<Train> unnamedTrains, ItineraryIndex<Train> feedIndex) {
         ItineraryIndex<Train> unnamedIndex = new ItineraryIndex<>(unnamedTrains, Train::getItinerary);
         List<LocalDate> trainDates =
                 unnamedTrains.stream().map(Train::getDate).distinct().toList();
@@ -425,10 +513,14 @@ final class ImportHistory {
     /**
      * Returns whether {@code train} has had a departure since the first merge of {@code relatedEntries}. Its stops and
      * times also identify one, on a date that has such a merge or a departure with those of {@code other}.
+     * {@link #hasRunBeside} must hold too.
      */
     private boolean hasRunSeparately(Train train, Train other, List<Entry> relatedEntries) {
-        Set<LocalDate> mergedDates =
-                relatedEntries.stream().filter(Entry::isMerged).map(Entry::date).collect(Collectors.toSet());
+        List<Entry> merges = relatedEntries.stream().filter(Entry::isMerged).toList();
+        if (!hasRunBeside(train, other, merges)) {
+            return false;
+        }
+        Set<LocalDate> mergedDates = merges.stream().map(Entry::date).collect(Collectors.toSet());
         long mergeDistance = mergedDates.stream()
                 .mapToLong(date -> computeDistance(date, train.getDate()))
                 .max()
@@ -444,9 +536,16 @@ final class ImportHistory {
 
     /** Returns whether a departure of {@code date} that is not merged has the train's number, stops and times of day. */
     private boolean hasUnmergedDeparture(Train train, LocalDate date) {
-        Itinerary itinerary = timetable.shiftDate(train.getItinerary(), train.getDate(), date);
-        return unmergedStops.contains(
-                new StopsKey(date, train.getNumberKey(), DefinitionPart.hashStops(itinerary.toStops())));
+        return findUnmergedDeparture(train, date).isPresent();
+    }
+
+    private Optional<Entry> findUnmergedDeparture(Train train, LocalDate date) {
+        return Optional.ofNullable(unmergedStops.get(new StopsKey(date, train.getNumberKey(), hashStops(train, date))));
+    }
+
+    private int hashStops(Train train, LocalDate date) {
+        return DefinitionPart.hashStops(
+                timetable.shiftDate(train.getItinerary(), train.getDate(), date).toStops());
     }
 
     /** Returns the entries of the train's trip, or else those of its name or number, on its weekday if that is loaded. */

@@ -106,13 +106,13 @@ public final class TimetableLoader {
 
     /** Returns the inputs that this import lacks, but that loaded its departures, or else those of the nearest dates. */
     public Set<ImportRecord.Input> findOmittedInputs() {
-        return OmittedInputs.findInputs(timetable, options.feedName(), departures, matching, reader)
+        return OmittedInputs.findInputs(timetable, options, departures, matching, reader)
                 .inputs();
     }
 
     /** Names a new trip that makes {@link #findOmittedInputs} report merging rows, and the rows that declare it separate. */
     public Optional<String> describeOmittedMerge() {
-        return OmittedInputs.findInputs(timetable, options.feedName(), departures, matching, reader)
+        return OmittedInputs.findInputs(timetable, options, departures, matching, reader)
                 .suspectedTrain()
                 .map(this::describeSuspectedTrain);
     }

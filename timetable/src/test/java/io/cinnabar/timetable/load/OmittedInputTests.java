@@ -4,6 +4,7 @@ import static io.cinnabar.timetable.load.ImportHarness.DATE;
 import static io.cinnabar.timetable.load.ImportHarness.DEFAULTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.timetable.gtfs.DateRange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OmittedInputTests extends ImportTestBase {
     private static final String[] LISTINGS = {"t 100 A=8:00 B=8:30 C=9:00", "u 200 B=8:30 C=9:00 D=9:30"};
+    private static final LoadOptions NAMED_FEED =
+            new LoadOptions("north", LoadOptions.Policy.STOP, LoadOptions.Policy.STOP, false);
 
     @Test
     void findsTheInputsOfADateThatTheEditionLacks() {
@@ -315,6 +318,163 @@ class OmittedInputTests extends ImportTestBase {
     void findsRenumberedAndDivertedTripsBesideTheRowsOfEarlierTrips() {
         assertThat(listOmittedInputsOfLaterTrips("p IC100 A=9:00 E=9:30 F=10:00", "q IC200 E=9:30 F=10:00 D=10:30"))
                 .containsExactly("TRAIN_NAMES");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "5, true", "5, false"})
+    void findsOmittedInputsBesideADepartureOfAnOperator(int dayOffset, boolean hasNewTrain) {
+        String[] trips = {LISTINGS[0], hasNewTrain ? "x 7 E=8:00 F=9:00" : "x 7 E=8:00"};
+        load(NAMED_FEED, trips);
+        createOperatorDeparture(dayOffset, LISTINGS[0]);
+        assertThat(listOmittedInputs(NAMED_FEED, trips)).isEmpty();
+        harness.compositions = null;
+        assertThat(listOmittedInputs(NAMED_FEED, trips)).containsExactly("COMPOSITIONS");
+        assertThat(listOmittedInputs(trips)).containsExactly("COMPOSITIONS", "FEED_NAME");
+    }
+
+    @Test
+    void findsOmittedInputsBesideAWithdrawnDeparture() {
+        String compositions = harness.compositions;
+        harness.compositions = null;
+        load(LISTINGS[0]);
+        harness.compositions = compositions;
+        harness.dates = new DateRange(DATE, DATE.plusDays(1));
+        harness.calendarDateRows = "s,%s,2".formatted(DATE);
+        load(ImportHarness.CLOSE_WITHDRAWN, LISTINGS[0]);
+        harness.calendarDateRows = "";
+        selectEdition(0);
+        assertThat(listOmittedInputs(LISTINGS[0])).isEmpty();
+        harness.compositions = null;
+        assertThat(listOmittedInputs(LISTINGS[0])).containsExactly("COMPOSITIONS");
+    }
+
+    @Test
+    void comparesEachNewDateWithItsNearestLoadedDate() {
+        selectEdition(9);
+        load(LISTINGS[0]);
+        harness.compositions = null;
+        selectEdition(0);
+        load(LISTINGS[0]);
+        harness.serviceDates = new DateRange(DATE, DATE.plusDays(9));
+        harness.dates = new DateRange(DATE, DATE.plusDays(4));
+        assertThat(listOmittedInputs(LISTINGS[0])).isEmpty();
+        harness.dates = new DateRange(DATE, DATE.plusDays(8));
+        assertThat(listOmittedInputs(LISTINGS[0])).containsExactly("COMPOSITIONS");
+    }
+
+    @Test
+    void findsTheInputsOfOverwrittenDeparturesOfAnotherFeedName() {
+        LoadOptions options = new LoadOptions("main", LoadOptions.Policy.STOP, LoadOptions.Policy.APPLY_FEED, false);
+        load(NAMED_FEED, LISTINGS[0]);
+        harness.setDecisions("t,100,,,");
+        assertThat(listOmittedInputs(options, LISTINGS[0])).isEmpty();
+        harness.compositions = null;
+        assertThat(listOmittedInputs(options, LISTINGS[0])).containsExactly("COMPOSITIONS");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "A=10:00 B=10:30 C=11:00, u 200 B=10:30 C=11:00 D=11:30, y 202 B=10:30",
+        "A=8:10 B=8:40 C=9:10, u 200 B=8:40 C=9:10 D=9:40, y 202 B=10:30",
+        "A=10:00 B=10:30 C=11:00, u 202 B=10:30 C=11:00 D=11:30, y 202 B=10:30 C=11:00 D=11:30"
+    })
+    void findsARenumberedMergeWhoseSecondTripHasRunAlone(String calls, String secondTrip, String formerTrip) {
+        setDatedMergingRows();
+        load(LISTINGS[0], LISTINGS[1], "v 102 " + calls, formerTrip);
+        selectEdition(5);
+        load("t 100 A=8:00", LISTINGS[1], "v 102 " + calls);
+        selectEdition(7);
+        assertRefusedUntilDeclaredSeparate("t 102 " + calls, secondTrip);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"u 200 B=8:30", "u 200 B=8:30 C=9:00 D=9:30"})
+    void findsAMergedTripWithTheTripIdOfOneDepartureAndTheStopsOfAnother(String intermediateTrip) {
+        String[] otherTrips = {"v IC100 E=15:00 F=16:00", "w IC100 A=10:00 B=10:30 C=11:00"};
+        setDatedMergingRows();
+        load(LISTINGS[0], LISTINGS[1], otherTrips[0], otherTrips[1]);
+        selectEdition(20);
+        load("t 100 A=8:00", intermediateTrip, otherTrips[0], otherTrips[1]);
+        selectEdition(21);
+        harness.setDecisions();
+        assertRefusedUntilDeclaredSeparate("v IC100 A=10:00 B=10:30 C=11:00", "u 200 B=10:30 C=11:00 D=11:30");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"B=8:30 C=9:00", "B=8:32 C=9:02", "B=8:40 C=9:10"})
+    void findsTheOmittedRowOfASecondTripThatHasRunAlone(String calls) {
+        String secondTrip = "u 200 %s D=9:30".formatted(calls);
+        harness.setDecisions("t,100,,,", "u,100,,,");
+        load(LISTINGS[0], secondTrip);
+        selectEdition(6);
+        load("t 100 A=8:00", secondTrip);
+        selectEdition(7);
+        assertThat(listOmittedInputs(LISTINGS[0], secondTrip)).isEmpty();
+        harness.setDecisions("t,100,,,");
+        assertRefusedUntilDeclaredSeparate(LISTINGS[0], secondTrip);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"v, B=8:30 C=9:00", "v, B=8:31 C=9:01", "p, B=8:30 C=9:00"})
+    void findsTheOmittedRowOfAThirdTripWhoseNumberHasRunAlone(String tripId, String calls) {
+        harness.setDecisions("t,100,,,", "u,100,,,", "v,100,,,");
+        load(LISTINGS[0], LISTINGS[1], "v 300 " + calls, "w 300 B=18:30 C=19:00");
+        selectEdition(6);
+        load("t 100 A=8:00", "u 200 B=8:30", "v 300 " + calls);
+        selectEdition(7);
+        harness.setDecisions("t,100,,,", "u,100,,,");
+        assertRefusedUntilDeclaredSeparate(LISTINGS[0], LISTINGS[1], tripId + " 300 " + calls);
+    }
+
+    @Test
+    void findsOmittedDatedRowsAfterTheLeadingTripHasRunAlone() {
+        String[] trips = {LISTINGS[0], "u 200 B=8:40 C=9:10 D=9:30"};
+        setDatedMergingRows();
+        load(trips);
+        selectEdition(6);
+        load(trips[0], "u 200 B=8:40");
+        selectEdition(7);
+        assertRefusedUntilDeclaredSeparate(trips);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"n 300 A=8:10 B=8:40", "n 300 A=8:12 B=8:42", "m 300 A=8:10 B=8:40", "m 300 A=8:12 B=8:42"})
+    void acceptsAKnownTrainBehindATripThatWasMergedOnOneDate(String followingTrip) {
+        setDatedMergingRows();
+        load(LISTINGS[0], LISTINGS[1], "n 300 A=8:10 B=8:40");
+        selectEdition(6);
+        load(LISTINGS[0], "u 200 B=8:30", "n 300 A=8:10 B=8:40");
+        selectEdition(7);
+        assertThat(listOmittedInputs(LISTINGS[0], "u 200 B=8:30", followingTrip))
+                .isEmpty();
+    }
+
+    private void setDatedMergingRows() {
+        harness.setDecisions("t,100,%s,,".formatted(DATE), "u,100,%s,,".formatted(DATE));
+    }
+
+    private void createOperatorDeparture(int dayOffset, String trip) {
+        selectEdition(dayOffset);
+        assertThat(harness.execute(new Command.LoadDeparture(
+                                harness.readTimetable(trip).listDepartures().getFirst()))
+                        .isAccepted())
+                .isTrue();
+    }
+
+    /** Expects a refusal that the printed rows of at most two trips resolve, also for the following week. */
+    private void assertRefusedUntilDeclaredSeparate(String... trips) {
+        assertThat(listOmittedInputs(trips)).containsExactly("TRAIN_NAMES");
+        for (int index = 0; index < 2; index++) {
+            harness.compare(DEFAULTS, trips)
+                    .describeOmittedMerge()
+                    .ifPresent(message -> harness.trainNames += "\n" + String.join("\n", listRows(message)));
+        }
+        assertThat(listOmittedInputs(trips)).isEmpty();
+        load(trips);
+        harness.dates = new DateRange(
+                harness.dates.first().plusWeeks(1), harness.dates.last().plusWeeks(1));
+        harness.serviceDates = harness.dates;
+        assertThat(listOmittedInputs(trips)).isEmpty();
     }
 
     /** Keeps the rows of the merged trips, which no longer run because they have only one stop. */
