@@ -145,12 +145,21 @@ public final class AssignedNames {
         return names;
     }
 
+    /** Returns whether the rows without a date give one name to all trips of {@code train} that have a row. */
+    public boolean hasCommonUndatedName(Train train) {
+        Set<Optional<String>> names = train.listNamingTrips().stream()
+                .map(trip ->
+                        findRow(trip.getRun(), null).map(row -> row.assignment().name()))
+                .collect(Collectors.toSet());
+        return names.size() == 1 && !names.contains(Optional.empty());
+    }
+
     @Nullable
     Assignment findAssignment(Run run, LocalDate date) {
         return findRow(run, date).map(Row::assignment).orElse(null);
     }
 
-    private Optional<Row> findRow(Run run, LocalDate date) {
+    private Optional<Row> findRow(Run run, @Nullable LocalDate date) {
         return rows.isEmpty()
                 ? Optional.empty()
                 : Stream.of(run.getStartSeconds(), Call.NO_TIME)

@@ -170,8 +170,7 @@ public final class Confirmation {
                     .findFirst()
                     .map(train -> createReturnAmbiguity(unmatched, train, hasRow))
                     .or(() -> findContradictoryRows(unmatched))
-                    .or(() -> findReturnedMerge(unmatched)
-                            .map(train -> createReturnAmbiguity(unmatched, train, scope.isExcluded(unmatched))))
+                    .or(() -> findReturnedMerge(unmatched))
                     .orElse(null);
         }
         return !unmatched.isProtected()
@@ -202,25 +201,55 @@ public final class Confirmation {
                 .toList();
     }
 
-    /** Merging rows need a name, so without a date they do not declare that their train is not a cancelled one. */
-    private Optional<Train> findReturnedMerge(LoadedDeparture departure) {
+    /**
+     * Merging rows need a name, so they do not declare that their train is not a cancelled one. Dated rows do if they
+     * override undated merging rows, or if another row gives {@code departure} a status.
+     */
+    private Optional<Ambiguity> findReturnedMerge(LoadedDeparture departure) {
         AssignedNames.Status status = timetable.settings().assignedNames().findStatus(departure.getId());
         if (!departure.isProtected() || !(departure.isCancelled() || status == AssignedNames.Status.CANCELLED)) {
             return Optional.empty();
         }
-        return Stream.concat(
+        List<Train> trains = Stream.concat(
                         streamChangedTrains(departure, Matching.MAX_SHIFT_SECONDS)
                                 .filter(rival -> rival.shiftSeconds() <= Matching.MAX_SHIFT_SECONDS),
                         streamIdentifiedTrains(departure, departure.getId().getServiceDate())
                                 .map(train -> Candidate.compare(train, departure))
                                 .filter(Candidate::hasCommonSection))
-                .filter(rival -> rival.train().isMergedByUndatedRows()
+                .filter(rival -> rival.train().getMerge() == Train.Merge.BY_NAME
                         && ((status == null && rival.hasSameDate())
                                 || sharesIdentifier(rival)
                                 || resembles(rival.train(), departure)))
                 .map(Candidate::train)
                 .filter(train -> changedTrains.containsKey(train) && changedTrains.get(train) == null)
-                .findFirst();
+                .distinct()
+                .toList();
+        return trains.stream()
+                .filter(Train::isMergedByUndatedRows)
+                .findFirst()
+                .map(train -> createReturnAmbiguity(departure, train, scope.isExcluded(departure)))
+                .or(() -> status == null ? findReturnedDatedMerge(departure, trains) : Optional.empty());
+    }
+
+    /** The rows for a new train would equal the merging rows, so the last printed row repeats the cancellation. */
+    private Optional<Ambiguity> findReturnedDatedMerge(LoadedDeparture departure, List<Train> mergedTrains) {
+        List<Train> trains = mergedTrains.stream()
+                .filter(train -> !timetable.settings().assignedNames().hasCommonUndatedName(train))
+                .sorted(Comparator.comparingLong(
+                        train -> Candidate.compare(train, departure).shiftSeconds()))
+                .toList();
+        if (trains.isEmpty()) {
+            return Optional.empty();
+        }
+        return Optional.of(new Ambiguity(
+                departure,
+                trains,
+                null,
+                "it was declared cancelled, but dated rows may merge its trips under another name; if so, replace them with that train's rows below, or add the last row if it is still cancelled",
+                Stream.concat(
+                                trains.stream().map(train -> AssignedNames.formatRow(train, departure.getId())),
+                                Stream.of(AssignedNames.formatRow(departure.getId(), AssignedNames.Status.CANCELLED)))
+                        .toList()));
     }
 
     /** A status exempts the departure from the matching, so a trip with its name would become a second departure. */

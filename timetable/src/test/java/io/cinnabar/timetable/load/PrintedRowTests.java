@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A true row that an error prints resolves it, and neither moves a booking to another train nor sells its seat again. */
 class PrintedRowTests extends ImportTestBase {
@@ -183,6 +184,49 @@ class PrintedRowTests extends ImportTestBase {
         harness.setDecisions("p,110,,,", "q,110,,,", rows.get(0), rows.get(1));
         assertThat(load(trips).createdCount()).isZero();
         assertSold("100", "A", "B");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2030-03-04, true", "2030-03-04, false", "'', true", "'', false"})
+    void asksAboutACancelledTrainThatDatedRowsMergeUnderAnotherName(String firstRowDate, boolean hasReturned) {
+        cancelBookedTrain();
+        String[] trips = {"t IC100 A=22:00 B=22:30", "u 200 A=22:00 B=22:30 C=23:00", OTHER_TRIP};
+        String mergingRows = "t,IC100,%s,,\nu,IC100,%s,,".formatted(firstRowDate, DATE);
+        harness.setDecisions(mergingRows);
+        List<String> rows = listRows(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips));
+        harness.setDecisions(hasReturned ? rows.get(0) : mergingRows, hasReturned ? rows.get(1) : rows.getLast());
+        assertThat(load(trips).createdCount()).isEqualTo(hasReturned ? 0 : 1);
+        assertThat(harness.buy(createId("100"), "A", "B", 0)).isFalse();
+        assertThat(harness.buy(createId("100"), "A", "B", 1)).isEqualTo(hasReturned);
+        if (!hasReturned) {
+            harness.setDecisions(mergingRows);
+            assertThat(load(trips[0], trips[1], OTHER_TRIP, "y 9 G=8:00 H=9:00").createdCount())
+                    .isOne();
+        }
+    }
+
+    @Test
+    void printsTheRowsOfEachDatedMergeNearACancelledTrain() {
+        cancelBookedTrain();
+        String[] trips = {
+            "p 110 A=21:00 B=21:30",
+            "q 210 A=21:00 B=21:30",
+            "r 120 A=22:08 B=22:38",
+            "s 220 A=22:08 B=22:38",
+            OTHER_TRIP
+        };
+        harness.setDecisions("p,110,%1$s,,\nq,110,%1$s,,\nr,120,%1$s,,\ns,120,%1$s,,".formatted(DATE));
+        assertThat(listRows(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips)))
+                .contains("p,100,%s,,".formatted(DATE), "r,100,%s,,".formatted(DATE))
+                .endsWith(CANCELLATION_ROW);
+    }
+
+    @Test
+    @ExpectedToFail("These rows equal the decision that a new train replaces the cancelled one")
+    void asksAboutADatedMergeBesideAnOutdatedCancellationRow() {
+        cancelBookedTrain();
+        harness.setDecisions(CANCELLATION_ROW, "t,IC100,%s,,".formatted(DATE), "u,IC100,%s,,".formatted(DATE));
+        assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "t IC100 A=22:00 B=22:30", "u 200 A=22:00 B=22:30", OTHER_TRIP);
     }
 
     /** Rows merge the trip {@code t} of {@code dayOffset} days after {@code DATE} with {@code u} of the next date. */
