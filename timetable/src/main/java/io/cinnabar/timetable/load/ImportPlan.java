@@ -119,8 +119,27 @@ final class ImportPlan {
         return createRecord(load.match(), createDefinition(load.match())).format();
     }
 
+    /** Returns the feed's definition. If its schedule has changed, that is relative to the stops that the import keeps. */
     private DepartureDefinition createDefinition(Match match) {
-        return timetable.createDefinition(match.train(), match.id());
+        DepartureDefinition definition = timetable.createDefinition(match.train(), match.id());
+        LoadedDeparture loaded = match.loaded();
+        if (loaded == null || loaded.getRecord() == null || !loaded.hasManualStops()) {
+            return definition;
+        }
+        ImportRecord record = createRecord(match, definition);
+        Itinerary itinerary = loaded.getItinerary();
+        if (record.getPartHash(DefinitionPart.SCHEDULE) == loaded.getRecord().getPartHash(DefinitionPart.SCHEDULE)
+                || !ThreeWayMerge.compare(loaded, record, options.manualChanges())
+                        .keptParts()
+                        .contains(DefinitionPart.STOPS)
+                || !itinerary.calls().getFirst().hasTime()
+                || !itinerary.calls().getLast().hasTime()) {
+            return definition;
+        }
+        return DefinitionPart.replaceParts(
+                definition,
+                Set.of(DefinitionPart.SCHEDULE),
+                timetable.createDefinition(match.train().withItinerary(itinerary), match.id()));
     }
 
     /** Returns the other unconfirmed departures on whose adjacent dates a train gains a section, and drops their loads. */
@@ -185,6 +204,9 @@ final class ImportPlan {
             return;
         }
         Ambiguity omittedMerge = confirmation.findOmittedMerge(match);
+        if (omittedMerge == null && !overwrites) {
+            omittedMerge = confirmation.findRemovedSection(match);
+        }
         if (omittedMerge != null) {
             omittedMerges.add(omittedMerge);
             return;

@@ -35,10 +35,7 @@ record ThreeWayMerge(
                     ? loaded.isCreatedByOperator() || part == DefinitionPart.COACHES
                     : previous.partHashes().get(part.ordinal()) != loadedHash;
             boolean isFeedUnchanged = previous != null && previous.partHashes().get(part.ordinal()) == nextHash;
-            if (part == DefinitionPart.SCHEDULE && merge.keptParts.contains(DefinitionPart.STOPS)) {
-                // The feed's schedule is relative to the feed's times.
-                merge.keptParts.add(part);
-            } else if (policy == Policy.APPLY_FEED || !(isManual || loaded.belongsToOtherFeed(next.feedName()))) {
+            if (policy == Policy.APPLY_FEED || !(isManual || loaded.belongsToOtherFeed(next.feedName()))) {
                 merge.replacedParts.add(part);
             } else if (policy == Policy.KEEP_CLUSTER || isFeedUnchanged) {
                 merge.keptParts.add(part);

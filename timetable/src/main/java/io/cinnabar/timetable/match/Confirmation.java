@@ -303,6 +303,49 @@ public final class Confirmation {
                 .orElse(null);
     }
 
+    /** Returns the question about a departure with manual stops, if a trip may be a section that the operator removed. */
+    public @Nullable Ambiguity findRemovedSection(Match match) {
+        LoadedDeparture departure = requireNonNull(match.loaded());
+        Itinerary itinerary = match.train().getItinerary();
+        if (departure.getRecord() == null
+                || !departure.hasManualStops()
+                || departure.belongsToOtherFeed(scope.feedName())
+                || departure.wasImportedWith(itinerary)) {
+            return null;
+        }
+        List<Train> sections = changedIndex.findNear(itinerary, Matching.MAX_SHIFT_SECONDS).stream()
+                .filter(train -> train.getAssignedName() == null
+                        && isNew(train)
+                        && (itinerary.isContinuedBy(train.getItinerary())
+                                || train.getItinerary().isContinuedBy(itinerary)))
+                .toList();
+        if (sections.isEmpty()) {
+            return null;
+        }
+        Train section = sections.getFirst();
+        String mergingRows = Stream.concat(streamJoinedTrains(match), Stream.of(section))
+                .map(train -> AssignedNames.formatRow(train, departure.getId()))
+                .collect(Collectors.joining("` and `"));
+        return new Ambiguity(
+                departure,
+                List.of(match.train(), section),
+                null,
+                "the new trip may be a section that an operator removed; if so, pass the first rows below and --keep-manual, or else the last row",
+                listAlternativeRows(mergingRows, section));
+    }
+
+    /** Returns the match's train, or the trains of the feed that {@link Sections} has joined to it. */
+    private Stream<Train> streamJoinedTrains(Match match) {
+        if (timetable.trains().contains(match.train())) {
+            return Stream.of(match.train());
+        }
+        Itinerary itinerary = match.train().getItinerary();
+        Set<Train> matchedTrains = matching.matches().stream().map(Match::train).collect(Collectors.toSet());
+        return timetable.trains().stream()
+                .filter(train -> !matchedTrains.contains(train)
+                        && new Alignment(train.getItinerary(), itinerary).isSimultaneous());
+    }
+
     /** A row that names a departure exempts it from the matching and the final check, but its train may have returned. */
     private Stream<Train> streamReturnedTrains(LoadedDeparture departure) {
         if (!departure.isProtected()) {

@@ -40,11 +40,11 @@ public final class DecisionRows {
                 ? ambiguity.rows()
                 : Stream.concat(
                                 trains.stream().map(train -> AssignedNames.formatRow(train, id)),
-                                Stream.of(AssignedNames.formatRow(
-                                        id,
-                                        scope.isExpected(departure)
-                                                ? AssignedNames.Status.CANCELLED
-                                                : AssignedNames.Status.SEPARATE)))
+                                Stream.of(AssignedNames.Status.SEPARATE, AssignedNames.Status.CANCELLED)
+                                        .filter(status -> status == AssignedNames.Status.SEPARATE
+                                                ? scope.acceptsSeparateRow(departure)
+                                                : scope.isExpected(departure))
+                                        .map(status -> AssignedNames.formatRow(id, status)))
                         .toList();
         String advice =
                 rows.isEmpty() ? null : "decide in --train-names with `%s`".formatted(String.join("` or `", rows));

@@ -22,8 +22,14 @@ public record FeedScope(Timetable timetable, String feedName, boolean isPartialF
     boolean isExcluded(LoadedDeparture departure) {
         AssignedNames.Status status = timetable.settings().assignedNames().findStatus(departure.getId());
         return isExpected(departure)
-                ? status == AssignedNames.Status.CANCELLED && departure.isProtected()
+                ? (status == AssignedNames.Status.CANCELLED && departure.isProtected())
+                        || (status == AssignedNames.Status.SEPARATE && acceptsSeparateRow(departure))
                 : status != null;
+    }
+
+    /** A departure of release 0.1 has neither a record nor an origin, so an operator may have created it. */
+    boolean acceptsSeparateRow(LoadedDeparture departure) {
+        return !isExpected(departure) || (departure.getRecord() == null && departure.isProtected());
     }
 
     /** Returns whether a row for all departures declares that the feed does not describe {@code departure}. */
@@ -35,7 +41,11 @@ public record FeedScope(Timetable timetable, String feedName, boolean isPartialF
 
     /** Returns the import source that {@code departure} gets when it is withdrawn, which stores a cancellation. */
     public String createWithdrawalSource(LoadedDeparture departure) {
-        return departure.isCancelled() || (isExpected(departure) && isExcluded(departure))
+        return departure.isCancelled()
+                        || (isExpected(departure)
+                                && isExcluded(departure)
+                                && timetable.settings().assignedNames().findStatus(departure.getId())
+                                        == AssignedNames.Status.CANCELLED)
                 ? LoadedDeparture.CANCELLED_PREFIX + departure.getSource()
                 : departure.getSource();
     }

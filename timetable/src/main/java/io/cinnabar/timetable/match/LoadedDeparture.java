@@ -196,7 +196,7 @@ public final class LoadedDeparture {
     }
 
     @SuppressWarnings("EnumOrdinal") // The hashes are listed by ordinal.
-    boolean hasManualStops() {
+    public boolean hasManualStops() {
         int index = DefinitionPart.STOPS.ordinal();
         return isCreatedByOperator()
                 || (record != null && !record.partHashes().get(index).equals(partHashes.get(index)));

@@ -273,11 +273,12 @@ public final class TrainMatcher {
         matches.clear();
         for (Match match : earlierMatches) {
             LoadedDeparture loaded = requireNonNull(match.loaded());
-            List<Train> trains = trainIndex.findConsecutive(
-                    match.train(),
-                    other -> remainingTrains.contains(other)
-                            && Candidate.haveCompatibleNumbers(other, loaded)
-                            && hasShiftOf(match, Candidate.compare(other, loaded)));
+            List<Train> trains = findImportedSections(match, trainIndex)
+                    .orElseGet(() -> trainIndex.findConsecutive(
+                            match.train(),
+                            other -> remainingTrains.contains(other)
+                                    && Candidate.haveCompatibleNumbers(other, loaded)
+                                    && hasShiftOf(match, Candidate.compare(other, loaded))));
             Optional<Train> joined = joinTrains(trains, loaded);
             joined.ifPresent(_ -> trains.forEach(remainingTrains::remove));
             Match extended = new Match(joined.orElse(match.train()), match.id(), loaded);
@@ -288,6 +289,37 @@ public final class TrainMatcher {
             matches.addAll(cut.isEmpty() ? List.of(extended) : cut);
             cut.forEach(section -> remainingDepartures.remove(section.loaded()));
         }
+    }
+
+    /** Returns the consecutive trains that together have the stops that the departure had before an operator changed them. */
+    private Optional<List<Train>> findImportedSections(Match match, ItineraryIndex<Train> trainIndex) {
+        LoadedDeparture loaded = requireNonNull(match.loaded());
+        if (!loaded.hasManualStops()) {
+            return Optional.empty();
+        }
+        for (boolean requiresNumber : new boolean[] {true, false}) {
+            List<Train> chain = trainIndex
+                    .findConsecutive(
+                            match.train(),
+                            other -> remainingTrains.contains(other)
+                                    && (!requiresNumber || Candidate.haveCompatibleNumbers(other, loaded)))
+                    .stream()
+                    .sorted(Comparator.comparingLong(
+                            train -> train.getItinerary().getStartSeconds()))
+                    .toList();
+            int matchIndex = chain.indexOf(match.train());
+            for (int startIndex = 0; startIndex <= matchIndex; startIndex++) {
+                for (int endIndex = matchIndex + 1; endIndex <= chain.size(); endIndex++) {
+                    List<Train> sections = chain.subList(startIndex, endIndex);
+                    if (joinTrains(sections, loaded)
+                            .filter(train -> loaded.wasImportedWith(train.getItinerary()))
+                            .isPresent()) {
+                        return Optional.of(sections);
+                    }
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     /** A departure has one composition, so it cannot stand for sections with different coaches. */

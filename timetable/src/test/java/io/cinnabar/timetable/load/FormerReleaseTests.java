@@ -58,6 +58,26 @@ class FormerReleaseTests extends ImportTestBase {
                 .contains("release 0.1", "(72 -> 80)");
     }
 
+    @Test
+    void acceptsTheSeparateRowOfADepartureOfUnknownOrigin() {
+        String trip = "t 12 E=8:00 F=9:00";
+        String row = ",EXTRA,%s,separate,".formatted(ImportHarness.DATE);
+        loadWithoutRecord("EXTRA", "A=8:00 B=9:00");
+        sell("EXTRA", "A", "B");
+        harness.setDecisions(",*,,separate,");
+        assertThat(listRows(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trip)))
+                .contains(row);
+        harness.setDecisions(row);
+        assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trip, "u 14 A=8:00 B=9:00");
+        assertThat(load(CLOSE_WITHDRAWN, trip).withdrawnCount()).isOne();
+        assertThat(harness.listDepartures())
+                .noneMatch(summary -> summary.state().importSource().startsWith("cancelled"));
+        harness.execute(new Command.SetSalesOpen(createId("EXTRA"), true));
+        harness.setDecisions();
+        load(CLOSE_WITHDRAWN, trip);
+        assertSold("EXTRA", "A", "B");
+    }
+
     private void loadWithoutRecord(String name, String calls) {
         DepartureDefinition definition =
                 harness.readTimetable("t - " + calls).listDepartures().getFirst();

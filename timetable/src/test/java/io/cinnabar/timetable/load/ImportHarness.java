@@ -34,6 +34,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -58,6 +59,8 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
     String compositions = "train,coach,layout\n*,1,open";
     String trainNames = "trip_id,train,date";
     String trainColumn;
+    Duration closeBefore;
+    Duration retireAfter;
     String secondRouteTripId = "";
 
     /** The trip of the service {@code n}, which only {@link #calendarDateRows} defines. */
@@ -206,8 +209,8 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
                             ImportSettings.RAIL_ROUTE_TYPES,
                             trainColumn,
                             AssignedNames.load(writeFile("names.csv", trainNames), UTF_8),
-                            null,
-                            null));
+                            closeBefore,
+                            retireAfter));
         }
     }
 

@@ -7,15 +7,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.Stop;
 import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.load.Difference.Kind;
 import io.cinnabar.timetable.load.LoadOptions.Policy;
 import io.cinnabar.timetable.match.ImportRecord;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ManualChangeTests extends ImportTestBase {
     private static final String TRAIN = "t1 412 A=8:00 B=9:00";
+    private static final String WHOLE_TRIP = "t1 412 A=8:00 B=9:00 C=10:00";
     private static final String RETIMED_TRAIN = "u1 412 A=8:10 B=9:10";
     private static final LoadOptions KEEP = new LoadOptions("", Policy.STOP, Policy.KEEP_CLUSTER, false);
     private static final LoadOptions OVERWRITE = new LoadOptions("", Policy.STOP, Policy.APPLY_FEED, false);
@@ -114,6 +120,121 @@ class ManualChangeTests extends ImportTestBase {
         assertThat(assertRefused(DEFAULTS, Kind.MANUAL, RETIMED_TRAIN)).contains("retire_time");
         load(OVERWRITE, RETIMED_TRAIN);
         assertOnSale("412 AB 08:10");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"A=8:00 C=10:00, 07:30, 15:00", "A=8:00 B=9:00, 07:30, 14:00", "A=8:20 B=9:20 C=10:20, 08:50, 15:20"})
+    void appliesChangedScheduleFlagsToManualStops(String manualCalls, String closeTime, String retireTime) {
+        harness.retireAfter = Duration.ofHours(1);
+        load(WHOLE_TRIP);
+        setStops("412", manualCalls);
+        assertThat(load(WHOLE_TRIP).changedCount()).isZero();
+        harness.closeBefore = Duration.ofMinutes(30);
+        harness.retireAfter = Duration.ofHours(5);
+        load(WHOLE_TRIP);
+        assertSchedule(closeTime, retireTime);
+        assertThat(load(WHOLE_TRIP).changedCount()).isZero();
+        setStops("412", "A=8:00 B=9:00 C=10:00");
+        load(WHOLE_TRIP);
+        assertSchedule("08:30", "15:00");
+    }
+
+    @Test
+    void computesTheScheduleFromKeptStopsAfterTheFeedRetimesTheTrain() {
+        String retimedTrip = "t1 412 A=8:10 B=9:10 C=10:10";
+        harness.closeBefore = Duration.ofMinutes(30);
+        harness.retireAfter = Duration.ofHours(1);
+        load(WHOLE_TRIP);
+        setStops("412", "A=7:55 B=9:00 C=10:00");
+        load(KEEP, retimedTrip);
+        assertSchedule("08:30", "11:00");
+        harness.retireAfter = Duration.ofHours(5);
+        load(retimedTrip);
+        assertSchedule("08:30", "15:00");
+    }
+
+    @Test
+    void asksIfAFlagChangesAManualScheduleOfManualStops() {
+        harness.retireAfter = Duration.ofHours(1);
+        load(WHOLE_TRIP);
+        DepartureDefinition definition = harness.getDefinition(createId("412"));
+        harness.execute(new Command.LoadDeparture(
+                new DepartureDefinition(definition.id(), definition.stops().subList(0, 2), definition.coaches())));
+        assertThat(load(WHOLE_TRIP).keptCount()).isOne();
+        harness.retireAfter = Duration.ofHours(5);
+        assertThat(assertRefused(DEFAULTS, Kind.MANUAL, WHOLE_TRIP)).contains("replace the schedule");
+        load(KEEP, WHOLE_TRIP);
+        load(WHOLE_TRIP);
+        assertThat(harness.getDefinition(createId("412")).retireTime()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"412, A=8:00 B=9:00, AB 08:00", "200, A=8:00 B=9:00, AB 08:00", "412, B=9:00 C=10:00, BC 09:00"})
+    void keepsARemovedSectionOffSaleIfTheFeedListsItAsATrip(String number, String manualCalls, String expectedStops) {
+        String[] trips = {TRAIN, "u %s B=9:00 C=10:00".formatted(number), "v 300 C=10:10 D=11:00"};
+        load(WHOLE_TRIP);
+        setStops("412", manualCalls);
+        load(trips);
+        load(trips);
+        assertOnSale("412 " + expectedStops, "300 CD 10:10");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void asksAboutANewTripThatContinuesManualStops(boolean isSection, boolean hasThreeTrips) {
+        String[] trips = {
+            "t1 412 A=8:00 D=8:30" + (hasThreeTrips ? "" : " B=9:00"),
+            "t2 412 D=8:30" + (hasThreeTrips ? " B=9:00" : ""),
+            "u 200 B=9:05 C=10:05"
+        };
+        load("t1 412 A=8:00 D=8:30 B=9:00 C=10:00");
+        setStops("412", "A=8:00 D=8:30 B=9:00");
+        List<String> rows = listRows(assertRefused(KEEP, Kind.AMBIGUOUS, trips));
+        harness.setDecisions(isSection ? String.join("\n", rows.subList(0, rows.size() - 1)) : rows.getLast());
+        assertThat(load(KEEP, trips).createdCount()).isEqualTo(isSection ? 0 : 1);
+        assertThat(load(trips).createdCount()).isZero();
+        assertThat(harness.getDefinition(createId("412")).stops()).hasSize(3);
+    }
+
+    @Test
+    void keepsARemovedSectionOffSaleIfItKeepsTheTrainNumber() {
+        load(WHOLE_TRIP);
+        setStops("412", "B=9:00 C=10:00");
+        harness.importTrips(DEFAULTS, TRAIN, "u 200 B=9:00 C=10:00");
+        assertOnSale("412 BC 09:00");
+    }
+
+    @Test
+    @ExpectedToFail("The departures of one trip are found by their common stop, which the operator has removed")
+    void keepsBothDeparturesOfATripWhoseJunctionStopWasRemoved() {
+        String trip = "t1 412 A=8:00 B=9:00 C=10:00 D=11:00";
+        load(TRAIN, "u 412 B=9:00 C=10:00 D=11:00");
+        load(trip);
+        setStops("412-B", "C=10:00 D=11:00");
+        load(trip);
+        assertOnSale("412-A AB 08:00", "412-B CD 10:00");
+    }
+
+    private void setStops(String train, String calls) {
+        DepartureDefinition definition = harness.getDefinition(createId(train));
+        List<Stop> stops = harness.readTimetable("t - " + calls)
+                .listDepartures()
+                .getFirst()
+                .stops();
+        assertThat(harness.execute(new Command.LoadDeparture(new DepartureDefinition(
+                                definition.id(),
+                                stops,
+                                definition.coaches(),
+                                definition.salesCloseTime(),
+                                definition.retireTime())))
+                        .isAccepted())
+                .isTrue();
+    }
+
+    private void assertSchedule(String closeTime, String retireTime) {
+        DepartureDefinition definition = harness.getDefinition(createId("412"));
+        assertThat(definition.salesCloseTime()).hasToString("%sT%s:00Z".formatted(ImportHarness.DATE, closeTime));
+        assertThat(definition.retireTime()).hasToString("%sT%s:00Z".formatted(ImportHarness.DATE, retireTime));
     }
 
     private void resizeCoach(int seatCount) {
