@@ -161,7 +161,10 @@ final class ImportPlan {
                                                 ? match.loaded().isRetired()
                                                 : !scope.isSeparate(match.loaded()))
                                         && isNearGain.test(match.loaded()))
-                                .flatMap(match -> Stream.ofNullable(confirmation.findDoubt(match))),
+                                .flatMap(match -> Stream.concat(
+                                                Stream.ofNullable(confirmation.findDoubt(match)),
+                                                Stream.ofNullable(confirmation.findSplitOfManualStops(match)))
+                                        .limit(1)),
                         matching.unmatched().stream()
                                 .filter(isNearGain)
                                 .flatMap(departure -> Stream.ofNullable(confirmation.findDoubt(departure))))
@@ -205,7 +208,7 @@ final class ImportPlan {
         }
         Ambiguity omittedMerge = confirmation.findOmittedMerge(match);
         if (omittedMerge == null && !overwrites) {
-            omittedMerge = confirmation.findRemovedSection(match);
+            omittedMerge = confirmation.findSplitOfManualStops(match);
         }
         if (omittedMerge != null) {
             omittedMerges.add(omittedMerge);

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -303,35 +304,75 @@ public final class Confirmation {
                 .orElse(null);
     }
 
-    /** Returns the question about a departure with manual stops, if a trip may be a section that the operator removed. */
-    public @Nullable Ambiguity findRemovedSection(Match match) {
+    /** Returns the question about a departure with manual stops, if another trip may be a section that they lack or keep. */
+    public @Nullable Ambiguity findSplitOfManualStops(Match match) {
         LoadedDeparture departure = requireNonNull(match.loaded());
-        Itinerary itinerary = match.train().getItinerary();
-        if (departure.getRecord() == null
-                || !departure.hasManualStops()
-                || departure.belongsToOtherFeed(scope.feedName())
-                || departure.wasImportedWith(itinerary)) {
+        if (!departure.hasManualStops() || departure.belongsToOtherFeed(scope.feedName())) {
             return null;
         }
-        List<Train> sections = changedIndex.findNear(itinerary, Matching.MAX_SHIFT_SECONDS).stream()
-                .filter(train -> train.getAssignedName() == null
-                        && isNew(train)
-                        && (itinerary.isContinuedBy(train.getItinerary())
-                                || train.getItinerary().isContinuedBy(itinerary)))
+        List<Train> sections = Stream.concat(streamRemovedSections(match), streamKeptSections(match))
+                .filter(train -> !train.equals(match.train())
+                        && (train.getAssignedName() == null || train.isMergedByUndatedRows()))
+                .distinct()
                 .toList();
         if (sections.isEmpty()) {
             return null;
         }
-        Train section = sections.getFirst();
-        String mergingRows = Stream.concat(streamJoinedTrains(match), Stream.of(section))
+        String ownRows = streamJoinedTrains(match)
                 .map(train -> AssignedNames.formatRow(train, departure.getId()))
+                .collect(Collectors.joining("` and `"));
+        String separateRows = sections.stream()
+                .map(train -> Optional.ofNullable(changedTrains.get(train))
+                        .map(own -> AssignedNames.formatRow(train, own.getId()))
+                        .orElseGet(() -> DecisionRows.formatNewTrainRows(timetable, matching, List.of(train))
+                                .getFirst()))
                 .collect(Collectors.joining("` and `"));
         return new Ambiguity(
                 departure,
-                List.of(match.train(), section),
+                Stream.concat(Stream.of(match.train()), sections.stream()).toList(),
                 null,
-                "the new trip may be a section that an operator removed; if so, pass the first rows below and --keep-manual, or else the last row",
-                listAlternativeRows(mergingRows, section));
+                "another trip may be a section that its manual stops lack or keep; if so, pass --keep-manual and the rows that give both trips its name, or the last rows if the other trips have their own coaches",
+                Stream.concat(
+                                sections.stream()
+                                        .map(train -> ownRows + "` and `"
+                                                + AssignedNames.formatRow(train, departure.getId())),
+                                Stream.of(separateRows))
+                        .toList());
+    }
+
+    /** Returns the new trains that continue or precede the match's train, if that has changed since the last import. */
+    private Stream<Train> streamRemovedSections(Match match) {
+        LoadedDeparture departure = requireNonNull(match.loaded());
+        Itinerary itinerary = match.train().getItinerary();
+        if (departure.getRecord() == null || departure.wasImportedWith(itinerary)) {
+            return Stream.empty();
+        }
+        return changedIndex.findNear(itinerary, Matching.MAX_SHIFT_SECONDS).stream()
+                .filter(train -> isNew(train)
+                        && (itinerary.isContinuedBy(train.getItinerary())
+                                || train.getItinerary().isContinuedBy(itinerary)));
+    }
+
+    /** Returns the trains that gain a call of the match's departure that its own train lacks. */
+    private Stream<Train> streamKeptSections(Match match) {
+        LoadedDeparture departure = requireNonNull(match.loaded());
+        Itinerary itinerary = departure.getItinerary();
+        Alignment ownAlignment = new Alignment(match.train().getItinerary(), itinerary);
+        long shiftSeconds = ownAlignment.getShiftSeconds() == Alignment.UNRELATED ? 0 : ownAlignment.getShiftSeconds();
+        return IntStream.range(0, itinerary.calls().size())
+                .filter(index -> ownAlignment.findFirstIndex(index) < 0)
+                .boxed()
+                .flatMap(index -> streamChangedTrains(departure, Matching.MAX_SHIFT_SECONDS + shiftSeconds)
+                        .map(Candidate::train)
+                        .filter(train -> gainsCall(train, itinerary, index)));
+    }
+
+    private boolean gainsCall(Train changedTrain, Itinerary itinerary, int callIndex) {
+        LoadedDeparture own = changedTrains.get(changedTrain);
+        return new Alignment(changedTrain.getItinerary(), itinerary).findFirstIndex(callIndex) >= 0
+                && (own == null
+                        || own.isWithdrawn()
+                        || new Alignment(own.getItinerary(), itinerary).findFirstIndex(callIndex) < 0);
     }
 
     /** Returns the match's train, or the trains of the feed that {@link Sections} has joined to it. */

@@ -215,6 +215,47 @@ class ManualChangeTests extends ImportTestBase {
         assertOnSale("412-A AB 08:00", "412-B CD 10:00");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "C=9:40 D=10:10, true, true",
+        "C=9:40 D=10:10, true, false",
+        "B=9:10 C=9:40 D=10:10, false, true",
+        "B=9:10 C=9:40 D=10:10, false, false"
+    })
+    void asksAboutANewTripOnAKeptSection(String calls, boolean isListedLater, boolean isSection) {
+        String[] trips = {"t1 412 A=8:40 B=9:10 C=9:40", "u 200 " + calls};
+        String namingRow = "t1,412,%s,,".formatted(ImportHarness.DATE);
+        load("t1 412 A=8:00 B=8:30 C=9:00 D=9:30");
+        sell("412", "C", "D");
+        setStops("412", "A=8:00 B=8:31 C=9:00 D=9:30");
+        harness.setDecisions(namingRow);
+        if (isListedLater) {
+            load(KEEP, trips[0]);
+        }
+        List<String> rows = listRows(assertRefused(KEEP, Kind.AMBIGUOUS, trips));
+        harness.setDecisions(namingRow, isSection ? rows.get(1) : rows.getLast());
+        assertThat(load(KEEP, trips).createdCount()).isEqualTo(isSection ? 0 : 1);
+        assertSold("412", "C", "D");
+    }
+
+    @Test
+    void acceptsARetimedTrainOnASectionThatAnOperatorAdded() {
+        load(TRAIN, "u 200 B=10:00 C=11:00");
+        setStops("412", "A=8:00 B=9:00 C=10:00");
+        sell("412", "B", "C");
+        assertThat(load(TRAIN, "u 200 B=10:05 C=11:05").changedCount()).isOne();
+    }
+
+    @Test
+    @ExpectedToFail("The first edition equals the manual stops, so the cluster no longer records a manual change")
+    void keepsARemovedSectionOffSaleAfterAnEditionWithoutIt() {
+        load(WHOLE_TRIP);
+        setStops("412", "A=8:00 B=9:00");
+        load(TRAIN);
+        harness.importTrips(DEFAULTS, TRAIN, "u 200 B=9:00 C=10:00");
+        assertOnSale("412 AB 08:00");
+    }
+
     private void setStops(String train, String calls) {
         DepartureDefinition definition = harness.getDefinition(createId(train));
         List<Stop> stops = harness.readTimetable("t - " + calls)
