@@ -17,3 +17,5 @@ any such train on the same date, on a common section and within three hours need
 `asksAboutAMergeWithNewIdentifiersNearACancelledTrain`.
 
 **Cost.** A merged replacement for a cancelled train needs dated rows once.
+
+**Follow-up.** `import-cancelled-merge-dated-rows.md` narrows which dated rows declare a new train.
