@@ -26,4 +26,7 @@ loses that force with or without damaged details, as the changelog says; a secon
 **Tests.** The three `UpgradeTests` whose names begin with `forced`, and `ForcedVoteScenarioTests.forcedLogLeadsWithoutAStateAndStaysForcedUntilItHasOne`, in which a stalled replay
 stands in for the conversion. They fail without the fix.
 
+A second model-run test found the same cause with a peer that was intact and current: it led, but could not commit without the forced replica, which sometimes
+ended its force without a state. That failed in 7 of 7 runs, and passed in 7 of 7 with this fix.
+
 **Cost.** A forced start reads a checkpoint of 0.1 once more; not measured. [The limits outside an upgrade](operator-forced-log-damage.md) apply here too.

@@ -5,6 +5,7 @@ import io.cinnabar.consensus.RestartState;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.SkipPoint;
+import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.StoreSettings;
 import io.cinnabar.storage.file.DamagedFileException;
@@ -189,6 +190,9 @@ public record ReplicaStorage(
             if (directory.isOutdated()) {
                 upgradeDirectory(directory, migration, log);
             }
+            if (isForced(directory, identity)) {
+                discardDamagedCheckpointIfLogged(checkpoints, log);
+            }
             DamagedFileException damage = getDamage(checkpoints, migration);
             return new ReplicaStorage(
                     directory,
@@ -199,6 +203,25 @@ public record ReplicaStorage(
         } catch (RuntimeException e) {
             directory.close();
             throw e;
+        }
+    }
+
+    /**
+     * Discards a damaged checkpoint if the verified {@code log} holds every entry from index 1 through its point. The
+     * replica would otherwise wait for a transfer, and after a forced vote no peer may have a state.
+     */
+    private static void discardDamagedCheckpointIfLogged(CheckpointStore checkpoints, OpenedLog log) {
+        DamagedFileException damage = checkpoints.getDamage();
+        if (damage == null || log.firstIndex() > 1 || log.getLastIndex() == 0) {
+            return;
+        }
+        // A damaged manifest has no known point, and its data files are unusable without it.
+        try (Checkpoint damaged = checkpoints.acquireReusable();
+                Checkpoint current = checkpoints.acquire()) {
+            if (log.getLastIndex() >= damaged.getPoint().index()) {
+                LOGGER.warn("the log is replayed from index=1 to replace the checkpoint: {}", damage.getMessage());
+                checkpoints.discard(current);
+            }
         }
     }
 

@@ -94,25 +94,7 @@ class ReplicaStorageTests {
 
     @Test
     void restoredDirectoryHasItsDataFilesVerified() {
-        try (ReplicaStorage storage = openStorage();
-                Checkpoint base = Checkpoint.createEmpty()) {
-            CheckpointWriter writer =
-                    storage.checkpoints().createWriter(base, new LogPoint(1, 1, 0, 0), FormatVersion.CURRENT);
-            for (int partitionNumber = 0; partitionNumber < Partition.COUNT; partitionNumber++) {
-                writer.begin(partitionNumber, /* isDelta= */ false);
-                writer.addChunk(partitionNumber, new byte[64], 0, partitionNumber == 0 ? 64 : 0);
-                writer.finish(partitionNumber, partitionNumber == 0 ? 64 : 0, 0);
-            }
-            writer.commit(0);
-        }
-        String name = fileSystem.listFiles().stream()
-                .filter(CheckpointStore::isDataFile)
-                .findFirst()
-                .orElseThrow();
-        try (FileHandle file = fileSystem.open(name)) {
-            file.truncate(0);
-            file.sync();
-        }
+        writeDamagedCheckpoint(1);
         assertThat(restart().isDamaged()).isFalse();
 
         fileSystem.restore(fileSystem.copy(), MemoryFileSystem.RestoreMode.OVERWRITE_IN_PLACE);
@@ -204,6 +186,67 @@ class ReplicaStorageTests {
         damageEntry(ENTRY_COUNT - 1);
 
         assertThat(restart().tail()).extracting(LogEntry::index).contains((long) ENTRY_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20, ENTRY_COUNT})
+    void forcedStartDiscardsADamagedCheckpointThatItsLogCovers(int checkpointIndex) {
+        writeEntries();
+        writeDamagedCheckpoint(checkpointIndex);
+        ReplicaStorage.forceVoting(fileSystem, IDENTITY, 0);
+
+        assertThat(restart().isDamaged()).isFalse();
+
+        writeLog(log -> checkReadableRange(log, 1, ENTRY_COUNT - 1));
+        assertThat(restart().tail()).extracting(LogEntry::index).containsExactly((long) ENTRY_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"not forced", "short log", "missing log", "damaged entry", "gap"})
+    void damagedCheckpointIsKeptUnlessAForcedLogCoversIt(String condition) {
+        writeEntries();
+        if (condition.equals("gap")) {
+            writeLog(log -> log.skip(1, GAP_END));
+        }
+        writeDamagedCheckpoint(condition.equals("short log") ? ENTRY_COUNT + 1 : 20);
+        CheckpointStore.markSuspect(fileSystem);
+        if (!condition.equals("not forced")) {
+            ReplicaStorage.forceVoting(fileSystem, IDENTITY, 0);
+        }
+        if (condition.equals("damaged entry")) {
+            damageEntry(17);
+        } else if (condition.equals("missing log")) {
+            Log.listFileNames(fileSystem).forEach(fileSystem::delete);
+            fileSystem.syncDirectory();
+        }
+
+        assertThat(restart().isDamaged()).isTrue();
+
+        assertThat(fileSystem.listFiles())
+                .contains(CheckpointStore.MANIFEST_NAME)
+                .anyMatch(CheckpointStore::isDataFile);
+    }
+
+    private void writeDamagedCheckpoint(long index) {
+        try (ReplicaStorage storage = openStorage();
+                Checkpoint base = Checkpoint.createEmpty()) {
+            CheckpointWriter writer =
+                    storage.checkpoints().createWriter(base, new LogPoint(index, 1, 0, 0), FormatVersion.CURRENT);
+            for (int partitionNumber = 0; partitionNumber < Partition.COUNT; partitionNumber++) {
+                writer.begin(partitionNumber, /* isDelta= */ false);
+                writer.addChunk(partitionNumber, new byte[64], 0, partitionNumber == 0 ? 64 : 0);
+                writer.finish(partitionNumber, partitionNumber == 0 ? 64 : 0, 0);
+            }
+            writer.commit(0);
+        }
+        String name = fileSystem.listFiles().stream()
+                .filter(CheckpointStore::isDataFile)
+                .findFirst()
+                .orElseThrow();
+        try (FileHandle file = fileSystem.open(name)) {
+            file.truncate(0);
+            file.sync();
+        }
     }
 
     /** Writes several files, with one batch for each entry. */

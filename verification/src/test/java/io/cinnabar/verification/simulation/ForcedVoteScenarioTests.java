@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -75,6 +76,34 @@ class ForcedVoteScenarioTests {
             scenario.startAll();
 
             scenario.checkPurchased(purchase);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, .index", "1, .lines", "1, .details", "3, .index", "3, .lines", "3, .details"})
+    void forcedReplicaReplaysACompleteLogInsteadOfItsDamagedCheckpoint(int replicaCount, String damagedNameSuffix) {
+        try (Scenario scenario = new Scenario(replicaCount, new TestProfile().setCheckpointMillis(600_000))) {
+            SimulatedMachine forced = scenario.getLeader();
+            List<SimulatedMachine> lost = scenario.listFollowers();
+            Command.Buy storedPurchase = scenario.buySeat(forced, 0);
+            scenario.storeCheckpoint();
+            Command.Buy lastPurchase = scenario.buySeat(forced, 1);
+            scenario.getMachines().forEach(SimulatedMachine::kill);
+            lost.forEach(machine -> machine.getDisk().erase());
+            forced.getDisk().listFiles().stream()
+                    .filter(name -> name.endsWith(damagedNameSuffix))
+                    .forEach(name -> forced.getDisk().flipBit(name, 200));
+            forced.forceVoting();
+            lost.subList(0, replicaCount / 2).forEach(SimulatedMachine::forceVoting);
+
+            startAlone(scenario, forced);
+            scenario.startAll();
+
+            scenario.checkPurchased(storedPurchase);
+            scenario.checkPurchased(lastPurchase);
+            scenario.getMachines().forEach(SimulatedMachine::losePower);
+            scenario.startAll();
+            scenario.checkPurchased(storedPurchase);
         }
     }
 
