@@ -98,6 +98,17 @@ public record ClusterHealth(
         } else if (!status.isVoting() && clusterSales.isOperational()) {
             warnings.add("Replica %d does not vote.".formatted(status.replicaId()));
         }
+        // The status has no flag for a force, but damage that a start finds makes any other disk stale.
+        if (status.repairCount() > 0
+                && status.appliedIndex() == 0
+                && !health.isStale()
+                && !health.isComplete()
+                && !clusterSales.isOperational()) {
+            warnings.add(
+                    ("Replica %d has damaged files and no state. Start each replica that is down. If its vote was forced"
+                                    + " and no recovery then makes progress, see --discard-gap under \"After losing a majority of the disks\" in docs/operations.md.")
+                            .formatted(status.replicaId()));
+        }
         if (health.isAtMemoryLimit()) {
             warnings.add(
                     "Replica %d is at its memory limit, so all replicas refuse to grow.".formatted(status.replicaId()));

@@ -6,7 +6,8 @@ package io.cinnabar.protocol.admin;
  */
 public enum SalesState {
     RUNNING("commands are accepted and applied"),
-    MEMORY_FULL("the state is at its memory limit; reads and cancellations work"),
+    MEMORY_FULL(
+            "the state is at its memory limit; reads work, and cancellations are refused once it has grown by another 3%"),
     DISK_FULL("the disk is almost full; reads work"),
     CERTIFICATE_EXPIRED("a certificate has expired, so clients that check it cannot connect"),
     OVERLOADED("execution lags behind the log"),

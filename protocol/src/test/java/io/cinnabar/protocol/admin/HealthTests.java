@@ -74,6 +74,12 @@ class HealthTests {
     }
 
     @Test
+    void memoryLimitDoesNotClaimThatCancellationsAlwaysWork() {
+        assertThat(evaluateFive(SalesState.MEMORY_FULL).summary())
+                .endsWith("reads work, and cancellations are refused once it has grown by another 3%.");
+    }
+
+    @Test
     void votingReplicaIsNotReadyUntilItIsComplete() {
         ReplicaStatus status = createStatus(SalesState.RUNNING, false, Instant.ofEpochMilli(Long.MAX_VALUE));
         ClusterHealth health = ClusterHealth.evaluate(List.of(status), 1, NOW);

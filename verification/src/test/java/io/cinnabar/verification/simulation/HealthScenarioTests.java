@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.protocol.admin.ClusterHealth;
 import io.cinnabar.protocol.admin.SalesState;
+import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.verification.simulation.cluster.EventQueue;
 import io.cinnabar.verification.simulation.cluster.ExecutorKind;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
@@ -100,6 +101,31 @@ class HealthScenarioTests {
             scenario.getMachines().getFirst().forceVoting();
             scenario.startAll();
             scenario.waitUntil(() -> evaluateCluster(scenario).warnings().isEmpty());
+        }
+    }
+
+    @Test
+    void forcedReplicaWithDamageThatNoPeerCoversAsksForAnOperator() {
+        try (Scenario scenario = new Scenario(3, new TestProfile().setCheckpointMillis(600_000))) {
+            SimulatedMachine lost = scenario.getLeader();
+            SimulatedMachine lagging = scenario.listFollowers().getFirst();
+            SimulatedMachine forced = scenario.listFollowers().getLast();
+            scenario.storeCheckpoint();
+            lagging.kill();
+            Command.Buy damagedPurchase = scenario.buySeat(lost, 0);
+            scenario.buySeat(lost, 1);
+            scenario.runMillis(500);
+            scenario.getMachines().forEach(SimulatedMachine::kill);
+            lost.getDisk().erase();
+            Corruption.flipBitIn(forced, "log", damagedPurchase.details());
+            forced.forceVoting();
+            scenario.startAll();
+            scenario.runMillis(DETECTION_MILLIS);
+
+            assertThat(evaluateCluster(scenario).warnings())
+                    .singleElement()
+                    .asString()
+                    .contains("Replica " + forced.getId(), "--discard-gap");
         }
     }
 
