@@ -46,7 +46,7 @@ final class ReadFailureMonitor {
     }
 
     /**
-     * @param mayReplaceState false while the state is being replaced anyway, or a peer is fetching it
+     * @param mayReplaceState false while the state is being replaced anyway, a peer is fetching it, or there is no leader
      * @param damage see {@link StateHolder#getDetailsDamage}
      */
     void tick(long nowNanos, boolean mayReplaceState, @Nullable DamagedFileException damage) {
@@ -73,6 +73,14 @@ final class ReadFailureMonitor {
             });
         } else {
             recordResult();
+        }
+    }
+
+    /** Returns the backoff to its first step, since that peer may have the details that the others lacked. */
+    void onPeerConnected(long nowNanos) {
+        if (timeoutCount > 1) {
+            timeoutCount = 1;
+            waitStartNanos = nowNanos;
         }
     }
 

@@ -141,6 +141,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 maintenance.getMemoryMonitor(),
                 peerCommits,
                 peerId -> {
+                    readFailures.onPeerConnected(environment.getNanos());
                     if (peerId == raft.getLeaderId()) {
                         commands.resendAll(environment.getNanos());
                     }
@@ -328,7 +329,9 @@ public final class Replica implements RequestHandler, AutoCloseable {
             leadership.transferLeadership(Raft.NO_REPLICA);
         }
         readFailures.tick(
-                nowNanos, applier.isBasedOnCheckpoint() && !recovery.isServingTransfer(), state.getDetailsDamage());
+                nowNanos,
+                applier.isBasedOnCheckpoint() && !recovery.isServingTransfer() && raft.getLeaderId() != Raft.NO_REPLICA,
+                state.getDetailsDamage());
         if (applier.isCurrent()) {
             requests.setDiskFull(maintenance.isDiskFull());
         }

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks that fail, fill up, lose their data or belong to another replica. */
@@ -193,6 +194,26 @@ class DiskScenarioTests {
             }
 
             scenario.startAll();
+            purchases.forEach(scenario::checkPurchased);
+        }
+    }
+
+    /** With {@code damagedCount} 1 the outage leaves no leader, and with 2 no intact peer. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void backoffOfADetailsRepairEndsWithTheOutageOfThePeers(int damagedCount) {
+        try (Scenario scenario = new Scenario(3, new TestProfile().setCheckpointMillis(600_000))) {
+            scenario.network.setBulkBlocked(true);
+            List<Command.Buy> purchases = damageDifferentDetails(scenario, damagedCount);
+            scenario.getMachines().subList(damagedCount, 3).forEach(SimulatedMachine::kill);
+            scenario.network.setBulkBlocked(false);
+            scenario.runMillis(500_000);
+
+            scenario.startAll();
+            scenario.runMillis(60_000);
+
+            assertThat(scenario.getMachines())
+                    .allMatch(machine -> machine.getStatus().isFullMember());
             purchases.forEach(scenario::checkPurchased);
         }
     }
