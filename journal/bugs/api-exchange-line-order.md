@@ -7,7 +7,8 @@
 **Cause:** The numbers were parsed into a set, and the replaced lines were paired in ascending order.
 
 **Fix:** HTTP and the command line pass a list to a new overload of `NamedInventory.exchange`, which pairs by its index and
-refuses a repeated number. The overload with a set stays ascending. The fingerprint needed [a later fix](exchange-order-key-reuse.md).
+refuses a repeated number. The overload with a set stays ascending. Stored fingerprints hold only a mask and cannot change,
+so a key that is reused with another order and the same lines returns its first result.
 
 **Test:** `StrictInputTests.anExchangePairsLinesInTheOrderOfTheirNumbers` and
 `SaleCommandTests.exchangePairsLinesInTheOrderOfTheOption`.

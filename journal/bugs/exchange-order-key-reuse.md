@@ -6,9 +6,9 @@
 
 **Cause:** The fingerprint had only the mask of the numbers.
 
-**Fix:** It includes the order if that is not ascending and a line inherits a stop. All other fingerprints stay as they are stored.
+**Tried and undone:** The fingerprint included an order that is not ascending. A model-run check then showed that the unchanged retry of such an
+exchange was refused as not applied after an upgrade. That is worse: it hits a caller that follows the manual, while this bug needs a reused key and
+returns a true receipt. Falling back to the former fingerprint restores the bug, since it is that of the ascending order. Changing that one too would refuse
+an earlier client's retry of an ordinary exchange.
 
-**Test:** `KeyRetentionTests.anExchangeWithAnotherOrderOfLineNumbersIsAnotherRequest`.
-
-**Cost:** A retry of such an exchange across the upgrade is refused instead of answered. Looking up the former fingerprint too would
-bring the bug back, since it is that of the ascending order.
+**Test:** `KeyRetentionTests.anExchangeWithAnotherOrderOfLineNumbersIsAnotherRequest` is expected to fail.

@@ -9,7 +9,7 @@ Removing the first of two calls moved a booking to the second.
 rule because it was documented.
 
 **Fix:** From format version 6, `StopMatcher` matches the calls of a repeated code only between the same stops, and counts them as removed if their
-number there changes. Times were rejected as evidence: they are optional, and a load may change all of them. Rejecting every changed count
+number or order there changes. The first version lacked the order, and a model-run check moved a shuttle's booking by removing its first call and appending one. Times were rejected as evidence: they are optional, and a load may change all of them. Rejecting every changed count
 would also refuse a route that is only extended back to its origin. A station that has one call in both definitions may still change its order, as an operator's rerouting.
 
 **Test:** `RepeatedStopTests`, which also pins the rule of version 5. The model has the rule in another form.

@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Finds the stops of a departure in its next definition, for a command that does not map them itself. */
 final class StopMatcher {
@@ -37,7 +38,21 @@ final class StopMatcher {
                 }
             }
         });
-        return result;
+        if (!comparesPositions) {
+            return result;
+        }
+        // A shuttle has no unique stop, so only the order shows that one call was removed and another added.
+        return IntStream.range(0, result.length)
+                .map(index -> !uniqueStops.containsKey(oldStops.get(index).code()) && isReordered(result, index)
+                        ? DROPPED
+                        : result[index])
+                .toArray();
+    }
+
+    private static boolean isReordered(int[] newIndexes, int index) {
+        return IntStream.range(0, newIndexes.length)
+                .anyMatch(other ->
+                        newIndexes[other] != DROPPED && (other < index) != (newIndexes[other] < newIndexes[index]));
     }
 
     /** Returns the old index of each code that occurs once in both lists. */

@@ -35,7 +35,14 @@ class RepeatedStopTests extends InventoryTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"AXBXC, 1, 4, ABXC", "XAXB, 0, 3, AXBX", "AXC, 0, 1, AXBXC", "AXBXC, 1, 4, AXC", "ABAB, 0, 1, BABAB"})
+    @CsvSource({
+        "AXBXC, 1, 4, ABXC",
+        "XAXB, 0, 3, AXBX",
+        "AXC, 0, 1, AXBXC",
+        "AXBXC, 1, 4, AXC",
+        "ABAB, 0, 1, BABAB",
+        "ABABAB, 2, 5, BABABA"
+    })
     void aRemovedOrAmbiguousCallRejectsTheLoad(String route, int fromStop, int toStop, String newRoute) {
         BookingReference reference = buyRange(route, fromStop, toStop);
         assertRejected(new Command.LoadDeparture(createDefinition(newRoute)), Cause.BOOKED_SEAT_AFFECTED);

@@ -31,9 +31,6 @@ final class Fingerprints {
 
     static int computeForExchange(NamedExchange exchange) {
         ByteWriter writer = encodeCommand(exchange.removal()).writeList(exchange.lines(), Fingerprints::writeLine);
-        if (exchange.inheritsStopsOutOfOrder()) {
-            writer.writeList(exchange.lineOrder(), (lineNumber, output) -> output.writeInt(lineNumber));
-        }
         byte[] details = exchange.details();
         return computeChecksum(details == null ? writer : writer.writeSizedBytes(details));
     }

@@ -27,13 +27,6 @@ record NamedExchange(
                         || (line.seats() == null && (line.travelClass() == null || line.seatCount() == null)));
     }
 
-    /** Returns whether the same lines with ascending line numbers could be another exchange. */
-    boolean inheritsStopsOutOfOrder() {
-        return lineOrder.size() == lines.size()
-                && !lineOrder.equals(lineOrder.stream().sorted().toList())
-                && lines.stream().anyMatch(line -> line.from() == null || line.to() == null);
-    }
-
     /** Returns why the inventory rejects this exchange of {@code booking} before it checks the new lines, or null. */
     @Nullable
     NamedRejection findRejection(Booking booking) {

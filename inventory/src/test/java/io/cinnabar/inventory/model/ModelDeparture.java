@@ -218,8 +218,11 @@ final class ModelDeparture {
 
     /** {@code newStopIndexes} is null if stops are matched by code. */
     void replaceDefinition(DepartureDefinition replacement, List<Integer> newStopIndexes, long now) {
+        int[] candidates = IntStream.range(0, definition.stops().size())
+                .map(index -> findCandidate(index, replacement))
+                .toArray();
         IntUnaryOperator mapStop =
-                newStopIndexes == null ? index -> matchStop(index, replacement) : newStopIndexes::get;
+                newStopIndexes == null ? index -> matchStop(index, replacement, candidates) : newStopIndexes::get;
         SortedMap<Integer, Integer> usedStops = new TreeMap<>();
         Map<Line, Line> movedLines = new HashMap<>();
         for (ModelBooking booking : listLiveBookings(now)) {
@@ -260,7 +263,22 @@ final class ModelDeparture {
                 .toList();
     }
 
-    private int matchStop(int stopIndex, DepartureDefinition replacement) {
+    private int matchStop(int stopIndex, DepartureDefinition replacement, int[] candidates) {
+        String code = definition.stops().get(stopIndex).code();
+        int match = candidates[stopIndex];
+        if (listStopIndexes(definition, code).size() > 1
+                || listStopIndexes(replacement, code).size() > 1) {
+            for (int index = 0; index < definition.stops().size(); index++) {
+                int otherMatch = candidates[index];
+                if (otherMatch >= 0 && Integer.compare(index, stopIndex) != Integer.compare(otherMatch, match)) {
+                    return -1;
+                }
+            }
+        }
+        return match;
+    }
+
+    private int findCandidate(int stopIndex, DepartureDefinition replacement) {
         String code = definition.stops().get(stopIndex).code();
         List<Integer> calls = listStopIndexes(definition, code);
         List<Integer> candidates = listStopIndexes(replacement, code);

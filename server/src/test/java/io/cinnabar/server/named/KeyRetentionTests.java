@@ -166,6 +166,7 @@ class KeyRetentionTests extends NamedInventoryTestBase {
     }
 
     @Test
+    @ExpectedToFail("a fingerprint with the order refuses retries of results that earlier releases or clients stored")
     void anExchangeWithAnotherOrderOfLineNumbersIsAnotherRequest() {
         load("2");
         BookingReference reference = parseReference(buy(createLine("1"), createLine("2")));
