@@ -12,7 +12,8 @@ import io.cinnabar.protocol.inventory.Opcode;
 
 /**
  * Shows that release 0.1 accepted a request, whichever definitions it mixed into the high half of its request id. A marker
- * is an empty stored result under the low half alone. It exists from format version 6.
+ * is an empty stored result under the low half alone, or under the whole id of a request that it refused. It exists from format
+ * version 6.
  */
 public final class AcceptanceMarkers {
     private final ResultStore results = new ResultStore();
@@ -20,32 +21,45 @@ public final class AcceptanceMarkers {
     /** {@code stored} is a result of release 0.1 in the shared segment {@code shared}. The marker has its retention. */
     public void markIfAccepted(Segment shared, StoredResult stored, long logTime) {
         if (new ByteReader(stored.result()).readBoolean()) {
-            results.insertOrExtend(shared, createMarker(stored.key(), stored.idLow(), stored.retentionEnd()), logTime);
+            results.insertOrExtend(
+                    shared, createMarker(stored.key(), 0, stored.idLow(), stored.retentionEnd()), logTime);
         }
     }
 
-    /** {@code command} is a wrapped one. Returns false unless its former request id depends on a definition. */
-    boolean hasMarker(Request command, ExecutionContext context) {
+    /**
+     * {@code command} is wrapped by the request at {@code keyedOffset}. Returns false unless its former request id depends on a
+     * definition.
+     */
+    boolean hasMarker(Request command, int keyedOffset, ExecutionContext context) {
         return context.getFormatVersion() >= FormatVersion.SIXTH
                 && (Envelope.getDeadline(command.array, command.offset) & KeyedCommand.UNIQUE_LOW_HALF_FLAG) != 0
                 && usesDefinition(command.opcode)
-                && results.containsResult(
-                        context.getSharedSegment(0),
-                        getMarkerKey(Envelope.getSegmentKey(command.array, command.offset, 0)),
-                        0,
-                        Envelope.getRequestIdLow(command.array, command.offset),
-                        context.getLogTime());
+                && (containsMarker(command, 0, context)
+                        || containsMarker(command, Envelope.getRequestIdHigh(command.array, keyedOffset), context));
     }
 
-    /** Keeps the marker of a refused {@code command}, if any, so that a further retry is refused too. */
-    void extendMarker(Request command, ExecutionContext context) {
-        if (hasMarker(command, context)) {
+    /**
+     * Keeps a marker for a refused {@code command} that has one, so that a further retry is refused too. It has the whole id,
+     * since new requests may share the low half.
+     */
+    void extendMarker(Request command, int keyedOffset, ExecutionContext context) {
+        if (hasMarker(command, keyedOffset, context)) {
             StoredResult marker = createMarker(
                     Envelope.getSegmentKey(command.array, command.offset, 0),
+                    Envelope.getRequestIdHigh(command.array, keyedOffset),
                     Envelope.getRequestIdLow(command.array, command.offset),
                     context.getLogTime() + KeyRetention.GUARDED.computeMillis(0));
             results.insertOrExtend(context.getSharedSegment(0), marker, context.getLogTime());
         }
+    }
+
+    private boolean containsMarker(Request command, long idHigh, ExecutionContext context) {
+        return results.containsResult(
+                context.getSharedSegment(0),
+                getMarkerKey(Envelope.getSegmentKey(command.array, command.offset, 0)),
+                idHigh,
+                Envelope.getRequestIdLow(command.array, command.offset),
+                context.getLogTime());
     }
 
     private static boolean usesDefinition(Opcode opcode) {
@@ -55,8 +69,8 @@ public final class AcceptanceMarkers {
         };
     }
 
-    private static StoredResult createMarker(long segmentKey, long idLow, long retentionEnd) {
-        return new StoredResult(getMarkerKey(segmentKey), 0, idLow, 0, retentionEnd, false, new byte[0]);
+    private static StoredResult createMarker(long segmentKey, long idHigh, long idLow, long retentionEnd) {
+        return new StoredResult(getMarkerKey(segmentKey), idHigh, idLow, 0, retentionEnd, false, new byte[0]);
     }
 
     /** The key belongs to another partition, so no command finds a marker as its result. */

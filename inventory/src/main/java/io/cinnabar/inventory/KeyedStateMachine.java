@@ -257,7 +257,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
             return isProbeWithoutFingerprint(array, keyedOffset, context)
                     || FormerResults.hasEqualFingerprint(array, offset, context, former);
         }
-        if (isRefusedByMarker(array, offset, context)) {
+        if (isRefusedByMarker(array, keyedOffset, context)) {
             return true;
         }
         commandResult.truncate(0);
@@ -308,9 +308,10 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     }
 
     /** A sale whose booking id is used gets that rejection instead, which has the booking's reference. */
-    private boolean isRefusedByMarker(byte[] array, int offset, ExecutionContext context) {
+    private boolean isRefusedByMarker(byte[] array, int keyedOffset, ExecutionContext context) {
+        int offset = getContentOffset(array, keyedOffset);
         Request command = describer.getRequest();
-        return acceptanceMarkers.hasMarker(command, context)
+        return acceptanceMarkers.hasMarker(command, keyedOffset, context)
                 && !(isSale(command) && delegate.answerWithoutGrowth(array, offset, context, new ByteWriter()));
     }
 
@@ -325,7 +326,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         int offset = getContentOffset(array, keyedOffset);
         StoredResult former = findFormerResult(array, keyedOffset, context);
         isFormerResult = former != null;
-        if (former == null && isRefusedByMarker(array, offset, context)) {
+        if (former == null && isRefusedByMarker(array, keyedOffset, context)) {
             isIdReused = true;
             return false;
         }
@@ -386,7 +387,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         if (!resolveCommand(array, keyedOffset, context)) {
             shouldStoreResult = false;
             if (isIdReused) {
-                acceptanceMarkers.extendMarker(describer.getRequest(), context);
+                acceptanceMarkers.extendMarker(describer.getRequest(), keyedOffset, context);
             }
             return;
         }

@@ -149,6 +149,18 @@ class ConversionTests {
     }
 
     @Test
+    void conversionBeforeAnEntryOfVersionSixGivesTheDigestsOfThatRelease() {
+        assertThat(computeDigests(FormatVersion.SIXTH))
+                .containsExactly(
+                        -1043121987755647620L,
+                        -1402545985329832048L,
+                        1055438713637271366L,
+                        886080219661798972L,
+                        789378449350667285L,
+                        -7978757585846940144L);
+    }
+
+    @Test
     void idOfAConvertedHoldStaysUsedAfterItExpires() {
         List<Cause> causes = new ArrayList<>();
         for (RecordedHistory history : HISTORIES) {

@@ -269,6 +269,23 @@ class FormerResultTests extends NamedInventoryTestBase {
     }
 
     @Test
+    void aRefusalDoesNotExtendTheMarkerForOtherIdsWithItsLowHalf() {
+        sellAndCancel();
+        load("1", "Bern", COACHES.reversed());
+        assertThatThrownBy(() -> buy(second, key, LINE)).hasMessageContaining("REQUEST_ID_REUSED");
+        advanceTime(Duration.ofMinutes(11));
+
+        assertThat(buy(second, createIdWithEqualLowHalf(), LINE).rejection()).isNull();
+    }
+
+    @Test
+    @ExpectedToFail("release 0.1 changed the high half of an id, so another high half looks like a retry")
+    void aNewSaleMayShareTheLowHalfOfARandomIdOfTheFirstReleases() {
+        sellAndCancel();
+        assertThat(buy(second, createIdWithEqualLowHalf(), LINE).rejection()).isNull();
+    }
+
+    @Test
     void aSaleIsNotRejectedBecauseItsDepartureWasRetired() {
         sellAndCancel();
         operate(CLOSING);
@@ -430,6 +447,10 @@ class FormerResultTests extends NamedInventoryTestBase {
         results.removeIf(stored -> stored.key() != DEPARTURE.getSegmentKey());
         shared.getImage().setWritable(true);
         results.forEach(stored -> new AcceptanceMarkers().markIfAccepted(shared, stored, logTime));
+    }
+
+    private UUID createIdWithEqualLowHalf() {
+        return new UUID(key.getMostSignificantBits() + (1L << 32), key.getLeastSignificantBits());
     }
 
     private UUID deriveSaleId() {
