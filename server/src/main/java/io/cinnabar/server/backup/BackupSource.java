@@ -67,22 +67,24 @@ final class BackupSource implements AutoCloseable {
      * index, because a command is acknowledged before the log records that it is committed.
      *
      * @param committedLogTime the time of the last committed entry that the checkpoint covers
+     * @throws DamagedFileException if an image of the checkpoint is damaged or unreadable
      */
     void replayLog(OpenedLog opened, long committedLogTime) {
         String damage = opened.damage();
         completeLogTime = committedLogTime;
-        try {
-            for (List<LogEntry> entries = readEntriesAfter(opened, point.index());
-                    !entries.isEmpty();
-                    entries = readEntriesAfter(opened, point.index())) {
-                for (LogEntry entry : entries) {
-                    replayEntry(entry);
-                    completeLogTime = entry.index() <= opened.committedIndex() ? entry.logTime() : completeLogTime;
-                }
+        List<LogEntry> entries;
+        do {
+            try {
+                entries = readEntriesAfter(opened, point.index());
+            } catch (DamagedFileException e) {
+                damage = e.getMessage();
+                break;
             }
-        } catch (DamagedFileException e) {
-            damage = e.getMessage();
-        }
+            for (LogEntry entry : entries) {
+                replayEntry(entry);
+                completeLogTime = entry.index() <= opened.committedIndex() ? entry.logTime() : completeLogTime;
+            }
+        } while (!entries.isEmpty());
         if (damage != null || point.index() < opened.getLastIndex()) {
             LOGGER.warn(
                     "the log is readable only up to index={}: {}",
