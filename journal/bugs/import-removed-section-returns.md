@@ -5,7 +5,8 @@ junction. Repeating the import created a departure for the second trip, which so
 
 **Cause.** `TrainMatcher` joined only trips that share a section with the current stops, and the first trip alone equalled those.
 
-**Fix.** It first tries the consecutive trips that together have the recorded stops. If the feed has changed them,
+**Fix.** It first tries the consecutive trips that together have the recorded stops. If the feed has changed them or
+[their numbers](import-join-omits-new-train.md),
 `Confirmation.findSplitOfManualStops` asks about a new consecutive trip. Only asking was rejected: an unchanged feed would need merging
 rows, which later imports then require.
 

@@ -203,12 +203,12 @@ public final class Confirmation {
     }
 
     /**
-     * Merging rows need a name, so they do not declare that their train is not a cancelled one. Dated rows do if they
-     * override undated merging rows, or if another row gives {@code departure} a status.
+     * Merging rows need a name, so they do not declare that their train is not a cancelled or separate one. Dated rows do
+     * if they override undated merging rows, or if another row gives {@code departure} a status.
      */
     private Optional<Ambiguity> findReturnedMerge(LoadedDeparture departure) {
         AssignedNames.Status status = timetable.settings().assignedNames().findStatus(departure.getId());
-        if (!departure.isProtected() || !(departure.isCancelled() || status == AssignedNames.Status.CANCELLED)) {
+        if (!departure.isProtected() || !(departure.isCancelled() || scope.isExcluded(departure))) {
             return Optional.empty();
         }
         List<Train> trains = Stream.concat(
@@ -350,7 +350,18 @@ public final class Confirmation {
         return changedIndex.findNear(itinerary, Matching.MAX_SHIFT_SECONDS).stream()
                 .filter(train -> isNew(train)
                         && (itinerary.isContinuedBy(train.getItinerary())
-                                || train.getItinerary().isContinuedBy(itinerary)));
+                                || train.getItinerary().isContinuedBy(itinerary))
+                        && !isKnownConnection(train, departure));
+    }
+
+    /** Returns whether {@code train} has another number, and its own unchanged departure on the date of the unmerged {@code departure}. */
+    private boolean isKnownConnection(Train train, LoadedDeparture departure) {
+        int dayCount =
+                (int) ChronoUnit.DAYS.between(train.getDate(), departure.getId().getServiceDate());
+        return dayCount != 0
+                && !Candidate.haveCompatibleNumbers(train, departure)
+                && !departure.getInputs().contains(ImportRecord.Input.TRAIN_NAMES)
+                && isLoadedAfter(train, dayCount);
     }
 
     /** Returns the trains that gain a call of the match's departure that its own train lacks. */
@@ -362,8 +373,10 @@ public final class Confirmation {
         return IntStream.range(0, itinerary.calls().size())
                 .filter(index -> ownAlignment.findFirstIndex(index) < 0)
                 .boxed()
-                .flatMap(index -> streamChangedTrains(departure, Matching.MAX_SHIFT_SECONDS + shiftSeconds)
-                        .map(Candidate::train)
+                .flatMap(index -> Stream.concat(
+                                streamChangedTrains(departure, Matching.MAX_SHIFT_SECONDS + shiftSeconds)
+                                        .map(Candidate::train),
+                                streamUndecidedNamesakes(departure))
                         .filter(train -> gainsCall(train, itinerary, index)));
     }
 
@@ -372,7 +385,8 @@ public final class Confirmation {
         return new Alignment(changedTrain.getItinerary(), itinerary).findFirstIndex(callIndex) >= 0
                 && (own == null
                         || own.isWithdrawn()
-                        || new Alignment(own.getItinerary(), itinerary).findFirstIndex(callIndex) < 0);
+                        || (!own.wasImportedWith(changedTrain.getItinerary())
+                                && new Alignment(own.getItinerary(), itinerary).findFirstIndex(callIndex) < 0));
     }
 
     /** Returns the match's train, or the trains of the feed that {@link Sections} has joined to it. */

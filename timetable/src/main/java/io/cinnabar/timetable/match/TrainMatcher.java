@@ -291,31 +291,27 @@ public final class TrainMatcher {
         }
     }
 
-    /** Returns the consecutive trains that together have the stops that the departure had before an operator changed them. */
+    /** Returns the consecutive trains of the departure's number that together have its stops from before an operator changed them. */
     private Optional<List<Train>> findImportedSections(Match match, ItineraryIndex<Train> trainIndex) {
         LoadedDeparture loaded = requireNonNull(match.loaded());
-        if (!loaded.hasManualStops()) {
+        if (!loaded.hasManualStops() || !Candidate.haveCompatibleNumbers(match.train(), loaded)) {
             return Optional.empty();
         }
-        for (boolean requiresNumber : new boolean[] {true, false}) {
-            List<Train> chain = trainIndex
-                    .findConsecutive(
-                            match.train(),
-                            other -> remainingTrains.contains(other)
-                                    && (!requiresNumber || Candidate.haveCompatibleNumbers(other, loaded)))
-                    .stream()
-                    .sorted(Comparator.comparingLong(
-                            train -> train.getItinerary().getStartSeconds()))
-                    .toList();
-            int matchIndex = chain.indexOf(match.train());
-            for (int startIndex = 0; startIndex <= matchIndex; startIndex++) {
-                for (int endIndex = matchIndex + 1; endIndex <= chain.size(); endIndex++) {
-                    List<Train> sections = chain.subList(startIndex, endIndex);
-                    if (joinTrains(sections, loaded)
-                            .filter(train -> loaded.wasImportedWith(train.getItinerary()))
-                            .isPresent()) {
-                        return Optional.of(sections);
-                    }
+        List<Train> chain = trainIndex
+                .findConsecutive(
+                        match.train(),
+                        other -> remainingTrains.contains(other) && Candidate.haveCompatibleNumbers(other, loaded))
+                .stream()
+                .sorted(Comparator.comparingLong(train -> train.getItinerary().getStartSeconds()))
+                .toList();
+        int matchIndex = chain.indexOf(match.train());
+        for (int startIndex = 0; startIndex <= matchIndex; startIndex++) {
+            for (int endIndex = matchIndex + 1; endIndex <= chain.size(); endIndex++) {
+                List<Train> sections = chain.subList(startIndex, endIndex);
+                if (joinTrains(sections, loaded)
+                        .filter(train -> loaded.wasImportedWith(train.getItinerary()))
+                        .isPresent()) {
+                    return Optional.of(sections);
                 }
             }
         }

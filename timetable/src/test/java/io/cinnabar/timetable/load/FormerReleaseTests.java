@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.timetable.load.Difference.Kind;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Departures that release 0.1 imported have no import record, and their names are all that is left of their trips. */
 class FormerReleaseTests extends ImportTestBase {
@@ -76,6 +79,25 @@ class FormerReleaseTests extends ImportTestBase {
         harness.setDecisions();
         load(CLOSE_WITHDRAWN, trip);
         assertSold("EXTRA", "A", "B");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void asksAboutASeparateDepartureWithTheCallsOfAMergedTrain(boolean isSameTrain) {
+        String[] trips = {"t 100 A=8:00 B=9:00", "u 900 B=9:00 C=10:00"};
+        String mergingRows = "t,IC100,,,\nu,IC100,,,";
+        String separateRow = ",100,%s,separate,".formatted(ImportHarness.DATE);
+        loadWithoutRecord("100", "A=8:00 B=9:00 C=10:00");
+        sell("100", "A", "C");
+        harness.setDecisions(mergingRows, separateRow);
+        List<String> rows = listRows(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips));
+        if (isSameTrain) {
+            harness.setDecisions(mergingRows, rows.get(0), rows.get(1));
+        } else {
+            harness.setDecisions(mergingRows, separateRow, rows.get(2), rows.get(3));
+        }
+        load(CLOSE_WITHDRAWN, trips);
+        assertOnSale(isSameTrain ? "100 ABC 08:00" : "IC100 ABC 08:00");
     }
 
     private void loadWithoutRecord(String name, String calls) {

@@ -169,7 +169,7 @@ class ManualChangeTests extends ImportTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"412, A=8:00 B=9:00, AB 08:00", "200, A=8:00 B=9:00, AB 08:00", "412, B=9:00 C=10:00, BC 09:00"})
+    @CsvSource({"412, A=8:00 B=9:00, AB 08:00", "412, B=9:00 C=10:00, BC 09:00"})
     void keepsARemovedSectionOffSaleIfTheFeedListsItAsATrip(String number, String manualCalls, String expectedStops) {
         String[] trips = {TRAIN, "u %s B=9:00 C=10:00".formatted(number), "v 300 C=10:10 D=11:00"};
         load(WHOLE_TRIP);
@@ -254,6 +254,101 @@ class ManualChangeTests extends ImportTestBase {
         load(TRAIN);
         harness.importTrips(DEFAULTS, TRAIN, "u 200 B=9:00 C=10:00");
         assertOnSale("412 AB 08:00");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"A=8:00 B=9:00, true", "A=8:00 B=9:00, false", "B=9:00 C=10:00, true", "B=9:00 C=10:00, false"})
+    void asksAboutARemovedSectionIfTheTripsHaveTwoNumbers(String manualCalls, boolean isSection) {
+        String[] trips = {TRAIN, "u 200 B=9:00 C=10:00"};
+        load(WHOLE_TRIP);
+        setStops("412", manualCalls);
+        List<Stop> expectedStops = harness.getDefinition(createId("412")).stops();
+        List<String> rows = listRows(assertRefused(DEFAULTS, Kind.AMBIGUOUS, trips));
+        harness.setDecisions(isSection ? String.join("\n", rows.subList(0, rows.size() - 1)) : rows.getLast());
+        assertThat(load(KEEP, trips).createdCount()).isEqualTo(isSection ? 0 : 1);
+        assertThat(load(trips).createdCount()).isZero();
+        assertThat(harness.getDefinition(createId("412")).stops()).isEqualTo(expectedStops);
+    }
+
+    @Test
+    void createsATrainOnARemovedSectionWhenOverwritingManualStops() {
+        String[] trips = {TRAIN, "u 200 B=9:00 C=10:00"};
+        load(WHOLE_TRIP);
+        setStops("412", "A=8:00 B=9:00");
+        load(OVERWRITE, trips);
+        assertOnSale("412 AB 08:00", "200 BC 09:00");
+        sell("200", "B", "C");
+        assertThat(load(OVERWRITE, trips).changedCount()).isZero();
+    }
+
+    @Test
+    void acceptsAnUnchangedFeedAfterAStopMovesToAnotherDeparture() {
+        String[] trips = {TRAIN, "v 414 A=9:00 B=10:00 C=11:00"};
+        load(trips);
+        setStops("414", "A=9:00 B=10:00");
+        setStops("412", "A=8:00 B=9:00 C=10:00");
+        assertThat(load(trips).keptCount()).isEqualTo(2);
+        assertOnSale("412 ABC 08:00", "414 AB 09:00");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"412", "200"})
+    void asksAboutAKeptSectionThatIsPostponedByOverThreeHours(String number) {
+        // The second trip has either the number or the trip id of the departure.
+        String secondTripId = number.equals("412") ? "u" : "t1";
+        String[] trips = {"s 412 A=8:00 B=9:00 C=10:00", "%s %s C=13:30 D=14:30".formatted(secondTripId, number)};
+        String namingRow = "s,412,%s,,".formatted(ImportHarness.DATE);
+        load("t1 412 A=8:00 B=9:00 C=10:00 D=11:00");
+        setStops("412", "A=8:00 C=10:00 D=11:00");
+        sell("412", "C", "D");
+        harness.setDecisions(namingRow);
+        List<String> rows = listRows(assertRefused(KEEP, Kind.AMBIGUOUS, trips));
+        harness.setDecisions(namingRow, rows.getLast());
+        assertThat(load(KEEP, trips).createdCount()).isOne();
+        assertThat(load(trips).createdCount()).isZero();
+        assertSold("412", "C", "D");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void asksOnlyAboutAnUnknownConnectionOfManualStops(boolean isKnown) {
+        String nightTrip = "t1 412 A=22:00 B=23:00 C=30:00";
+        String[] trips = {"t1 412 A=22:00 B=23:01 C=30:00", "w 300 C=6:10 F=9:00"};
+        load(isKnown ? new String[] {nightTrip, trips[1]} : new String[] {nightTrip});
+        setStops("412", "A=22:00 C=30:00");
+        harness.dates = new DateRange(ImportHarness.DATE.plusDays(1), ImportHarness.DATE.plusDays(7));
+        if (!isKnown) {
+            harness.setDecisions(
+                    listRows(assertRefused(KEEP, Kind.AMBIGUOUS, trips)).getLast());
+        }
+        assertThat(load(trips).createdCount()).isEqualTo(14);
+    }
+
+    @Test
+    @ExpectedToFail("The record has the hash of the recomputed schedule, so the feed's seems to have changed")
+    void keepsAManualScheduleThatReplacedARecomputedOne() {
+        replaceRecomputedSchedule();
+        load(WHOLE_TRIP);
+    }
+
+    @Test
+    void needsOneDecisionForAManualScheduleThatReplacedARecomputedOne() {
+        replaceRecomputedSchedule();
+        load(KEEP, WHOLE_TRIP);
+        load(WHOLE_TRIP);
+        assertThat(harness.getDefinition(createId("412")).retireTime()).isNull();
+    }
+
+    private void replaceRecomputedSchedule() {
+        harness.retireAfter = Duration.ofHours(1);
+        load(WHOLE_TRIP);
+        setStops("412", "A=8:00 B=9:00");
+        harness.retireAfter = Duration.ofHours(5);
+        load(WHOLE_TRIP);
+        setStops("412", "A=8:00 B=9:30");
+        DepartureDefinition definition = harness.getDefinition(createId("412"));
+        harness.execute(new Command.LoadDeparture(
+                new DepartureDefinition(definition.id(), definition.stops(), definition.coaches())));
     }
 
     private void setStops(String train, String calls) {
