@@ -39,12 +39,16 @@ final class DepartureListEndpoint {
                 findDate(request, "first_date"), findDate(request, "last_date"), request.findQueryParameter("train"));
         int limit = DepartureEndpoints.parseLimit(request);
         request.memory().reserve(limit * MAX_ROW_BYTES);
-        return lister.listPage(filter, parseCursor(request), limit)
+        return readPage(filter, parseCursor(request), limit)
                 .thenApply(page -> Response.createJson(new PageBody(
                         page.departures(),
                         page.nextCursor() == null
                                 ? null
                                 : HexFormat.of().toHexDigits(page.nextCursor().longValue()))));
+    }
+
+    CompletableFuture<DepartureLister.Page> readPage(DepartureFilter filter, long cursor, int limit) {
+        return lister.listPage(filter, cursor, limit);
     }
 
     private static @Nullable LocalDate findDate(Request request, String name) {

@@ -167,8 +167,8 @@ class DepartureListTests {
             }
         });
 
-        assertThat(delayingLister
-                        .listPage(new DepartureFilter(date, date, null), DeparturePage.FIRST_CURSOR, 1000)
+        assertThat(new DepartureListEndpoint(delayingLister)
+                        .readPage(new DepartureFilter(date, date, null), DeparturePage.FIRST_CURSOR, 1000)
                         .join()
                         .departures())
                 .hasSize(departures.size())

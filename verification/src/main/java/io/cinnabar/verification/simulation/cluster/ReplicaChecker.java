@@ -133,7 +133,8 @@ public final class ReplicaChecker implements ReplicaObserver {
     public void onDetailsDamageChanged(boolean isDamaged) {
         hasDamagedDetails = isDamaged;
         if (isDamaged) {
-            onRepairStarted();
+            checkDamageIsExplained();
+            startedRepairCount++;
         }
     }
 
