@@ -112,6 +112,26 @@ class DisasterRecoveryTests {
                 .doesNotExist();
     }
 
+    @Test
+    void storedBackupRefusesTheDataOfAnotherCluster() {
+        assertThat(execute("checkpoint", "--client", cluster.getClientPropertiesFile()))
+                .isZero();
+        Path otherCluster = restoreStoredState(directory, "other");
+        Path backup = root.resolve("backup");
+
+        Invocation stored = Invocation.run(
+                        "backup",
+                        otherCluster.resolve("replica-1").toString(),
+                        backup.toString(),
+                        "--stored",
+                        "--data-directory",
+                        directory.resolve("replica-1/data").toString())
+                .assertExitCode(1);
+
+        assertThat(stored.err()).contains("belongs to another replica");
+        assertThat(backup).doesNotExist();
+    }
+
     private Path restoreStoredState(Path source, String name) {
         Path backup = root.resolve(name + ".backup");
         assertThat(execute("backup", source.resolve("replica-1"), backup, "--stored"))

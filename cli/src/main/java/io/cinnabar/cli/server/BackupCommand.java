@@ -10,6 +10,8 @@ import io.cinnabar.server.security.FormerTokensMarker;
 import io.cinnabar.server.security.SecurityFiles;
 import io.cinnabar.server.security.ServerSecurity;
 import io.cinnabar.server.security.TlsMarker;
+import io.cinnabar.storage.file.DiskFileSystem;
+import io.cinnabar.storage.metadata.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,6 +43,8 @@ public final class BackupCommand extends ClientCommand {
     @Override
     protected int run() throws IOException, InterruptedException {
         ClusterConfiguration cluster = replica.getCluster();
+        DataDirectory.verifyCluster(
+                new DiskFileSystem(replica.resolveDataDirectory()), cluster.getIdentity(replica.replicaId));
         boolean isUnauthenticated = !SecurityFiles.hasCredentials(replica.resolveSecurityDirectory())
                 && !FormerTokensMarker.isPresent(replica.resolveSecurityDirectory())
                 && !TlsMarker.isPresent(replica.resolveDataDirectory())

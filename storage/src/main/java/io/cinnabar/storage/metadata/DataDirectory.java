@@ -260,13 +260,22 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Returns false if the identity file is damaged or missing, and throws if it names another replica. */
     private static boolean verifyIdentity(FileSystem fileSystem, DirectoryIdentity expected) {
+        return verifyIdentityPrefix(fileSystem, expected, IDENTITY_BYTES);
+    }
+
+    /** Throws if an intact identity file names another cluster. Needs no lock, and writes nothing. */
+    public static void verifyCluster(FileSystem fileSystem, DirectoryIdentity expected) {
+        verifyIdentityPrefix(fileSystem, expected, 2 * Long.BYTES);
+    }
+
+    private static boolean verifyIdentityPrefix(FileSystem fileSystem, DirectoryIdentity expected, int byteCount) {
         ByteReader reader = fileSystem.exists(IDENTITY_NAME) ? FORMAT.read(fileSystem, IDENTITY_NAME) : null;
         if (reader == null || reader.getRemaining() != IDENTITY_BYTES) {
             return false;
         }
         byte[] expectedBytes = encodeIdentity(expected);
         byte[] actualBytes = reader.readBytes(IDENTITY_BYTES);
-        if (!Arrays.equals(expectedBytes, actualBytes)) {
+        if (!Arrays.equals(expectedBytes, 0, byteCount, actualBytes, 0, byteCount)) {
             throw new StorageException("directory=%s belongs to another replica: expected %s; actual %s"
                     .formatted(
                             fileSystem.getDirectoryPath(),

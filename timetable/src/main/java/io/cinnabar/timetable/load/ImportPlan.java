@@ -132,8 +132,7 @@ final class ImportPlan {
                 || !ThreeWayMerge.compare(loaded, record, options.manualChanges())
                         .keptParts()
                         .contains(DefinitionPart.STOPS)
-                || !itinerary.calls().getFirst().hasTime()
-                || !itinerary.calls().getLast().hasTime()) {
+                || !ThreeWayMerge.hasTimedEnds(itinerary)) {
             return definition;
         }
         return DefinitionPart.replaceParts(

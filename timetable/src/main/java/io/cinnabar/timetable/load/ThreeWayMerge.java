@@ -1,5 +1,6 @@
 package io.cinnabar.timetable.load;
 
+import io.cinnabar.timetable.itinerary.Itinerary;
 import io.cinnabar.timetable.load.LoadOptions.Policy;
 import io.cinnabar.timetable.match.DefinitionPart;
 import io.cinnabar.timetable.match.ImportRecord;
@@ -34,6 +35,10 @@ record ThreeWayMerge(
             boolean isManual = previous == null
                     ? loaded.isCreatedByOperator() || part == DefinitionPart.COACHES
                     : previous.partHashes().get(part.ordinal()) != loadedHash;
+            // The feed's schedule is relative to the feed's times, and kept stops without times yield no other.
+            isManual |= part == DefinitionPart.SCHEDULE
+                    && merge.keptParts.contains(DefinitionPart.STOPS)
+                    && !hasTimedEnds(loaded.getItinerary());
             boolean isFeedUnchanged = previous != null && previous.partHashes().get(part.ordinal()) == nextHash;
             if (policy == Policy.APPLY_FEED || !(isManual || loaded.belongsToOtherFeed(next.feedName()))) {
                 merge.replacedParts.add(part);
@@ -44,6 +49,11 @@ record ThreeWayMerge(
             }
         }
         return merge;
+    }
+
+    static boolean hasTimedEnds(Itinerary itinerary) {
+        return itinerary.calls().getFirst().hasTime()
+                && itinerary.calls().getLast().hasTime();
     }
 
     boolean isEmpty() {

@@ -154,6 +154,21 @@ class ManualChangeTests extends ImportTestBase {
     }
 
     @Test
+    void asksIfAFlagChangesTheScheduleOfManualStopsWithoutAnArrivalTime() {
+        load(WHOLE_TRIP);
+        DepartureDefinition definition = harness.getDefinition(createId("412"));
+        List<Stop> stops = definition.stops();
+        Stop untimedStop = new Stop(stops.get(2).code(), stops.get(2).name());
+        harness.execute(new Command.LoadDeparture(new DepartureDefinition(
+                definition.id(), List.of(stops.get(0), stops.get(1), untimedStop), definition.coaches())));
+        harness.retireAfter = Duration.ofHours(1);
+        assertThat(assertRefused(DEFAULTS, Kind.MANUAL, WHOLE_TRIP)).contains("replace the schedule");
+        load(KEEP, WHOLE_TRIP);
+        load(WHOLE_TRIP);
+        assertThat(harness.getDefinition(createId("412")).retireTime()).isNull();
+    }
+
+    @Test
     void asksIfAFlagChangesAManualScheduleOfManualStops() {
         harness.retireAfter = Duration.ofHours(1);
         load(WHOLE_TRIP);
