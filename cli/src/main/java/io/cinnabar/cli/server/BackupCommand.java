@@ -13,6 +13,7 @@ import io.cinnabar.server.security.TlsMarker;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.metadata.DataDirectory;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
@@ -43,8 +44,10 @@ public final class BackupCommand extends ClientCommand {
     @Override
     protected int run() throws IOException, InterruptedException {
         ClusterConfiguration cluster = replica.getCluster();
-        DataDirectory.verifyCluster(
-                new DiskFileSystem(replica.resolveDataDirectory()), cluster.getIdentity(replica.replicaId));
+        if (Files.isDirectory(replica.resolveDataDirectory())) {
+            DataDirectory.verifyCluster(
+                    new DiskFileSystem(replica.resolveDataDirectory()), cluster.getIdentity(replica.replicaId));
+        }
         boolean isUnauthenticated = !SecurityFiles.hasCredentials(replica.resolveSecurityDirectory())
                 && !FormerTokensMarker.isPresent(replica.resolveSecurityDirectory())
                 && !TlsMarker.isPresent(replica.resolveDataDirectory())

@@ -188,6 +188,16 @@ class ReplicaStorageTests {
         assertThat(restart().tail()).extracting(LogEntry::index).contains((long) ENTRY_COUNT);
     }
 
+    @Test
+    @ExpectedToFail("a log has one readable range, and a forced one keeps that after its damage")
+    void forcedLogServesTheEntriesBeforeItsDamage() {
+        writeEntries();
+        ReplicaStorage.forceVoting(fileSystem, IDENTITY, 0);
+        damageEntry(17);
+
+        writeLog(log -> checkReadableRange(log, 1, 16));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 20, ENTRY_COUNT})
     void forcedStartDiscardsADamagedCheckpointThatItsLogCovers(int checkpointIndex) {
