@@ -347,11 +347,35 @@ class ManualChangeTests extends ImportTestBase {
     }
 
     @Test
+    @ExpectedToFail("A new trip with the departure's number on the next date may be its postponed section")
+    void acceptsANextDayVariantThatCallsAtAManualStop() {
+        load(loadBeforeNextDayVariant());
+    }
+
+    @Test
+    void needsOneRowForANextDayVariantThatCallsAtAManualStop() {
+        String[] trips = loadBeforeNextDayVariant();
+        harness.setDecisions(
+                listRows(assertRefused(KEEP, Kind.AMBIGUOUS, trips)).getLast());
+        assertThat(load(trips).createdCount()).isOne();
+    }
+
+    @Test
     void needsOneDecisionForAManualScheduleThatReplacedARecomputedOne() {
         replaceRecomputedSchedule();
         load(KEEP, WHOLE_TRIP);
         load(WHOLE_TRIP);
         assertThat(harness.getDefinition(createId("412")).retireTime()).isNull();
+    }
+
+    private String[] loadBeforeNextDayVariant() {
+        String[] trips = {WHOLE_TRIP, "w 412 A=8:00 B=9:00 C=10:00 D=11:00"};
+        harness.secondServiceTripId = "w";
+        harness.calendarDateRows = "n,%s,1\ns,%<s,2".formatted(ImportHarness.DATE.plusDays(1));
+        load(trips);
+        setStops("412", "A=8:00 B=9:00 C=10:00 D=11:00");
+        harness.dates = new DateRange(ImportHarness.DATE.plusDays(1), ImportHarness.DATE.plusDays(1));
+        return trips;
     }
 
     private void replaceRecomputedSchedule() {
