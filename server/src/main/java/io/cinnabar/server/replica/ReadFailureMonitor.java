@@ -31,6 +31,7 @@ final class ReadFailureMonitor {
     private boolean isRetrying;
     private @Nullable UnreadableFileException failure;
     private long waitStartNanos;
+    private long lastTickNanos;
     private int timeoutCount;
 
     ReadFailureMonitor(
@@ -43,16 +44,24 @@ final class ReadFailureMonitor {
         this.core = core;
         this.timeoutListener = timeoutListener;
         retryNanos = environment.getNanos();
+        lastTickNanos = retryNanos;
+        waitStartNanos = retryNanos;
     }
 
     /**
-     * @param mayReplaceState false while the state is being replaced anyway, a peer is fetching it, or there is no leader
+     * @param mayReplaceState false while the state is being replaced anyway, or there is no leader
+     * @param isServingTransfer pauses the timeout without resetting it, since transfers may recur within every timeout
      * @param damage see {@link StateHolder#getDetailsDamage}
      */
-    void tick(long nowNanos, boolean mayReplaceState, @Nullable DamagedFileException damage) {
+    void tick(
+            long nowNanos, boolean mayReplaceState, boolean isServingTransfer, @Nullable DamagedFileException damage) {
+        long elapsedNanos = nowNanos - lastTickNanos;
+        lastTickNanos = nowNanos;
         DamagedFileException cause = damage == null ? failure : damage;
         if (!mayReplaceState) {
             waitStartNanos = nowNanos;
+        } else if (isServingTransfer) {
+            waitStartNanos += Math.min(elapsedNanos, nowNanos - waitStartNanos);
         } else if (cause == null) {
             waitStartNanos = nowNanos;
             timeoutCount = 0;

@@ -330,7 +330,8 @@ public final class Replica implements RequestHandler, AutoCloseable {
         }
         readFailures.tick(
                 nowNanos,
-                applier.isBasedOnCheckpoint() && !recovery.isServingTransfer() && raft.getLeaderId() != Raft.NO_REPLICA,
+                applier.isBasedOnCheckpoint() && raft.getLeaderId() != Raft.NO_REPLICA,
+                recovery.isServingTransfer(),
                 state.getDetailsDamage());
         if (applier.isCurrent()) {
             requests.setDiskFull(maintenance.isDiskFull());
