@@ -1,7 +1,7 @@
 # Five simulator seeds that still fail
 
 Finder: the simulator, in 100,000 seeds at `666e3b82`. Each has a test in `SimulationTests` that is expected to fail.
-No fix was attempted, for lack of time. No trace reports damaged details. The seeds were not bisected.
+No fix was attempted, for lack of time. No trace reports damaged details. All five fail at `18c5dd31` too.
 
 | Seed | Observed | Hypothesis, not confirmed |
 |---|---|---|
