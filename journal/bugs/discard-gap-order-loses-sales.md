@@ -1,4 +1,4 @@
-# The order of `--discard-gap` can lose sales that the remaining disks hold
+# The order of `--discard-gap` lost sales that the remaining disks held
 
 **Found by:** a model-run check of earlier fixes, on real processes.
 
@@ -7,7 +7,14 @@ damaged forced logs it was 50 of 100.
 
 **Cause:** A forced log hides the entries before its damage, so it cannot close the other's gap. Discarding that gap then drops the only intact copy of the damaged entry.
 
-**Open:** No fix has been attempted. The log could serve both of its ranges, or `--discard-gap` could report the index to which it would return, so that the highest goes first.
-The manual names the order, but the operator must find the indexes in the replicas' output.
+**Fix:** Without `--accept-data-loss`, `--discard-gap` reports the index to which the replica would return, and the procedure discards the highest first. A state covers
+a gap only if it reaches the gap's end. So the highest one covers every gap that another would, and no other can cover its own.
 
-**Test:** `ReplicaStorageTests.forcedLogServesTheEntriesBeforeItsDamage` shows the cause, and is expected to fail.
+**Tests:** `DisasterRecoveryTests.discardedGapResumesSalesFromTheCheckpointOfTheOnlyRemainingDisk` fails without the report.
+`ReplicaStorageTests.forcedLogKeepsBothSidesOfItsDamageUntilTheGapIsDiscarded` compares the reported index with the log that remains.
+
+**Cost:** One more command on each replica, which reads a forced log up to twice.
+
+**Open:** The entries that only the discarded log has after its damage are still lost, although the union of the disks may be complete. Keeping them needs a log with
+several readable ranges, and a peer status that names them, which changes the peer protocol. That was not attempted.
+`ReplicaStorageTests.forcedLogServesTheEntriesBeforeItsDamage` is expected to fail.

@@ -19,6 +19,8 @@ import io.cinnabar.server.config.ReplicaReplacer;
 import io.cinnabar.server.security.FormerTokensMarker;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.SkipPoint;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.checkpoint.StoreSettings;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.log.Log;
@@ -258,6 +260,15 @@ class DisasterRecoveryTests {
 
         assertThat(execute("force-vote", directory.resolve("replica-2"), "--accept-data-loss"))
                 .isZero();
+        long checkpointIndex;
+        try (CheckpointStore checkpoints = CheckpointStore.open(remainingDisk, StoreSettings.DEFAULT, _ -> {})) {
+            checkpointIndex = checkpoints.getPoint().index();
+        }
+        // The second report shows that the first has discarded nothing.
+        for (int reportCount = 0; reportCount < 2; reportCount++) {
+            assertThat(reportDiscard("replica-1")).contains("would return to index=" + checkpointIndex + " ");
+        }
+        assertThat(reportDiscard("replica-2")).contains("has no gap");
         for (String name : List.of("replica-1", "replica-2", "replica-3")) {
             assertThat(execute("force-vote", directory.resolve(name), "--accept-data-loss", "--discard-gap"))
                     .isZero();
@@ -266,6 +277,12 @@ class DisasterRecoveryTests {
 
         SoldSeats.assertSoldExactly(client, 20);
         SoldSeats.sell(client, 20, 22);
+    }
+
+    private String reportDiscard(String replicaName) {
+        return Invocation.run("force-vote", directory.resolve(replicaName).toString(), "--discard-gap")
+                .assertExitCode(2)
+                .err();
     }
 
     @Test

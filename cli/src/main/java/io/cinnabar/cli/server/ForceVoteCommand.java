@@ -8,6 +8,7 @@ import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -39,17 +40,21 @@ public final class ForceVoteCommand implements Callable<Integer> {
             names = "--discard-gap",
             description = "Instead of forcing a vote, returns a replica with a gap to its checkpoint, which loses every"
                     + " later command on it, or ends a forced replica's damaged log before the damage. Needed when no"
-                    + " remaining disk has the missing entries.")
+                    + " remaining disk has the missing entries. Without --accept-data-loss, it only reports the"
+                    + " index to which the replica would return.")
     boolean discardsGap;
 
     @Override
     public Integer call() throws IOException {
-        if (!acceptsDataLoss) {
+        if (!acceptsDataLoss && !discardsGap) {
             throw new ParameterException(spec.commandLine(), CONSEQUENCE + "; confirm with --accept-data-loss");
         }
         requireReplicaUser();
         DiskFileSystem fileSystem = new DiskFileSystem(replica.resolveDataDirectory());
         DirectoryIdentity identity = replica.getCluster().getIdentity(replica.replicaId);
+        if (!acceptsDataLoss) {
+            throw new ParameterException(spec.commandLine(), describeDiscard(fileSystem, identity));
+        }
         String outcome = "will vote when it starts, unless its directory is copied first";
         if (!discardsGap) {
             ReplicaStorage.forceVoting(fileSystem, identity, System.currentTimeMillis());
@@ -60,6 +65,16 @@ public final class ForceVoteCommand implements Callable<Integer> {
         }
         spec.commandLine().getOut().printf("Replica %d %s.%n", replica.replicaId, outcome);
         return ExitCode.OK;
+    }
+
+    /** The replica with the highest index covers every gap that another one would, so its discard comes first. */
+    private String describeDiscard(DiskFileSystem fileSystem, DirectoryIdentity identity) {
+        OptionalLong lastIndex = ReplicaStorage.findIndexAfterDiscard(fileSystem, identity, InventoryMigration::new);
+        return lastIndex.isEmpty()
+                ? "replica=%d has no gap to discard".formatted(replica.replicaId)
+                : ("replica=%d would return to index=%d and lose every later command; confirm with --accept-data-loss"
+                                + " only on the replica that reports the highest index")
+                        .formatted(replica.replicaId, lastIndex.getAsLong());
     }
 
     /** The replica could not open the private files that another user, such as root, would write. */

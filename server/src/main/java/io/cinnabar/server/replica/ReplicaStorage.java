@@ -18,6 +18,7 @@ import io.cinnabar.storage.metadata.DataDirectory;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -69,6 +70,21 @@ public record ReplicaStorage(
      */
     public static boolean discardGap(
             FileSystem fileSystem, DirectoryIdentity identity, Function<FileSystem, Migration> migrationFactory) {
+        return discardGap(fileSystem, identity, migrationFactory, /* isDryRun= */ false)
+                .isPresent();
+    }
+
+    /** Returns the last index that {@link #discardGap} would keep, if it would change the replica. Discards nothing. */
+    public static OptionalLong findIndexAfterDiscard(
+            FileSystem fileSystem, DirectoryIdentity identity, Function<FileSystem, Migration> migrationFactory) {
+        return discardGap(fileSystem, identity, migrationFactory, /* isDryRun= */ true);
+    }
+
+    private static OptionalLong discardGap(
+            FileSystem fileSystem,
+            DirectoryIdentity identity,
+            Function<FileSystem, Migration> migrationFactory,
+            boolean isDryRun) {
         try (DataDirectory directory = DataDirectory.open(fileSystem, identity);
                 CheckpointStore checkpoints = CheckpointStore.open(fileSystem, StoreSettings.DEFAULT, _ -> {});
                 Migration migration = migrationFactory.apply(fileSystem)) {
@@ -83,7 +99,11 @@ public record ReplicaStorage(
                 if (!hasGap
                         && (!hasDamagedRange
                                 || (opened.getLastIndex() == 0 && getDamage(checkpoints, migration) != null))) {
-                    return false;
+                    return OptionalLong.empty();
+                }
+                OptionalLong lastIndex = OptionalLong.of(hasGap ? checkpoint.index() : opened.getLastIndex());
+                if (isDryRun) {
+                    return lastIndex;
                 }
                 distrustCheckpoint(fileSystem);
                 if (directory.getCondition() == DataDirectory.Condition.INTACT) {
@@ -94,7 +114,7 @@ public record ReplicaStorage(
                     log.reset(0, checkpoint.index(), checkpoint.term());
                 }
                 log.start(Runnable::run, Runnable::run, _ -> {});
-                return true;
+                return lastIndex;
             }
         }
     }
