@@ -7,6 +7,7 @@ import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -55,9 +56,17 @@ final class ProposalRouter {
     private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
     private final Map<Long, DuplicateFilter> filtersByIncarnation = new HashMap<>();
     private final Set<PayloadId> queuedPayloadIds = new HashSet<>();
+    private final Set<Marker> queuedMarkers = new HashSet<>();
     private long queuedBytes;
     private boolean hasQueuedSweep;
     private long term;
+
+    /** Identifies a proposal other than commands by its content. */
+    private record Marker(EntryType type, ByteBuffer payload) {
+        Marker(Proposal proposal) {
+            this(proposal.type(), ByteBuffer.wrap(proposal.payload()));
+        }
+    }
 
     ProposalRouter(
             ReplicaEnvironment environment,
@@ -173,6 +182,8 @@ final class ProposalRouter {
                 if (length < sharedPayloadBytes && length >= minSharedBytes) {
                     share(next);
                 }
+            } else {
+                queuedMarkers.remove(new Marker(next));
             }
             queuedBytes -= LogEntry.HEADER_BYTES + queue.remove().payload().length;
         }
@@ -206,7 +217,11 @@ final class ProposalRouter {
             }
             hasQueuedSweep = true;
         }
-        if (proposal.type() != EntryType.COMMANDS || queuedPayloadIds.add(new PayloadId(proposal.payload()))) {
+        // An equal marker in the queue is appended after this proposal was made, so it serves both proposers.
+        boolean isNew = proposal.type() == EntryType.COMMANDS
+                ? queuedPayloadIds.add(new PayloadId(proposal.payload()))
+                : queuedMarkers.add(new Marker(proposal));
+        if (isNew) {
             queue.add(proposal);
             queuedBytes += LogEntry.HEADER_BYTES + proposal.payload().length;
         }
@@ -217,6 +232,7 @@ final class ProposalRouter {
             term = raft.getTerm();
             queue.clear();
             queuedPayloadIds.clear();
+            queuedMarkers.clear();
             queuedBytes = 0;
             hasQueuedSweep = false;
             filtersByIncarnation.clear();

@@ -17,6 +17,7 @@ import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.recovery.message.SnapshotMarker;
 import io.cinnabar.server.fuzz.Samples;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
@@ -65,6 +66,23 @@ class ProposalRouterTests implements PeerTransport {
         router.propose(EntryType.COMMANDS, new CommandBatch.Builder().build(7, 1));
         router.flush(0);
         assertThat(raft.getLastIndex()).isEqualTo(startIndex + 3);
+    }
+
+    @Test
+    void leaderDropsAMarkerOnlyWhileAnEqualOneIsQueued() {
+        Raft raft = createSingleLeader();
+        ProposalRouter router = createRouter(raft, LEADER_ID, 1, createResolver(LEADER_ID));
+
+        for (int round = 0; round < 2; round++) {
+            long startIndex = raft.getLastIndex();
+            for (int sessionId : List.of(1, 2, 1, 1)) {
+                router.propose(EntryType.SNAPSHOT, new SnapshotMarker(ORIGIN_ID, sessionId).encode());
+                router.propose(EntryType.CHECKPOINT, new byte[0]);
+                router.propose(EntryType.DIGEST, new byte[0]);
+            }
+            router.flush(0);
+            assertThat(raft.getLastIndex()).isEqualTo(startIndex + 4);
+        }
     }
 
     @Test
