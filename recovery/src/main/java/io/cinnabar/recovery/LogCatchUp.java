@@ -70,6 +70,12 @@ final class LogCatchUp {
         }
     }
 
+    /** Returns whether no replica is known to have committed anything for a sample interval or longer. */
+    boolean areCommitsStalled(LogView log) {
+        return earlierCommitIndex != Long.MAX_VALUE
+                && Math.max(log.commitIndex(), sources.getHighestCommitIndex()) <= earlierCommitIndex;
+    }
+
     /** Returns whether the leader can supply the next entry or, without a leader, no peer has committed more. */
     boolean isWithinReach(LogView log) {
         return log.hasLeader() ? !log.isBehindLeaderTail() : sources.getHighestCommitIndex() <= log.commitIndex();

@@ -71,6 +71,9 @@ final class Rejoin {
 
     private long resumeDeadlineNanos;
 
+    /** Whether the latest plan found the missed log on the peers, and no larger than the missing state. */
+    private boolean isMissedLogShort;
+
     private int remainingTransferCount = MAX_TRANSFER_FAILURES;
 
     private long nextCheckpointNanos;
@@ -193,7 +196,11 @@ final class Rejoin {
             servingCriterion.reset();
             return;
         }
-        if (phase instanceof Replaying || log.hasGap() || isStateUnreadable || isLogResumed) {
+        if (phase instanceof Replaying
+                || phase instanceof Transferring
+                || log.hasGap()
+                || isStateUnreadable
+                || isLogResumed) {
             logCatchUp.pull(log);
         }
 
@@ -324,6 +331,7 @@ final class Rejoin {
             }
             return new Replaying();
         }
+        isMissedLogShort = canReplay && planner.missedLogBytes() <= planner.missingStateBytes();
         if (!log.hasGap() && !isLogResumed) {
             logCatchUp.setMode(Mode.SUSPENDED);
         }
@@ -380,6 +388,9 @@ final class Rejoin {
 
     private Phase transfer(Transferring transferring, LogView log, StateView state) {
         Transfer transfer = transferring.transfer();
+        if (state.origin() == Origin.TRANSFER) {
+            resumeLogIfCommitsStall(log);
+        }
         boolean isSuspended = logCatchUp.getMode() == Mode.SUSPENDED;
         if (state.origin() == Origin.TRANSFER && isSuspended) {
             logCatchUp.getPuller().setRange(transfer.getSnapshotIndex() + 1, Long.MAX_VALUE);
@@ -405,6 +416,20 @@ final class Rejoin {
         };
         servingCriterion.update(transfer.isStateVerified() && logCatchUp.getMode() == Mode.FOLLOWING, log, state);
         return next;
+    }
+
+    /** The majority may need a suspended log, which need not wait for the transfer if it can catch up sooner. */
+    private void resumeLogIfCommitsStall(LogView log) {
+        if (logCatchUp.getMode() == Mode.SUSPENDED
+                && !isRepairing()
+                && !log.isAwaitingRepair()
+                && logCatchUp.areCommitsStalled(log)
+                && (isMissedLogShort || (log.hasLeader() && !log.isBehindLeaderTail()))) {
+            LOGGER.info(
+                    "nothing commits, so the log continues after commitIndex={} during the transfer",
+                    log.commitIndex());
+            logCatchUp.setMode(Mode.FOLLOWING);
+        }
     }
 
     private Phase handleFailure(Transfer.Failed failure, StateView state) {

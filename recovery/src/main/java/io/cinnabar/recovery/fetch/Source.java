@@ -81,6 +81,11 @@ public final class Source {
         return status != null && status.firstIndex() <= index && index <= commitIndex;
     }
 
+    /** Returns the number of failures since the peer last delivered a response or was unreachable. */
+    public int getFailureCount() {
+        return failureCount;
+    }
+
     long getReceivedBytes() {
         return receivedBytes;
     }
@@ -121,7 +126,7 @@ public final class Source {
     }
 
     /** Suspends the source, for longer after each consecutive failure, until it responds. */
-    void recordFailure(long nowNanos, long backoffNanos) {
+    public void recordFailure(long nowNanos, long backoffNanos) {
         suspend(nowNanos, backoffNanos, MAX_BACKOFF_SHIFT);
     }
 

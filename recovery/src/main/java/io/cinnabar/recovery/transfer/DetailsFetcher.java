@@ -102,6 +102,7 @@ final class DetailsFetcher implements Fetch.Supplier {
                 return List.of();
             }
             unstoredBatchCount += isStored ? 1 : 0;
+            session.recordSplitFetch();
             int middleIndex = ids.length / 2;
             return List.of(
                     new RecordsFetch(Arrays.copyOfRange(ids, 0, middleIndex), isStored),

@@ -17,6 +17,7 @@ import io.cinnabar.recovery.message.Message.StatusResponse;
 import io.cinnabar.recovery.message.SnapshotMarker;
 import io.cinnabar.storage.LogPoint;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +26,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets the peers to hold one snapshot, and keeps their leases alive. It proposes a marker; if none commits, it asks the
- * most advanced peer for its current state instead. Confined to the core thread.
+ * Gets the peers to hold one snapshot, and keeps their leases alive. It proposes a marker; if none commits, it asks
+ * one peer for its current state instead. Confined to the core thread.
  */
 final class LeaseClient {
     private final RecoveryContext context;
@@ -46,6 +47,9 @@ final class LeaseClient {
 
     /** From then on, an offer need not be at the marker. */
     private boolean isFallbackRequested;
+
+    /** The peer that was last asked for its current state. */
+    private @Nullable Source fallbackSource;
 
     LeaseClient(RecoveryContext context, List<RecoveryEffect> effects, SourceSet sources) {
         this.context = context;
@@ -153,7 +157,8 @@ final class LeaseClient {
             proposeMarker();
         }
         boolean isMarkerOverdue = point == null && nowNanos - startNanos > MARKER_TIMEOUT_NANOS;
-        Source fallback = isMarkerOverdue ? findMostAdvancedSource() : null;
+        Source fallback = isMarkerOverdue ? chooseFallbackSource() : null;
+        fallbackSource = fallback;
         isFallbackRequested |= fallback != null;
         for (Source source : sources.getAll()) {
             context.sendMessage(
@@ -163,17 +168,29 @@ final class LeaseClient {
     }
 
     void release() {
+        if (point == null && fallbackSource != null) {
+            fallbackSource.recordFailure(context.getNanos(), PROBE_INTERVAL_NANOS);
+        }
         sources.getAll().forEach(source -> context.sendMessage(source.getPeerId(), new LeaseRelease(sessionId)));
     }
 
-    private @Nullable Source findMostAdvancedSource() {
+    /**
+     * A peer whose disk hangs can report the highest commit index for ever, so among the peers that are ahead of the local
+     * log, the one with the fewest failures goes first.
+     */
+    private @Nullable Source chooseFallbackSource() {
+        long commitIndex = context.host().getLogView().commitIndex();
+        Comparator<Source> preference = Comparator.comparingInt(
+                        (Source source) -> Long.signum(source.getCommitIndex() - commitIndex))
+                .thenComparingInt(source -> -source.getFailureCount())
+                .thenComparingLong(Source::getCommitIndex);
         Source best = null;
         for (Source source : sources.getAll()) {
             StatusResponse status = source.getStatus();
             if (status != null
                     && status.canServeSnapshot()
                     && source.getCommitIndex() >= bounds.minFallbackIndex()
-                    && (best == null || source.getCommitIndex() > best.getCommitIndex())) {
+                    && (best == null || preference.compare(source, best) > 0)) {
                 best = source;
             }
         }

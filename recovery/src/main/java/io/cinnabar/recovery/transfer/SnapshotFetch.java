@@ -20,6 +20,9 @@ abstract class SnapshotFetch implements Fetch {
 
         void recordCompletedFetch();
 
+        /** Reports that two fetches have replaced one. */
+        void recordSplitFetch();
+
         /** Counts bytes that differed from the local checkpoint. */
         void recordChangedBytes(long byteCount);
 

@@ -208,6 +208,11 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
     }
 
     @Override
+    public void recordSplitFetch() {
+        activeFetchCount++;
+    }
+
+    @Override
     public void recordChangedBytes(long byteCount) {
         report.recordChangedBytes(byteCount);
     }

@@ -1,0 +1,126 @@
+package io.cinnabar.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.recovery.message.FetchResponse;
+import io.cinnabar.recovery.message.Message.FetchRefusal;
+import io.cinnabar.recovery.message.Message.FetchRequest;
+import io.cinnabar.recovery.message.MessageCodec;
+import io.cinnabar.recovery.message.Query.DetailsQuery;
+import io.cinnabar.recovery.message.Query.LogQuery;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A transfer blocks neither on a hung source nor the local log. */
+class TransferProgressTests {
+    private final TestCluster cluster = new TestCluster(1, 3, RouteChoice.TRANSFER);
+    private final TestReplica subject = cluster.get(3);
+
+    @AfterEach
+    void closeCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void logWithinTheLeaderTailResumesWhenCommitsStall() {
+        subject.crash();
+        for (int count = 0; count < 3000; count++) {
+            cluster.commitCommand(TestCluster.getKey(count % 100));
+            cluster.runFor(1);
+        }
+        startTransfer(2);
+        cluster.leaderTailLength = 5000;
+
+        verifyLogCatchesUpBeforeTheState();
+    }
+
+    @Test
+    void shortLogIsPulledOnlyWhenCommitsStall() {
+        subject.crash();
+        cluster.commitLargeSegments(200);
+        cluster.commandIntervalMillis = 100;
+        startTransfer(10);
+        cluster.runFor(5000);
+        assertThat(subject.getLogView().lastIndex()).isZero();
+
+        cluster.commandIntervalMillis = 0;
+
+        verifyLogCatchesUpBeforeTheState();
+    }
+
+    @Test
+    void peerThatOffersNoSnapshotIsNotAskedAgain() {
+        cluster.commitCommands(300);
+        cluster.runFor(100);
+        cluster.hasLeader = false;
+        cluster.peersWithoutLeases.add(1);
+
+        subject.reportDamage(new IllegalStateException("injected"));
+        cluster.runFor(7000);
+
+        assertThat(subject.installCount).isEqualTo(1);
+        cluster.verifyConvergence();
+    }
+
+    @Test
+    void splitFetchesDoNotStarveTheLog() {
+        subject.crash();
+        for (int rank = 0; rank < TestCluster.KEY_COUNT; rank++) {
+            cluster.commitCommand(new long[] {TestCluster.getKey(rank)}, Long.BYTES, 400);
+            cluster.runFor(1);
+        }
+        DetailsRefuser refuser = new DetailsRefuser();
+        cluster.messageFilter = refuser;
+        startTransfer(10);
+        cluster.runUntil(() -> refuser.remainingCount == 0);
+        cluster.commandIntervalMillis = 3;
+        cluster.runFor(1000);
+        int earlierCount = refuser.logQueryCount;
+
+        cluster.runFor(1000);
+
+        assertThat(subject.installCount).isZero();
+        assertThat(refuser.logQueryCount).isGreaterThan(earlierCount);
+    }
+
+    private void startTransfer(int linkBytesPerMillisecond) {
+        cluster.runFor(1000);
+        cluster.listRunning().forEach(replica -> replica.linkBytesPerMillisecond = linkBytesPerMillisecond);
+        subject.start();
+        cluster.runUntil(() -> subject.engine != null);
+    }
+
+    private void verifyLogCatchesUpBeforeTheState() {
+        cluster.runUntil(() -> subject.getLogView().syncedIndex() == cluster.entries.size());
+        assertThat(subject.installCount).isZero();
+        cluster.verifyConvergence();
+        assertThat(subject.installCount).isEqualTo(1);
+    }
+
+    /** Replaces the first responses that have several details by refusals, and counts the requests for entries. */
+    private static final class DetailsRefuser implements UnaryOperator<byte[]> {
+        private final Set<Long> requestIds = new HashSet<>();
+        private int remainingCount = 20;
+        private int logQueryCount;
+
+        @Override
+        public byte[] apply(byte[] message) {
+            if (FetchResponse.isFetchResponse(message)) {
+                long requestId = new FetchResponse(message).getRequestId();
+                if (remainingCount > 0 && requestIds.remove(requestId)) {
+                    remainingCount--;
+                    return MessageCodec.encode(new FetchRefusal(requestId));
+                }
+            } else if (MessageCodec.decode(message) instanceof FetchRequest request) {
+                logQueryCount += request.query() instanceof LogQuery ? 1 : 0;
+                if (request.query() instanceof DetailsQuery query && query.ids().capacity() > 1) {
+                    requestIds.add(request.requestId());
+                }
+            }
+            return message;
+        }
+    }
+}
