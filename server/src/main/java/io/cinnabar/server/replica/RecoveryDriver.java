@@ -6,6 +6,7 @@ import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.recovery.LogView;
+import io.cinnabar.recovery.Readiness;
 import io.cinnabar.recovery.Recovery;
 import io.cinnabar.recovery.RecoveryContext;
 import io.cinnabar.recovery.RecoveryEffect;
@@ -160,7 +161,12 @@ final class RecoveryDriver implements RecoveryHost {
                 raft.installSnapshot(install.sourceTerm(), install.point());
                 applier.onSnapshotStored();
             }
-            case DiscardState _ -> applier.discardState();
+            case DiscardState _ -> {
+                if (applier.getView().origin() == StateView.Origin.TRANSFER) {
+                    observer.onTransferFailed(recovery.getReadiness() != Readiness.RECOVERING);
+                }
+                applier.discardState();
+            }
             case Execute execute -> applier.addEntries(execute.entries());
             case StoreCheckpoint _ -> applier.storeCheckpointNow();
         }

@@ -21,6 +21,9 @@ public interface ReplicaObserver {
     /** The replica holds its state for a peer. {@code gapIndex} is the end of its gap, or 0. */
     default void onSnapshotLeased(long gapIndex) {}
 
+    /** A transfer has failed, and its state is discarded. {@code isServing} is the rejoin's readiness at that instant. */
+    default void onTransferFailed(boolean isServing) {}
+
     /** The replica has found its state damaged or diverged. Its next metadata write records that. */
     default void onRepairStarted() {}
 

@@ -32,7 +32,7 @@ public final class ReplicaChecker implements ReplicaObserver {
     private int startedRepairCount;
     private boolean hasDamagedDetails;
 
-    /** The statuses until one must show that the replica has stopped serving; 0 if none must. */
+    /** The statuses until the transfer must have failed and the replica stopped serving; 0 if no failure is expected. */
     private int remainingServingStatusCount;
 
     private Set<String> eventNames = Set.of();
@@ -124,7 +124,17 @@ public final class ReplicaChecker implements ReplicaObserver {
     }
 
     @Override
+    public void onTransferFailed(boolean isServing) {
+        if (isServing) {
+            throw Invariant.READ_MATCHES_ORACLE.createViolation(
+                    "replicaId=%d serves the state of a failed transfer", replicaId);
+        }
+        remainingServingStatusCount = 0;
+    }
+
+    @Override
     public void onRepairStarted() {
+        remainingServingStatusCount = 0; // A repair cancels the transfer.
         startedRepairCount++;
         repairListener.run();
     }
@@ -160,9 +170,7 @@ public final class ReplicaChecker implements ReplicaObserver {
 
     /** Counts what has happened since the previous status. */
     void observeStatus(ReplicaStatus status) {
-        if (!status.isServing()) {
-            remainingServingStatusCount = 0;
-        } else if (remainingServingStatusCount > 0 && --remainingServingStatusCount == 0) {
+        if (remainingServingStatusCount > 0 && --remainingServingStatusCount == 0) {
             throw Invariant.READ_MATCHES_ORACLE.createViolation(
                     "replicaId=%d skipped a read of details, although its transfer has not failed", replicaId);
         }
