@@ -11,7 +11,6 @@ import java.util.StringJoiner;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTests {
     @Test
@@ -51,31 +50,26 @@ class SimulationTests {
     }
 
     @Test
-    @ExpectedToFail("a slow transfer suspends a log that the majority needs")
     void transferBesideAHungLeaderDiskAllowsCommits() {
         assertThat(Simulation.runSeed(150_009_353).violation()).isNull();
     }
 
     @Test
-    @ExpectedToFail("failing transfers suspend logs that the majority needs")
     void slowDisksBesideTwoHungDisksAllowCommits() {
         assertThat(Simulation.runSeed(150_083_408).violation()).isNull();
     }
 
     @Test
-    @ExpectedToFail("every command exceeds the request timeout")
     void slowLinksBesideHungMetadataWritesAnswerCommands() {
         assertThat(Simulation.runSeed(150_032_267).violation()).isNull();
     }
 
     @Test
-    @ExpectedToFail("every command exceeds the request timeout")
     void slowLinksBesideAHungDiskAnswerCommands() {
         assertThat(Simulation.runSeed(150_074_683).violation()).isNull();
     }
 
     @Test
-    @ExpectedToFail("the checker's status samples miss the failure of the transfer")
     void replayAfterAFailedTransferExplainsASkippedRead() {
         assertThat(Simulation.runSeed(150_092_503).violation()).isNull();
     }
