@@ -50,7 +50,6 @@ The journal shows no run of these.
 ## Seen by later checks, and not pursued
 
 - An erased replica that was killed during its first start reported missing log files, and counted a repair.
-- A night train keeps a manual section that the feed gives to a train of the previous date. The question does not name that train, and both then have the section. The second sale was not tried.
 - `backup` fails on damaged details, but does not tell the replica.
 - About 2% of retried exchanges of 0.1 got 404 or `version-mismatch` after a change of definition, instead of 422.
 - The result that fences a refused retry may refuse another request's retry under that key.

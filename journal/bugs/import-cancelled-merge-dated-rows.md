@@ -14,5 +14,4 @@ stays in the file, it suppresses questions about later trains.
 
 **Cost.** Such a replacement for a cancelled train needs the `cancelled` row once more.
 
-**Open.** An outdated `cancelled` row beside dated merging rows equals that decision. Refusing the row once the cancellation is stored
-would also refuse the repeat of an interrupted import. `asksAboutADatedMergeBesideAnOutdatedCancellationRow` is expected to fail.
+**Follow-up.** An outdated `cancelled` row equalled that decision, so [another row](import-outdated-cancellation-row.md) has replaced it.

@@ -15,9 +15,5 @@ and `asksAboutANewTripThatContinuesManualStops`.
 
 **Cost.** A new train that continues a changed one with manual stops needs a row.
 
-**Open.** A record has only a hash of the last imported stops. Two tests are expected to fail:
-
-- `keepsARemovedSectionOffSaleAfterAnEditionWithoutIt`: once an import lacks the section too, nothing stored tells that an operator
-  removed it. A fix needs a new record format.
-- `keepsBothDeparturesOfATripWhoseJunctionStopWasRemoved`: the matcher divides a trip at the departures' common stop. The import stops
-  and asks, and sells nothing twice. No fix was attempted, because it would change how unchanged trains are matched.
+**Follow-up.** [An edition without the section](import-removed-section-after-equal-edition.md), and
+[a removed junction](import-removed-junction-stop.md).

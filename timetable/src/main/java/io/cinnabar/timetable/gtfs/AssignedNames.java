@@ -37,6 +37,9 @@ public final class AssignedNames {
 
     public static final List<String> COLUMNS = List.of("trip_id", "train", "date", "status", "start_time");
 
+    /** The status of a trip's row, which declares that its train is not a cancelled or separate departure. */
+    public static final String NEW_TRAIN_STATUS = "new";
+
     private static final String WILDCARD = "*";
     private static final Pattern DATED_NAME = Pattern.compile("(.+)@([0-9]{4}-[0-9]{2}-[0-9]{2})");
     private static final Pattern NEEDS_QUOTES = Pattern.compile("[,\"\r\n]");
@@ -66,6 +69,7 @@ public final class AssignedNames {
 
     private final Map<Key, Row> rows = new LinkedHashMap<>();
     private final Map<DepartureKey, Status> statuses = new HashMap<>();
+    private final Set<Key> newTrainKeys = new HashSet<>();
 
     private AssignedNames() {}
 
@@ -75,6 +79,9 @@ public final class AssignedNames {
             row.requireKnownColumns(COLUMNS);
             if (row.getText("status").isEmpty()) {
                 names.readAssignment(row);
+            } else if (row.getText("status").equalsIgnoreCase(NEW_TRAIN_STATUS)) {
+                row.requireDate("date");
+                names.newTrainKeys.add(names.readAssignment(row));
             } else {
                 names.readStatus(row);
             }
@@ -91,6 +98,11 @@ public final class AssignedNames {
      * rows merge its trips, it returns one for each, because a single row would split the train.
      */
     public static String formatRow(Train train, DepartureId id) {
+        return formatRow(train, id, "");
+    }
+
+    /** The same with a {@code status}, which is empty or {@link #NEW_TRAIN_STATUS}. */
+    public static String formatRow(Train train, DepartureId id, String status) {
         return train.listNamingTrips().stream()
                 .map(trip -> formatCells(
                         trip.getTripId(),
@@ -101,7 +113,7 @@ public final class AssignedNames {
                                 ? id.toString()
                                 : id.getTrain(),
                         trip.getDate().toString(),
-                        "",
+                        status,
                         formatStartTime(trip)))
                 .collect(Collectors.joining("` and `"));
     }
@@ -152,6 +164,13 @@ public final class AssignedNames {
                         findRow(trip.getRun(), null).map(row -> row.assignment().name()))
                 .collect(Collectors.toSet());
         return names.size() == 1 && !names.contains(Optional.empty());
+    }
+
+    /** Returns whether each row that names a trip of {@code train} has {@link #NEW_TRAIN_STATUS}. */
+    public boolean isDeclaredNew(Train train) {
+        return train.listNamingTrips().stream()
+                .allMatch(trip -> Stream.of(trip.getRun().getStartSeconds(), Call.NO_TIME)
+                        .anyMatch(start -> newTrainKeys.contains(new Key(trip.getTripId(), trip.getDate(), start))));
     }
 
     @Nullable
@@ -214,7 +233,7 @@ public final class AssignedNames {
         });
     }
 
-    private void readAssignment(CsvRow row) {
+    private Key readAssignment(CsvRow row) {
         Key key = new Key(row.requireText("trip_id"), row.getDate("date"), TripReader.parseTime(row, "start_time"));
         String name = TrainNumbers.requireLabel(row, "train");
         LocalDate departureDate = null;
@@ -233,6 +252,7 @@ public final class AssignedNames {
             throw row.createError(
                     "trip_id", "has another train in line " + earlier.location().lineNumber());
         }
+        return key;
     }
 
     private static LocalDate parseDepartureDate(CsvRow row, String text) {
@@ -248,7 +268,7 @@ public final class AssignedNames {
         Status status = switch (row.getText("status").toLowerCase(Locale.ROOT)) {
             case "cancelled", "canceled" -> Status.CANCELLED;
             case "separate" -> Status.SEPARATE;
-            default -> throw row.createError("status", "is neither cancelled nor separate");
+            default -> throw row.createError("status", "is neither cancelled nor separate nor new");
         };
         if (!row.getText("trip_id").isEmpty() || !row.getText("start_time").isEmpty()) {
             throw row.createError("status", "applies to a departure, so trip_id and start_time must be empty");

@@ -29,9 +29,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -128,17 +130,49 @@ final class ImportPlan {
         }
         ImportRecord record = createRecord(match, definition);
         Itinerary itinerary = loaded.getItinerary();
-        if (record.getPartHash(DefinitionPart.SCHEDULE) == loaded.getRecord().getPartHash(DefinitionPart.SCHEDULE)
+        // An equal hash alone is no evidence of equal flags, because the recorded schedule may count from manual stops.
+        boolean isUnchanged = (loaded.hasManualSchedule() || loaded.belongsToOtherFeed(options.feedName()))
+                ? record.getPartHash(DefinitionPart.SCHEDULE)
+                        == loaded.getRecord().getPartHash(DefinitionPart.SCHEDULE)
+                : record.equals(loaded.getRecord())
+                        && !loaded.getState().removedFromTimetable()
+                        && loaded.getState().importedHash() == definition.computeHash();
+        if (isUnchanged
                 || !ThreeWayMerge.compare(loaded, record, options.manualChanges())
                         .keptParts()
                         .contains(DefinitionPart.STOPS)
-                || !ThreeWayMerge.hasTimedEnds(itinerary)) {
+                || !ThreeWayMerge.canComputeSchedule(itinerary, record)) {
             return definition;
         }
         return DefinitionPart.replaceParts(
                 definition,
                 Set.of(DefinitionPart.SCHEDULE),
-                timetable.createDefinition(match.train().withItinerary(itinerary), match.id()));
+                findImportedSection(match, record)
+                        .orElseGet(
+                                () -> timetable.createDefinition(match.train().withItinerary(itinerary), match.id())));
+    }
+
+    /**
+     * For a manual schedule, returns the definition that the last import loaded, if these flags yield it from a section of
+     * the train. The flags are then unchanged, whatever times an operator has set since.
+     */
+    private Optional<DepartureDefinition> findImportedSection(Match match, ImportRecord record) {
+        LoadedDeparture loaded = requireNonNull(match.loaded());
+        if (!loaded.hasManualSchedule()) {
+            return Optional.empty();
+        }
+        int scheduleHash = requireNonNull(loaded.getRecord()).getPartHash(DefinitionPart.SCHEDULE);
+        Itinerary itinerary = match.train().getItinerary();
+        return IntStream.range(1, itinerary.calls().size())
+                .boxed()
+                .flatMap(endIndex ->
+                        IntStream.range(0, endIndex).mapToObj(startIndex -> itinerary.getSection(startIndex, endIndex)))
+                .filter(section -> ThreeWayMerge.canComputeSchedule(section, record))
+                .map(section -> timetable.createDefinition(match.train().withItinerary(section), match.id()))
+                .filter(definition ->
+                        createRecord(match, definition).getPartHash(DefinitionPart.SCHEDULE) == scheduleHash
+                                && definition.computeHash() == loaded.getState().importedHash())
+                .findFirst();
     }
 
     /** Returns the other unconfirmed departures on whose adjacent dates a train gains a section, and drops their loads. */
@@ -171,9 +205,20 @@ final class ImportPlan {
                 .toList();
     }
 
+    /** Inverts the hash of the stops if the feed's equal an operator's, which would otherwise cease to be manual. */
+    @SuppressWarnings("EnumOrdinal") // The hashes are listed by ordinal.
     private ImportRecord createRecord(Match match, DepartureDefinition definition) {
-        return ImportRecord.create(
-                options.feedName(), timetable.settings(), match.train(), hasher.computeHashes(definition));
+        List<Integer> partHashes = new ArrayList<>(hasher.computeHashes(definition));
+        LoadedDeparture loaded = match.loaded();
+        int stopsIndex = DefinitionPart.STOPS.ordinal();
+        if (loaded != null
+                && loaded.getRecord() != null
+                && loaded.hasManualStops()
+                && options.manualChanges() != Policy.APPLY_FEED
+                && partHashes.get(stopsIndex).equals(loaded.getPartHashes().get(stopsIndex))) {
+            partHashes.set(stopsIndex, ~partHashes.get(stopsIndex));
+        }
+        return ImportRecord.create(options.feedName(), timetable.settings(), match.train(), partHashes);
     }
 
     private void planAmbiguity(Ambiguity ambiguity, int bookingCount) {
@@ -304,6 +349,17 @@ final class ImportPlan {
                         .anyMatch(time -> time != null && time.isAfter(retireTime))) {
             return "its retire_time=%s precedes the feed's times; change it, or pass --overwrite-manual"
                     .formatted(retireTime);
+        }
+        // No operator has set this schedule, so --keep-manual must not delete bookings before the feed's retire time.
+        if (retireTime != null
+                && merge.keptParts().contains(DefinitionPart.SCHEDULE)
+                && !loaded.hasManualSchedule()
+                && !loaded.belongsToOtherFeed(options.feedName())) {
+            Instant feedRetireTime = createDefinition(replacement.match()).retireTime();
+            if (feedRetireTime == null || feedRetireTime.isAfter(retireTime)) {
+                return "its retire_time=%s precedes the feed's, and its manual stops lack the times for another; set those times or its retire_time, or pass --overwrite-manual"
+                        .formatted(retireTime);
+            }
         }
         // A later edition may list the lost section as a new train, which would lack the operator's change.
         if (!mapping.keepsEnds()

@@ -1,11 +1,13 @@
 package io.cinnabar.timetable.load;
 
+import io.cinnabar.timetable.itinerary.Call;
 import io.cinnabar.timetable.itinerary.Itinerary;
 import io.cinnabar.timetable.load.LoadOptions.Policy;
 import io.cinnabar.timetable.match.DefinitionPart;
 import io.cinnabar.timetable.match.ImportRecord;
 import io.cinnabar.timetable.match.LoadedDeparture;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -27,7 +29,7 @@ record ThreeWayMerge(
         for (DefinitionPart part : DefinitionPart.values()) {
             int loadedHash = loaded.getPartHashes().get(part.ordinal());
             int nextHash = next.partHashes().get(part.ordinal());
-            if (loadedHash == nextHash) {
+            if (loadedHash == nextHash || (part == DefinitionPart.STOPS && next.hasStops(loadedHash))) {
                 continue;
             }
             // Release 0.1 did not record who loaded a definition. Its stops count as the feed's, and its coaches as an
@@ -38,8 +40,11 @@ record ThreeWayMerge(
             // The feed's schedule is relative to the feed's times, and kept stops without times yield no other.
             isManual |= part == DefinitionPart.SCHEDULE
                     && merge.keptParts.contains(DefinitionPart.STOPS)
-                    && !hasTimedEnds(loaded.getItinerary());
-            boolean isFeedUnchanged = previous != null && previous.partHashes().get(part.ordinal()) == nextHash;
+                    && !canComputeSchedule(loaded.getItinerary(), next);
+            boolean isFeedUnchanged = previous != null
+                    && (part == DefinitionPart.STOPS
+                            ? previous.hasStops(nextHash)
+                            : previous.getPartHash(part) == nextHash);
             if (policy == Policy.APPLY_FEED || !(isManual || loaded.belongsToOtherFeed(next.feedName()))) {
                 merge.replacedParts.add(part);
             } else if (policy == Policy.KEEP_CLUSTER || isFeedUnchanged) {
@@ -51,9 +56,14 @@ record ThreeWayMerge(
         return merge;
     }
 
-    static boolean hasTimedEnds(Itinerary itinerary) {
-        return itinerary.calls().getFirst().hasTime()
-                && itinerary.calls().getLast().hasTime();
+    /** Returns whether {@code itinerary} has the times from which the flags of {@code record} count. */
+    static boolean canComputeSchedule(Itinerary itinerary, ImportRecord record) {
+        List<Call> calls = itinerary.calls();
+        return (!record.inputs().contains(ImportRecord.Input.RETIRE_AFTER)
+                        || calls.getLast().hasTime())
+                && (!record.inputs().contains(ImportRecord.Input.CLOSE_BEFORE)
+                        || calls.subList(0, calls.size() - 1).stream()
+                                .anyMatch(call -> call.pickupAllowed() && call.hasTime()));
     }
 
     boolean isEmpty() {

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -162,11 +163,14 @@ public final class Confirmation {
     public @Nullable Ambiguity findDoubt(LoadedDeparture unmatched) {
         boolean hasRow = scope.isExcluded(unmatched) || scope.isSeparate(unmatched);
         if (hasRow || unmatched.isCancelled()) {
-            // A stored cancellation says nothing about a new train, which may be the cancelled one again.
+            // A stored cancellation says nothing about a new train, which may be the cancelled one again. Nor does
+            // the row that stored it.
+            boolean hasCurrentRow = scope.isSeparate(unmatched) || (hasRow && !unmatched.isCancelled());
             Stream<Train> nearbyTrains = streamChangedTrains(unmatched, Matching.MAX_SHIFT_SECONDS)
                     .map(Candidate::train)
                     .filter(train -> train.getAssignedName() == null
-                            && (resembles(train, unmatched) || (!hasRow && unmatched.isProtected() && isNew(train))));
+                            && (resembles(train, unmatched)
+                                    || (!hasCurrentRow && unmatched.isProtected() && isNew(train))));
             return Stream.concat(nearbyTrains, streamReturnedTrains(unmatched))
                     .findFirst()
                     .map(train -> createReturnAmbiguity(unmatched, train, hasRow))
@@ -204,10 +208,9 @@ public final class Confirmation {
 
     /**
      * Merging rows need a name, so they do not declare that their train is not a cancelled or separate one. Dated rows do
-     * if they override undated merging rows, or if another row gives {@code departure} a status.
+     * if they override undated merging rows, or have {@link AssignedNames#NEW_TRAIN_STATUS}.
      */
     private Optional<Ambiguity> findReturnedMerge(LoadedDeparture departure) {
-        AssignedNames.Status status = timetable.settings().assignedNames().findStatus(departure.getId());
         if (!departure.isProtected() || !(departure.isCancelled() || scope.isExcluded(departure))) {
             return Optional.empty();
         }
@@ -218,7 +221,8 @@ public final class Confirmation {
                                 .map(train -> Candidate.compare(train, departure))
                                 .filter(Candidate::hasCommonSection))
                 .filter(rival -> rival.train().getMerge() == Train.Merge.BY_NAME
-                        && ((status == null && rival.hasSameDate())
+                        && ((departure.isCancelled() && rival.hasSameDate())
+                                || rival.isSimultaneous()
                                 || sharesIdentifier(rival)
                                 || resembles(rival.train(), departure)))
                 .map(Candidate::train)
@@ -229,13 +233,14 @@ public final class Confirmation {
                 .filter(Train::isMergedByUndatedRows)
                 .findFirst()
                 .map(train -> createReturnAmbiguity(departure, train, scope.isExcluded(departure)))
-                .or(() -> status == null ? findReturnedDatedMerge(departure, trains) : Optional.empty());
+                .or(() -> findReturnedDatedMerge(departure, trains));
     }
 
-    /** The rows for a new train would equal the merging rows, so the last printed row repeats the cancellation. */
+    /** The rows for a new train would equal the merging rows, so they have a status. A row for {@code departure} may be outdated. */
     private Optional<Ambiguity> findReturnedDatedMerge(LoadedDeparture departure, List<Train> mergedTrains) {
+        AssignedNames names = timetable.settings().assignedNames();
         List<Train> trains = mergedTrains.stream()
-                .filter(train -> !timetable.settings().assignedNames().hasCommonUndatedName(train))
+                .filter(train -> !names.hasCommonUndatedName(train) && !names.isDeclaredNew(train))
                 .sorted(Comparator.comparingLong(
                         train -> Candidate.compare(train, departure).shiftSeconds()))
                 .toList();
@@ -246,10 +251,13 @@ public final class Confirmation {
                 departure,
                 trains,
                 null,
-                "it was declared cancelled, but dated rows may merge its trips under another name; if so, replace them with that train's rows below, or add the last row if it is still cancelled",
+                "it was declared cancelled or separate, but dated rows may merge its trips under another name; if so, replace them with that train's rows below and remove any row that declares this, or else replace them with the last rows, which have status=new",
                 Stream.concat(
                                 trains.stream().map(train -> AssignedNames.formatRow(train, departure.getId())),
-                                Stream.of(AssignedNames.formatRow(departure.getId(), AssignedNames.Status.CANCELLED)))
+                                Stream.of(String.join(
+                                        "` and `",
+                                        DecisionRows.formatNewTrainRows(
+                                                timetable, matching, trains, AssignedNames.NEW_TRAIN_STATUS))))
                         .toList()));
     }
 
@@ -310,8 +318,14 @@ public final class Confirmation {
         if (!departure.hasManualStops() || departure.belongsToOtherFeed(scope.feedName())) {
             return null;
         }
-        List<Train> sections = Stream.concat(streamRemovedSections(match), streamKeptSections(match))
+        List<Train> sections = Stream.of(
+                        streamRemovedSections(match),
+                        streamKeptSections(match),
+                        streamKeptEnd(match, true),
+                        streamKeptEnd(match, false))
+                .flatMap(trains -> trains)
                 .filter(train -> !train.equals(match.train())
+                        && !repeatsWholeRun(train, match)
                         && (train.getAssignedName() == null || train.isMergedByUndatedRows()))
                 .distinct()
                 .toList();
@@ -340,11 +354,11 @@ public final class Confirmation {
                         .toList());
     }
 
-    /** Returns the new trains that continue or precede the match's train, if that has changed since the last import. */
+    /** Returns the new trains that continue or precede the match's train. Any earlier edition may have had their section. */
     private Stream<Train> streamRemovedSections(Match match) {
         LoadedDeparture departure = requireNonNull(match.loaded());
         Itinerary itinerary = match.train().getItinerary();
-        if (departure.getRecord() == null || departure.wasImportedWith(itinerary)) {
+        if (departure.getRecord() == null) {
             return Stream.empty();
         }
         return changedIndex.findNear(itinerary, Matching.MAX_SHIFT_SECONDS).stream()
@@ -378,6 +392,72 @@ public final class Confirmation {
                                         .map(Candidate::train),
                                 streamUndecidedNamesakes(departure))
                         .filter(train -> gainsCall(train, itinerary, index)));
+    }
+
+    /**
+     * Returns the trains that gain a leg at any stop of the section that the departure keeps after or before its own train.
+     * One common stop suffices, because an operator may have removed the others.
+     */
+    private Stream<Train> streamKeptEnd(Match match, boolean isAfter) {
+        LoadedDeparture departure = requireNonNull(match.loaded());
+        Itinerary ownItinerary = match.train().getItinerary();
+        Alignment alignment = new Alignment(ownItinerary, departure.getItinerary());
+        List<Call> calls = departure.getItinerary().calls();
+        List<Call> inwardCalls = Stream.concat(
+                        IntStream.range(0, calls.size())
+                                .map(offset -> isAfter ? calls.size() - 1 - offset : offset)
+                                .takeWhile(index -> alignment.findFirstIndex(index) < 0)
+                                .mapToObj(calls::get),
+                        Stream.of(
+                                isAfter
+                                        ? ownItinerary.calls().getLast()
+                                        : ownItinerary.calls().getFirst()))
+                .toList();
+        if (inwardCalls.size() == 1) {
+            return Stream.empty();
+        }
+        List<Call> section = isAfter ? inwardCalls.reversed() : inwardCalls;
+        long shiftSeconds = alignment.getShiftSeconds() == Alignment.UNRELATED ? 0 : alignment.getShiftSeconds();
+        return Stream.of(
+                        changedIndex
+                                .findNear(departure.getItinerary(), Matching.MAX_SHIFT_SECONDS + shiftSeconds)
+                                .stream(),
+                        changedIndex.findNear(ownItinerary, Matching.MAX_SHIFT_SECONDS + shiftSeconds).stream(),
+                        streamUndecidedNamesakes(departure, _ -> true))
+                .flatMap(trains -> trains)
+                .filter(train -> gainsLeg(train, section, true) || gainsLeg(train, section, false));
+    }
+
+    /** Returns whether the train newly leaves, or else newly arrives at, a station where {@code section} does the same. */
+    private boolean gainsLeg(Train changedTrain, List<Call> section, boolean isLeaving) {
+        LoadedDeparture own = changedTrains.get(changedTrain);
+        Itinerary itinerary = changedTrain.getItinerary();
+        return streamLegStations(section, isLeaving)
+                .filter(station ->
+                        streamLegStations(itinerary.calls(), isLeaving).anyMatch(station::matches))
+                .anyMatch(station -> own == null
+                        || own.isWithdrawn()
+                        || (!own.wasImportedWith(itinerary)
+                                && streamLegStations(own.getItinerary().calls(), isLeaving)
+                                        .noneMatch(station::matches)));
+    }
+
+    private static Stream<Station> streamLegStations(List<Call> calls, boolean isLeaving) {
+        return calls.stream().skip(isLeaving ? 0 : 1).limit(calls.size() - 1L).map(Call::station);
+    }
+
+    /** Returns whether {@code train} is another day's run over all stops of the match's train, and so no section of it. */
+    private static boolean repeatsWholeRun(Train train, Match match) {
+        Itinerary ownItinerary = match.train().getItinerary();
+        Alignment alignment = new Alignment(train.getItinerary(), ownItinerary);
+        return !train.getDate().equals(match.id().getServiceDate())
+                && alignment.countCommonCalls() == ownItinerary.calls().size()
+                && alignment.getMinCallShiftSeconds() >= Alignment.MAX_OVERLAP_SHIFT_SECONDS
+                && new Alignment(
+                                        train.getItinerary(),
+                                        requireNonNull(match.loaded()).getItinerary())
+                                .getMinCallShiftSeconds()
+                        >= Alignment.MAX_OVERLAP_SHIFT_SECONDS;
     }
 
     private boolean gainsCall(Train changedTrain, Itinerary itinerary, int callIndex) {
@@ -419,12 +499,16 @@ public final class Confirmation {
 
     /** Returns the undecided trains on the departure's adjacent dates that have its number or trip id, and a section. */
     private Stream<Train> streamUndecidedNamesakes(LoadedDeparture departure) {
+        return streamUndecidedNamesakes(departure, Candidate::hasCommonSection);
+    }
+
+    private Stream<Train> streamUndecidedNamesakes(LoadedDeparture departure, Predicate<Candidate> isOnRoute) {
         return departure.listAdjacentDates().stream()
                 .flatMap(date -> streamIdentifiedTrains(departure, date))
                 .distinct()
                 .filter(this::isUndecided)
                 .map(train -> Candidate.compare(train, departure))
-                .filter(rival -> rival.hasCommonSection() && sharesIdentifier(rival) && !isRunOfOtherDate(rival))
+                .filter(rival -> isOnRoute.test(rival) && sharesIdentifier(rival) && !isRunOfOtherDate(rival))
                 .sorted(Comparator.comparingLong(Candidate::shiftSeconds))
                 .map(Candidate::train);
     }
@@ -473,7 +557,7 @@ public final class Confirmation {
         LocalDate date = train.getDate().plusDays(dayCount);
         int stopsHash = DefinitionPart.hashStops(shiftDate(train, dayCount).toStops());
         return recordsByDate.computeIfAbsent(date, this::listRecords).stream()
-                .anyMatch(record -> record.getPartHash(DefinitionPart.STOPS) == stopsHash
+                .anyMatch(record -> record.hasStops(stopsHash)
                         && (train.mayHaveNumber(record.number())
                                 || record.tripHash() == ImportRecord.hashTripId(train.getTripId())));
     }

@@ -57,6 +57,10 @@ public final class DecisionRows {
 
     /** Returns a dated row for each of {@code trains}, with a name that selects no departure and merges no trip. */
     public static List<String> formatNewTrainRows(Timetable timetable, Matching matching, List<Train> trains) {
+        return formatNewTrainRows(timetable, matching, trains, "");
+    }
+
+    static List<String> formatNewTrainRows(Timetable timetable, Matching matching, List<Train> trains, String status) {
         Map<String, List<LoadedDeparture>> departuresByKey = Stream.of(
                         matching.matches().stream().flatMap(match -> Stream.ofNullable(match.loaded())),
                         matching.unmatched().stream(),
@@ -76,7 +80,7 @@ public final class DecisionRows {
                                 .noneMatch(other -> mayShareDeparture(train, other));
             };
             String name = isFree.test(train.getName()) ? train.getName() : train.findFreeName(isFree);
-            rows.add(AssignedNames.formatRow(train, new DepartureId(name, train.getDate())));
+            rows.add(AssignedNames.formatRow(train, new DepartureId(name, train.getDate()), status));
         }
         return rows;
     }

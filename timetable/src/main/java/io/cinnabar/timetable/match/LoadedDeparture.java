@@ -202,12 +202,16 @@ public final class LoadedDeparture {
                 || (record != null && !record.partHashes().get(index).equals(partHashes.get(index)));
     }
 
-    /** Returns whether the last import gave it the stops of {@code itinerary}, whatever an operator has changed since. */
     @SuppressWarnings("EnumOrdinal")
+    public boolean hasManualSchedule() {
+        int index = DefinitionPart.SCHEDULE.ordinal();
+        return isCreatedByOperator()
+                || (record != null && !record.partHashes().get(index).equals(partHashes.get(index)));
+    }
+
+    /** Returns whether the last import gave it the stops of {@code itinerary}, whatever an operator has changed since. */
     boolean wasImportedWith(Itinerary itinerary) {
-        return record != null
-                && record.partHashes().get(DefinitionPart.STOPS.ordinal())
-                        == DefinitionPart.hashStops(itinerary.toStops());
+        return record != null && record.hasStops(DefinitionPart.hashStops(itinerary.toStops()));
     }
 
     /** Returns whether {@code train} has its number, or its trip id if either has no number. */

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Keeps the cluster's division of a physical train into departures when an edition splits one trip into consecutive
@@ -55,7 +56,7 @@ final class Sections {
                 Itinerary next = departures.get(index + 1).getItinerary();
                 endIndex = departure.getItinerary().isContinuedBy(next)
                         ? new Alignment(itinerary, next).findFirstIndex(0)
-                        : -1;
+                        : findImportedJunction(itinerary, startIndex, departure, departures.get(index + 1));
             }
             if (endIndex <= startIndex || !itinerary.calls().get(endIndex).hasTime()) {
                 return List.of();
@@ -65,5 +66,26 @@ final class Sections {
             startIndex = endIndex;
         }
         return matches;
+    }
+
+    /** Returns the index at which the last import cut {@code itinerary} into both departures, or -1. */
+    private static int findImportedJunction(
+            Itinerary itinerary, int startIndex, LoadedDeparture departure, LoadedDeparture next) {
+        // Manual stops may have taken over a section of the other departure.
+        if (departure.isWithdrawn()
+                || next.isWithdrawn()
+                || !(departure.hasManualStops() || next.hasManualStops())
+                || new Alignment(departure.getItinerary(), next.getItinerary()).hasCommonSection()) {
+            return -1;
+        }
+        int junctionIndex = findImportedEnd(itinerary, startIndex, departure);
+        return junctionIndex >= 0 && findImportedEnd(itinerary, junctionIndex, next) >= 0 ? junctionIndex : -1;
+    }
+
+    private static int findImportedEnd(Itinerary itinerary, int startIndex, LoadedDeparture departure) {
+        return IntStream.range(startIndex + 1, itinerary.calls().size())
+                .filter(endIndex -> departure.wasImportedWith(itinerary.getSection(startIndex, endIndex)))
+                .findFirst()
+                .orElse(-1);
     }
 }

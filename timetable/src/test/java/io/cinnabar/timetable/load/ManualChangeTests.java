@@ -13,6 +13,7 @@ import io.cinnabar.timetable.load.Difference.Kind;
 import io.cinnabar.timetable.load.LoadOptions.Policy;
 import io.cinnabar.timetable.match.ImportRecord;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -169,6 +170,46 @@ class ManualChangeTests extends ImportTestBase {
     }
 
     @Test
+    void appliesAFlagWhoseChangeEqualsTheShiftOfManualStops() {
+        harness.retireAfter = Duration.ofMinutes(45);
+        load(WHOLE_TRIP);
+        setStops("412", "A=8:30 B=9:30 C=10:30");
+        harness.retireAfter = Duration.ofMinutes(60);
+        harness.closeBefore = Duration.ofMinutes(60);
+        load(WHOLE_TRIP);
+        harness.retireAfter = Duration.ofMinutes(90);
+        harness.closeBefore = Duration.ofMinutes(30);
+        load(WHOLE_TRIP);
+        assertSchedule("09:00", "12:00");
+        assertThat(load(WHOLE_TRIP).changedCount()).isZero();
+    }
+
+    @Test
+    void appliesChangedScheduleFlagsToManualStopsWithAnUntimedFirstStop() {
+        harness.retireAfter = Duration.ofHours(1);
+        load(WHOLE_TRIP);
+        insertUntimedStop(0);
+        harness.closeBefore = Duration.ofMinutes(30);
+        harness.retireAfter = Duration.ofHours(5);
+        load(KEEP, WHOLE_TRIP);
+        assertSchedule("08:30", "15:00");
+    }
+
+    @Test
+    void refusesToKeepAnEarlierImportedRetireTimeForAnUntimedLastStop() {
+        harness.closeBefore = Duration.ofMinutes(30);
+        harness.retireAfter = Duration.ofHours(1);
+        load(WHOLE_TRIP);
+        insertUntimedStop(3);
+        load(WHOLE_TRIP);
+        harness.retireAfter = Duration.ofHours(5);
+        assertThat(assertRefused(KEEP, Kind.MANUAL, WHOLE_TRIP)).contains("retire_time");
+        setStops("412", "A=8:00 B=9:00 C=10:00 D=10:30");
+        load(WHOLE_TRIP);
+        assertSchedule("09:30", "15:30");
+    }
+
+    @Test
     void asksIfAFlagChangesAManualScheduleOfManualStops() {
         harness.retireAfter = Duration.ofHours(1);
         load(WHOLE_TRIP);
@@ -189,7 +230,13 @@ class ManualChangeTests extends ImportTestBase {
         String[] trips = {TRAIN, "u %s B=9:00 C=10:00".formatted(number), "v 300 C=10:10 D=11:00"};
         load(WHOLE_TRIP);
         setStops("412", manualCalls);
+        assertThat(load(trips[0], trips[1]).createdCount()).isZero();
+        String separateRow =
+                listRows(assertRefused(DEFAULTS, Kind.AMBIGUOUS, trips)).getLast();
+        assertThat(separateRow).startsWith("v,300,");
+        harness.setDecisions(separateRow);
         load(trips);
+        harness.setDecisions();
         load(trips);
         assertOnSale("412 " + expectedStops, "300 CD 10:10");
     }
@@ -220,7 +267,6 @@ class ManualChangeTests extends ImportTestBase {
     }
 
     @Test
-    @ExpectedToFail("The departures of one trip are found by their common stop, which the operator has removed")
     void keepsBothDeparturesOfATripWhoseJunctionStopWasRemoved() {
         String trip = "t1 412 A=8:00 B=9:00 C=10:00 D=11:00";
         load(TRAIN, "u 412 B=9:00 C=10:00 D=11:00");
@@ -253,6 +299,89 @@ class ManualChangeTests extends ImportTestBase {
         assertSold("412", "C", "D");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void asksAboutAKnownConnectionOnAKeptSectionOfANightTrain(boolean isSection) {
+        String[] trips = {"t1 412 A=22:00 B=23:00 C=25:00", "u 200 C=1:00 D=2:00"};
+        String namingRow = "t1,412,%s,,".formatted(ImportHarness.DATE);
+        load(trips[0] + " D=26:00");
+        harness.secondServiceTripId = "u";
+        harness.calendarDateRows = "n,%s,1".formatted(ImportHarness.DATE);
+        load(trips[0] + " D=26:00", trips[1]);
+        setStops("412", "A=22:00 B=23:00 D=26:00");
+        sell("412", "A", "D");
+        harness.calendarDateRows += "\nn,%s,1".formatted(ImportHarness.DATE.plusDays(1));
+        harness.dates = new DateRange(ImportHarness.DATE, ImportHarness.DATE.plusDays(1));
+        harness.setDecisions(namingRow);
+        List<String> rows = listRows(assertRefused(KEEP, Kind.AMBIGUOUS, trips));
+        harness.setDecisions(namingRow, isSection ? rows.get(1) : rows.getLast());
+        assertThat(load(KEEP, trips).createdCount()).isEqualTo(isSection ? 1 : 2);
+        assertThat(load(trips).createdCount()).isZero();
+        assertSold("412", "A", "D");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "A=8:00 B=9:00 C=10:00, 200 C=10:00 D=11:00",
+        "A=8:00 B=9:00 C=10:00, 200 C=12:30 D=13:30",
+        "A=8:00 B=9:00 C=10:00, 200 D=11:00 E=12:00",
+        "A=8:00 B=9:00 C=10:00, 412 D=16:00 E=17:00",
+        "D=11:00 E=12:00 F=13:00, 200 B=9:00 C=10:00",
+        "D=11:00 E=12:00 F=13:00, 200 C=10:10 D=11:10"
+    })
+    void asksAboutATripOnAKeptSectionThatLacksItsStops(String ownCalls, String otherTrip) {
+        String[] trips = {"t1 412 " + ownCalls, "u " + otherTrip};
+        String namingRow = "t1,412,%s,,".formatted(ImportHarness.DATE);
+        load("t1 412 A=8:00 B=9:00 C=10:00 D=11:00 E=12:00 F=13:00");
+        setStops("412", "A=8:00 B=9:00 E=12:00 F=13:00");
+        sell("412", "A", "F");
+        harness.setDecisions(namingRow);
+        load(KEEP, trips[0]);
+        harness.setDecisions(
+                namingRow, listRows(assertRefused(KEEP, Kind.AMBIGUOUS, trips)).getLast());
+        assertThat(load(trips).createdCount()).isOne();
+        harness.setDecisions(namingRow);
+        assertThat(load(trips).createdCount()).isZero();
+    }
+
+    @Test
+    void acceptsAnUnchangedFeedThatEqualledEarlierManualStops() {
+        load(WHOLE_TRIP);
+        setStops("412", "A=8:00 B=9:00");
+        load(TRAIN);
+        setStops("412", "A=9:00 B=10:00");
+        assertThat(load(TRAIN).keptCount()).isOne();
+    }
+
+    @Test
+    void keepsManualStopsThatAnEditionEqualledUntilTheyAreOverwritten() {
+        load(WHOLE_TRIP);
+        setStops("412", "A=8:00 B=9:00");
+        load(TRAIN);
+        assertThat(load(TRAIN).unchangedCount()).isOne();
+        assertThat(assertRefused(DEFAULTS, Kind.MANUAL, WHOLE_TRIP)).contains("stops of an operator");
+        load(KEEP, WHOLE_TRIP);
+        load(WHOLE_TRIP);
+        assertOnSale("412 AB 08:00");
+        load(OVERWRITE, TRAIN);
+        load(WHOLE_TRIP);
+        assertOnSale("412 ABC 08:00");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8:00, true", "8:00, false", "8:05, true", "8:05, false"})
+    void asksAboutARemovedSectionAfterAnEditionWithoutIt(String startTime, boolean isSection) {
+        String[] trips = {"t1 412 A=%s B=9:00".formatted(startTime), "u 200 B=9:00 C=10:00"};
+        load(WHOLE_TRIP);
+        setStops("412", "A=8:00 B=9:00");
+        load(KEEP, trips[0]);
+        List<String> rows = listRows(assertRefused(DEFAULTS, Kind.AMBIGUOUS, trips));
+        harness.setDecisions(isSection ? rows.get(0) + "\n" + rows.get(1) : rows.getLast());
+        assertThat(load(KEEP, trips).createdCount()).isEqualTo(isSection ? 0 : 1);
+        assertThat(load(trips).createdCount()).isZero();
+        assertThat(harness.getDefinition(createId("412")).stops()).hasSize(2);
+    }
+
     @Test
     void acceptsARetimedTrainOnASectionThatAnOperatorAdded() {
         load(TRAIN, "u 200 B=10:00 C=11:00");
@@ -262,7 +391,6 @@ class ManualChangeTests extends ImportTestBase {
     }
 
     @Test
-    @ExpectedToFail("The first edition equals the manual stops, so the cluster no longer records a manual change")
     void keepsARemovedSectionOffSaleAfterAnEditionWithoutIt() {
         load(WHOLE_TRIP);
         setStops("412", "A=8:00 B=9:00");
@@ -340,21 +468,29 @@ class ManualChangeTests extends ImportTestBase {
     }
 
     @Test
-    @ExpectedToFail("The record has the hash of the recomputed schedule, so the feed's seems to have changed")
     void keepsAManualScheduleThatReplacedARecomputedOne() {
-        replaceRecomputedSchedule();
+        replaceRecomputedSchedule("A=8:00 B=9:00");
+        load(WHOLE_TRIP);
+        assertThat(harness.getDefinition(createId("412")).retireTime()).isNull();
+        harness.retireAfter = Duration.ofHours(6);
+        assertRefused(DEFAULTS, Kind.MANUAL, WHOLE_TRIP);
+    }
+
+    @Test
+    @ExpectedToFail("Neither the flags nor the former manual times are stored, so the flags may have changed")
+    void keepsAManualScheduleThatReplacedOneFromManualTimes() {
+        replaceRecomputedSchedule("A=8:00 B=9:10");
         load(WHOLE_TRIP);
     }
 
     @Test
-    @ExpectedToFail("A new trip with the departure's number on the next date may be its postponed section")
     void acceptsANextDayVariantThatCallsAtAManualStop() {
-        load(loadBeforeNextDayVariant());
+        load(loadBeforeNextDayVariant("A=8:00 B=9:00 C=10:00 D=11:00"));
     }
 
     @Test
     void needsOneRowForANextDayVariantThatCallsAtAManualStop() {
-        String[] trips = loadBeforeNextDayVariant();
+        String[] trips = loadBeforeNextDayVariant("B=9:00 C=10:00 D=11:00");
         harness.setDecisions(
                 listRows(assertRefused(KEEP, Kind.AMBIGUOUS, trips)).getLast());
         assertThat(load(trips).createdCount()).isOne();
@@ -362,14 +498,14 @@ class ManualChangeTests extends ImportTestBase {
 
     @Test
     void needsOneDecisionForAManualScheduleThatReplacedARecomputedOne() {
-        replaceRecomputedSchedule();
+        replaceRecomputedSchedule("A=8:00 B=9:10");
         load(KEEP, WHOLE_TRIP);
         load(WHOLE_TRIP);
         assertThat(harness.getDefinition(createId("412")).retireTime()).isNull();
     }
 
-    private String[] loadBeforeNextDayVariant() {
-        String[] trips = {WHOLE_TRIP, "w 412 A=8:00 B=9:00 C=10:00 D=11:00"};
+    private String[] loadBeforeNextDayVariant(String calls) {
+        String[] trips = {WHOLE_TRIP, "w 412 " + calls};
         harness.secondServiceTripId = "w";
         harness.calendarDateRows = "n,%s,1\ns,%<s,2".formatted(ImportHarness.DATE.plusDays(1));
         load(trips);
@@ -378,10 +514,10 @@ class ManualChangeTests extends ImportTestBase {
         return trips;
     }
 
-    private void replaceRecomputedSchedule() {
+    private void replaceRecomputedSchedule(String formerCalls) {
         harness.retireAfter = Duration.ofHours(1);
         load(WHOLE_TRIP);
-        setStops("412", "A=8:00 B=9:00");
+        setStops("412", formerCalls);
         harness.retireAfter = Duration.ofHours(5);
         load(WHOLE_TRIP);
         setStops("412", "A=8:00 B=9:30");
@@ -404,6 +540,14 @@ class ManualChangeTests extends ImportTestBase {
                                 definition.retireTime())))
                         .isAccepted())
                 .isTrue();
+    }
+
+    private void insertUntimedStop(int index) {
+        DepartureDefinition definition = harness.getDefinition(createId("412"));
+        List<Stop> stops = new ArrayList<>(definition.stops());
+        stops.add(index, new Stop("D", "Station D"));
+        harness.execute(new Command.LoadDeparture(new DepartureDefinition(
+                definition.id(), stops, definition.coaches(), definition.salesCloseTime(), definition.retireTime())));
     }
 
     private void assertSchedule(String closeTime, String retireTime) {

@@ -13,7 +13,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A true row that an error prints resolves it, and neither moves a booking to another train nor sells its seat again. */
 class PrintedRowTests extends ImportTestBase {
@@ -194,7 +193,8 @@ class PrintedRowTests extends ImportTestBase {
         String mergingRows = "t,IC100,%s,,\nu,IC100,%s,,".formatted(firstRowDate, DATE);
         harness.setDecisions(mergingRows);
         List<String> rows = listRows(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips));
-        harness.setDecisions(hasReturned ? rows.get(0) : mergingRows, hasReturned ? rows.get(1) : rows.getLast());
+        int rowIndex = hasReturned ? 0 : 2;
+        harness.setDecisions(rows.get(rowIndex), rows.get(rowIndex + 1));
         assertThat(load(trips).createdCount()).isEqualTo(hasReturned ? 0 : 1);
         assertThat(harness.buy(createId("100"), "A", "B", 0)).isFalse();
         assertThat(harness.buy(createId("100"), "A", "B", 1)).isEqualTo(hasReturned);
@@ -218,15 +218,58 @@ class PrintedRowTests extends ImportTestBase {
         harness.setDecisions("p,110,%1$s,,\nq,110,%1$s,,\nr,120,%1$s,,\ns,120,%1$s,,".formatted(DATE));
         assertThat(listRows(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips)))
                 .contains("p,100,%s,,".formatted(DATE), "r,100,%s,,".formatted(DATE))
-                .endsWith(CANCELLATION_ROW);
+                .contains("p,110,%s,new,".formatted(DATE), "r,120,%s,new,".formatted(DATE));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"t, IC100, 00, true", "t, IC100, 00, false", "p, 110, 08, true", "p, 110, 08, false"})
+    void asksAboutADatedMergeBesideAnOutdatedCancellationRow(
+            String tripId, String number, String minute, boolean hasReturned) {
+        cancelBookedTrain();
+        String calls = " A=22:%s B=22:30".formatted(minute);
+        String[] trips = {tripId + " " + number + calls, "u 200" + calls, OTHER_TRIP};
+        harness.setDecisions(CANCELLATION_ROW, "%1$s,%2$s,%3$s,,\nu,%2$s,%3$s,,".formatted(tripId, number, DATE));
+        List<String> rows = listRows(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips));
+        int rowIndex = hasReturned ? 0 : 2;
+        harness.setDecisions(hasReturned ? "" : CANCELLATION_ROW, rows.get(rowIndex), rows.get(rowIndex + 1));
+        assertThat(load(trips).createdCount()).isEqualTo(hasReturned ? 0 : 1);
+        assertThat(load(trips).createdCount()).isZero();
+        assertThat(harness.buy(createId("100"), "A", "B", 0)).isFalse();
+        assertOnSale("7 EF 15:00", "%s AB 22:%s".formatted(hasReturned ? "100" : number, minute));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void asksAboutARenumberedTripBesideAnOutdatedCancellationRow(boolean hasReturned) {
+        cancelBookedTrain();
+        String[] trips = {"p 110 A=22:08 B=22:38", OTHER_TRIP};
+        List<String> rows = listRows(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips));
+        harness.setDecisions(hasReturned ? rows.getFirst() : CANCELLATION_ROW + "\n" + rows.getLast());
+        assertThat(load(trips).createdCount()).isEqualTo(hasReturned ? 0 : 1);
     }
 
     @Test
-    @ExpectedToFail("These rows equal the decision that a new train replaces the cancelled one")
-    void asksAboutADatedMergeBesideAnOutdatedCancellationRow() {
+    void asksAboutADatedMergeBesideTheDecisionForAnotherTrain() {
         cancelBookedTrain();
-        harness.setDecisions(CANCELLATION_ROW, "t,IC100,%s,,".formatted(DATE), "u,IC100,%s,,".formatted(DATE));
-        assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "t IC100 A=22:00 B=22:30", "u 200 A=22:00 B=22:30", OTHER_TRIP);
+        String newTrainRows = "p,110,%1$s,new,\nq,110,%1$s,new,".formatted(DATE);
+        String[] trips = {
+            "p 110 A=21:00 B=21:30",
+            "q 210 A=21:00 B=21:30",
+            "t IC100 A=22:00 B=22:30",
+            "u 200 A=22:00 B=22:30",
+            OTHER_TRIP
+        };
+        harness.setDecisions(CANCELLATION_ROW, newTrainRows);
+        load(trips[0], trips[1], OTHER_TRIP);
+        harness.setDecisions(CANCELLATION_ROW, newTrainRows, "t,IC100,%1$s,,\nu,IC100,%1$s,,".formatted(DATE));
+        assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'x,7,,new,', date", "',7,2030-03-04,new,', trip_id"})
+    void rejectsAnIncompleteRowForANewTrain(String row, String missingColumn) {
+        harness.setDecisions(row);
+        assertThatThrownBy(() -> load(OTHER_TRIP)).hasMessageContaining("line 2: " + missingColumn);
     }
 
     /** Rows merge the trip {@code t} of {@code dayOffset} days after {@code DATE} with {@code u} of the next date. */

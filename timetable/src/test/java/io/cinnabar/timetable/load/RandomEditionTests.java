@@ -101,6 +101,10 @@ class RandomEditionTests extends ImportTestBase {
             TRIP_ID.matcher(message)
                     .results()
                     .forEach(result -> nameTrain(editions.trainsByTripId.get(result.group(1)), rows));
+            // A printed row for a new train is true if it has the name that the physical train has got.
+            listRows(message).stream()
+                    .filter(row -> row.endsWith(",new,") && rows.contains(row.replace(",new,", ",,")))
+                    .forEach(rows::add);
             assertThat(rows).as("new answers to %s", message).hasSizeGreaterThan(rowCount);
         }
     }
