@@ -36,22 +36,50 @@ One run each.
 | | 12,800 handshakes in 30 s | 66 of 66 sales succeed. |
 | Size | 200,000 departures on one replica, restarted five days later | It sells after 7 s. |
 
+## Tried on b7106cc5
+
+A model-run test tried these on real processes.
+
+### Reproduced
+
+Each showed in at least two runs, and not in its control.
+
+| Trigger | Result | Control |
+|---|---|---|
+| After the upgrade, a key of 0.1 is reused through another stale reference of its booking, and refused | The result that [fences that refusal](bugs/refused-retry-stays-unknown.md) gives the first request's retry 422 instead of its receipt. Nothing applies twice. | Without the reuse or the upgrade, it gets the receipt. |
+| Exchanges of 0.1 are retried after a change of definition | 7 of 223 get 404 or `version-mismatch` instead of 422. All seven omit fields, use a stale reference, and were followed by another exchange. None applies twice. | With unchanged definitions, 122 of 122 get their receipts. |
+| An erased replica is killed in its first start, as soon as `identity` exists | The next start reports missing log files and counts a repair. It recovers. | Killed once it is ready, it counts none. |
+| `backup` meets damaged details | It fails, and again 20 s later, while the replica reports a complete copy. After a read of that booking, the replica repairs itself and the backup succeeds. | Another replica's backup succeeds. |
+| On 0023fba7, two of five disks are lost. The other logs have 80, 80 and 100 sales, and are damaged at sales 31, 51 and 71. | [Discarding the highest index first](bugs/discard-gap-order-loses-sales.md) keeps 80 of 100 sales. | Discarding on the second keeps all: its prefix covers the first log's damage, and that log covers the third's. |
+
+### Other results
+
+One run each, unless stated.
+
+| Subject | Tried | Result |
+|---|---|---|
+| Results | 9 million in one partition: a transfer to an erased replica, then a backup and `restore` | The replicas are ready within 10 s each time, with equal digests. |
+| Combined faults | 12 rounds under load on five replicas: two are cut off, all are killed and lose unsynced file writes, two others are damaged or erased, and the fifth is cut off for 10 s | No sale without the fifth. 1,719 of 1,719 sales remain, each on its own seat. Directory changes were not rolled back. |
+| Bulk connections | Four replicas restart while the former leader's syncs hang. Its bulk connections are blocked, with or without two lagging replicas; or all are, with none lagging. | Sales resume within 7 s, and 420 of 420 remain. |
+| | The same with all blocked and two lagging | No sale for 70 s, since those two cannot catch up. Once the faults end, 420 of 420 remain. |
+| Idle log | A follower with 72,000 departures misses 247,000 entries, about six hours of clocks that run 60 times as fast | It transfers, and is ready after 3.5 s. A shorter run with `--route replay` transferred too. The peers had restarted a day later, so their purge may have dropped the log. |
+| `SpaceReclaimer` | 720 MB of sales during a slow transfer | A source holds 65 unlinked files of under 2 MiB each, and none 10 s after the transfer. |
+| Retries over HTTP | Eight requests, after 1.1 million holds on their departure | All get their first result. After 32 days only a released hold and its release run again, which is the documented limit; after 1.0 million holds, none does. |
+| Imports | A first sale on a namesake during its replacement, in three editions | Exit code 3. The booking is unchanged, and its seat does not sell again. |
+| The disk with the most data | Disks with 60 and 100 sales, in two runs | The sizes of their logs are equal. Without `metadata`, `status` shows position 0 for both. If the longer log is damaged, `backup --stored` prints an earlier time for it. The `lastIndex` that a start logs ranked them correctly. The manual names no measure. |
+| `--discard-gap` of 0023fba7 | Two damaged forced logs, in four runs, two with further damage; three logs of equal length | 100 of 100 sales remain. |
+| | A gap and a damaged forced log, in eight runs | 723 to 732 of 732 remain; six runs lost some. In the five that checked, these were exactly the last sales that the replica with the gap had not logged, which is the known issue. |
+| | Without `--accept-data-loss`, on those directories and on 20 copied, damaged or erased ones | No log, checkpoint or metadata changes. It creates `lock`, and deletes `checkpoint.verify` after verifying the checkpoint. A running replica's directory is refused. |
+
 ## Not tried
 
 The journal shows no run of these.
 
-- Limits of a cgroup; backups above 1.8 GB; a transfer or `restore` with 8.4 million results in one partition.
-- Blocked bulk connections beside a hung peer. Cut links and lost unsynced writes together with disk damage run only in the simulator.
+- Limits of a cgroup, since the test machine delegates none; backups above 1.8 GB.
 - A follower's replay of days of an idle cluster's log.
 - A stored backup of a leader that is cut off; `enable-tls` and `replace` with an incomplete client file.
-- The count of repairs after a damaged log tail or a rollback; the files that `SpaceReclaimer` keeps during a lease.
-- A retry over HTTP after a million holds; a sale on a replaced namesake during an import.
+- The count of repairs after a damaged log tail or a rollback; `SpaceReclaimer` during a lease on a nearly full disk.
 
 ## Seen by later checks, and not pursued
 
-- An erased replica that was killed during its first start reported missing log files, and counted a repair.
-- `backup` fails on damaged details, but does not tell the replica.
-- About 2% of retried exchanges of 0.1 got 404 or `version-mismatch` after a change of definition, instead of 422.
-- The result that fences a refused retry may refuse another request's retry under that key.
 - Two random sequences of editions with manual stops stayed refused after their printed rows.
-- The manual gives no way to measure which disk has the most data before a forced vote.
