@@ -9,7 +9,7 @@ the times behind it, nothing stored shows whether the flags have changed.
 **Partial fix.** The state also has the hash of the whole definition that the last import loaded. `ImportPlan.findImportedSection` builds
 each section of the feed's train with the current flags. If one has that hash, the flags are unchanged, and the manual schedule stays.
 
-**Cost.** Up to 8,128 hashed definitions for a train of 128 stops, only if both its stops and its schedule are manual.
+**Cost.** Up to 8,128 hashed definitions for a train of 128 stops, only if its stops are manual, and its schedule is manual too or lacks a time.
 
 **Open.** That search cannot find a definition with manual times or coaches, or without an intermediate stop. A fix needs a second hash, and earlier importers would take a record of another format for none and overwrite manual stops.
 Three alternatives were rejected by reading the code, because each can delete bookings at an early `retire_time`:

@@ -140,27 +140,25 @@ final class ImportPlan {
         if (isUnchanged
                 || !ThreeWayMerge.compare(loaded, record, options.manualChanges())
                         .keptParts()
-                        .contains(DefinitionPart.STOPS)
-                || !ThreeWayMerge.canComputeSchedule(itinerary, record)) {
+                        .contains(DefinitionPart.STOPS)) {
             return definition;
         }
-        return DefinitionPart.replaceParts(
-                definition,
-                Set.of(DefinitionPart.SCHEDULE),
-                findImportedSection(match, record)
-                        .orElseGet(
-                                () -> timetable.createDefinition(match.train().withItinerary(itinerary), match.id())));
+        boolean canComputeSchedule = ThreeWayMerge.canComputeSchedule(itinerary, record);
+        DepartureDefinition source = canComputeSchedule
+                ? timetable.createDefinition(match.train().withItinerary(itinerary), match.id())
+                : definition;
+        if (loaded.hasManualSchedule() || !canComputeSchedule) {
+            source = findImportedSection(match, record).orElse(source);
+        }
+        return DefinitionPart.replaceParts(definition, Set.of(DefinitionPart.SCHEDULE), source);
     }
 
     /**
-     * For a manual schedule, returns the definition that the last import loaded, if these flags yield it from a section of
-     * the train. The flags are then unchanged, whatever times an operator has set since.
+     * Returns the definition that the last import loaded, if these flags yield it from a section of the train. The flags
+     * are then unchanged, whatever times an operator has set since.
      */
     private Optional<DepartureDefinition> findImportedSection(Match match, ImportRecord record) {
         LoadedDeparture loaded = requireNonNull(match.loaded());
-        if (!loaded.hasManualSchedule()) {
-            return Optional.empty();
-        }
         int scheduleHash = requireNonNull(loaded.getRecord()).getPartHash(DefinitionPart.SCHEDULE);
         Itinerary itinerary = match.train().getItinerary();
         return IntStream.range(1, itinerary.calls().size())

@@ -210,6 +210,20 @@ class ManualChangeTests extends ImportTestBase {
     }
 
     @Test
+    void acceptsUnchangedFlagsAfterAnUntimedStopFollowsARecomputedSchedule() {
+        harness.closeBefore = Duration.ofMinutes(30);
+        load(WHOLE_TRIP);
+        setStops("412", "A=8:00 B=9:00");
+        harness.retireAfter = Duration.ofHours(5);
+        load(WHOLE_TRIP);
+        insertUntimedStop(2);
+        assertThat(load(WHOLE_TRIP).changedCount()).isZero();
+        assertSchedule("07:30", "14:00");
+        harness.retireAfter = Duration.ofHours(6);
+        assertRefused(KEEP, Kind.MANUAL, WHOLE_TRIP);
+    }
+
+    @Test
     void asksIfAFlagChangesAManualScheduleOfManualStops() {
         harness.retireAfter = Duration.ofHours(1);
         load(WHOLE_TRIP);
