@@ -17,9 +17,14 @@ import java.util.stream.IntStream;
 final class Sections {
     private Sections() {}
 
-    /** Returns two or more {@code sections} as one train, if each continues the previous one. */
+    /** Returns two or more {@code sections} as one train, if each continues the previous one. A record has one train number, so the next import could not join a section with another. */
     static Optional<Train> joinTrains(List<Train> sections) {
-        if (sections.size() < 2) {
+        long numberCount = sections.stream()
+                .map(Train::getNumberKey)
+                .filter(key -> !key.isEmpty())
+                .distinct()
+                .count();
+        if (sections.size() < 2 || numberCount > 1) {
             return Optional.empty();
         }
         List<Train> trains = sections.stream()

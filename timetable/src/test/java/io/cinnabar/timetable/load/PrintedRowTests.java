@@ -272,6 +272,22 @@ class PrintedRowTests extends ImportTestBase {
         assertThatThrownBy(() -> load(OTHER_TRIP)).hasMessageContaining("line 2: " + missingColumn);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void repeatsAnImportThatSplitsAnUnnumberedTrainIntoTwoNumbers(boolean isBooked) {
+        String[] trips = {"t 100 A=8:00 B=9:00", "u 101 B=9:00 C=10:00"};
+        load("t - A=8:00 B=9:00 C=10:00");
+        if (isBooked) {
+            sell("t", "A", "C");
+            List<String> rows = listRows(assertRefused(CLOSE_WITHDRAWN, Kind.CONFLICT, trips));
+            harness.setDecisions(rows.get(0), rows.get(1));
+        }
+        assertThat(load(CLOSE_WITHDRAWN, trips).createdCount()).isEqualTo(isBooked ? 0 : 1);
+        var expectedDepartures = harness.listDepartures();
+        load(trips);
+        assertThat(harness.listDepartures()).isEqualTo(expectedDepartures);
+    }
+
     /** Rows merge the trip {@code t} of {@code dayOffset} days after {@code DATE} with {@code u} of the next date. */
     private void selectMergedNight(int dayOffset) {
         LocalDate date = DATE.plusDays(dayOffset);
