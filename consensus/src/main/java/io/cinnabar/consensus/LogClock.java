@@ -37,6 +37,9 @@ final class LogClock {
     private double timeMillis;
     private long lastNanos;
 
+    /** Until the first check has ended, a lower reading proves its clock wrong. It is 0 unless an outage may precede. */
+    private long minPlausibleReading;
+
     LogClock(RaftContext context) {
         this.context = context;
         wallReadings = new long[context.replicaCount];
@@ -65,6 +68,7 @@ final class LogClock {
      * @param maxReadings by id - 1, the most that each clock shows now, or 0; a vote can be of any age
      */
     void start(long[] maxReadings) {
+        minPlausibleReading = context.hasKnownLeader() ? 0 : context.log.getLastLogTime() - IMPLAUSIBLE_LAG_MILLIS;
         timeMillis = (double) Math.max(context.getExtrapolatedLogTime(), selectStartReading());
         lastNanos = context.getMonotonicNanos();
         long agreeingCount = Arrays.stream(maxReadings)
@@ -95,21 +99,25 @@ final class LogClock {
 
     /**
      * Only wall clocks measure an outage that preceded this process. Those far behind the log are among the wrong
-     * minority, so the other voters include a right clock even if they are no majority. The lowest of them is not ahead.
+     * minority, so fewer of the others can be wrong. Returns the lowest reading that cannot be behind or, if that one
+     * may be ahead, the highest that cannot be ahead.
      */
     private long selectStartReading() {
-        long minReading = context.log.getLastLogTime() - IMPLAUSIBLE_LAG_MILLIS;
+        int maxWrongCount = context.quorumSize - 1 - countImplausibleReadings();
         long[] plausibleReadings = Arrays.stream(wallReadings)
-                .filter(reading -> reading != 0 && reading >= minReading)
+                .filter(reading -> reading != 0 && !isImplausible(reading))
                 .sorted()
                 .toArray();
-        long wrongCount =
-                Arrays.stream(wallReadings).filter(reading -> reading != 0).count() - plausibleReadings.length;
-        boolean isDecidedByLog = !context.hasKnownLeader()
-                && wrongCount < context.quorumSize
-                && plausibleReadings.length > 0
-                && plausibleReadings.length < context.quorumSize;
-        return isDecidedByLog ? plausibleReadings[0] : context.getQuorumValue(wallReadings.clone());
+        int rank = Math.min(maxWrongCount, plausibleReadings.length - 1 - maxWrongCount);
+        return rank >= 0 ? plausibleReadings[rank] : context.getQuorumValue(wallReadings.clone());
+    }
+
+    private boolean isImplausible(long reading) {
+        return reading != 0 && reading < minPlausibleReading;
+    }
+
+    private int countImplausibleReadings() {
+        return (int) Arrays.stream(wallReadings).filter(this::isImplausible).count();
     }
 
     /** @param nextRound a round that has not started yet */
@@ -121,6 +129,9 @@ final class LogClock {
         double driftMillis = Math.clamp(pendingDriftMillis, -maxDriftMillis, maxDriftMillis);
         pendingDriftMillis -= driftMillis;
         timeMillis += elapsedMillis + driftMillis;
+        if (!check.isPending()) {
+            minPlausibleReading = 0;
+        }
         if (check.isPending() && elapsedMillis > STEP_THRESHOLD_MILLIS) {
             // Readings from before a pause are no longer ahead, and would end the check without a step.
             check.restartCheck(nextRound);
@@ -128,7 +139,12 @@ final class LogClock {
             check.startCheck(nextRound);
         }
         observeWallClock(context.replicaId, context.getWallMillis(), Long.MAX_VALUE);
-        long stepMillis = findConfirmedWallMillis(nextRound) - getLogTime();
+        long wallMillis = findConfirmedWallMillis(nextRound);
+        if (check.isPending() && countImplausibleReadings() > 0) {
+            // A reading that decides the length of the outage may arrive after the election.
+            wallMillis = Math.max(wallMillis, selectStartReading());
+        }
+        long stepMillis = wallMillis - getLogTime();
         // A single replica has no second clock to tell a jump from a correction.
         if (stepMillis > STEP_THRESHOLD_MILLIS && context.replicaCount > 1) {
             LOGGER.warn("a majority of wall clocks is ahead, so log time advances by stepMillis={}", stepMillis);
@@ -143,7 +159,8 @@ final class LogClock {
         if (check.isPending()) {
             boolean[] isStillAhead = new boolean[wallReadings.length];
             for (int offset = 0; offset < wallReadings.length; offset++) {
-                isStillAhead[offset] = isAheadOfLogTime(wallReadings[offset]);
+                // Each implausible reading lowers the number of clocks that a step needs.
+                isStillAhead[offset] = isAheadOfLogTime(wallReadings[offset]) || isImplausible(wallReadings[offset]);
             }
             check.countReadings(readingRounds, isStillAhead);
         }

@@ -296,6 +296,43 @@ class LogTimeTests {
     }
 
     @ParameterizedTest
+    @CsvSource({"5, 0, 1, 1", "5, 1, 0, 400", "5, 0, 3, 400", "5, 2, 1, 400", "7, 0, 1, 400", "7, 2, 5, 400"})
+    void clockThatIsBehindTheLogDoesNotHelpSlowOnesToHideAnOutage(
+            int replicaCount, int slowIndex, int behindIndex, int syncMillis) {
+        assertThat(getErrorMillis(
+                        restartBesideAClockBehindTheLog(replicaCount, slowIndex, -20_000, behindIndex, syncMillis)))
+                .isBetween(-500L, 0L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 0, 1, 1", "5, 1, 0, 400", "5, 0, 3, 400", "5, 3, 1, 400", "7, 0, 1, 400", "7, 2, 5, 400"})
+    void clockThatIsBehindTheLogDoesNotHelpFastOnesToStepLogTime(
+            int replicaCount, int fastIndex, int behindIndex, int syncMillis) {
+        assertThat(getErrorMillis(
+                        restartBesideAClockBehindTheLog(replicaCount, fastIndex, HOUR_MILLIS, behindIndex, syncMillis)))
+                .isBetween(-500L, 0L);
+    }
+
+    /** All replicas but one return after 20 s, the last with a slow disk. The largest minority of clocks is wrong. */
+    private static TestCluster restartBesideAClockBehindTheLog(
+            int replicaCount, int wrongIndex, long offsetMillis, int behindIndex, int syncMillis) {
+        TestCluster cluster = new TestCluster(replicaCount);
+        cluster.commit(cluster.waitUntilStable());
+        cluster.replicas.forEach(cluster::kill);
+        cluster.run(20_000);
+        cluster.replicas.get(wrongIndex).wallOffsetMillis = offsetMillis;
+        cluster.replicas.get(behindIndex).wallOffsetMillis = -HOUR_MILLIS;
+        if (replicaCount == 7) {
+            cluster.replicas.get(3).wallOffsetMillis = offsetMillis;
+        }
+        cluster.replicas.get(replicaCount - 2).minSyncMillis = syncMillis;
+        cluster.replicas.subList(0, replicaCount - 1).forEach(cluster::restart);
+        cluster.runUntil(() -> cluster.getLeader() != null && cluster.propose(cluster.getLeader()) != Raft.REFUSED);
+        cluster.commit(cluster.getLeader());
+        return cluster;
+    }
+
+    @ParameterizedTest
     @CsvSource({"3, 0", "3, 1", "5, 0", "5, 2"})
     void firstCommandAfterAnOutageHasTheCurrentTimeBesideASlowVoter(int replicaCount, int slowIndex) {
         TestCluster cluster = new TestCluster(replicaCount);
