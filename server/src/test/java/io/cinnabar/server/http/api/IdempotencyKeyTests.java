@@ -201,6 +201,18 @@ class IdempotencyKeyTests {
         assertThat(loadDepartures("T1").expectStatus(200)).isEqualTo(results);
     }
 
+    @Test
+    void theKeyOfAPutLoadsNoFurtherDeparture() {
+        String path = "/v1/departures/T1/" + ApiClient.DATE;
+        JsonNode result =
+                client.send("PUT", path, formatLine("T1", DEFINITION), "load").expectStatus(201);
+        loadWithKey("load", "T1", "T3").expectProblem(422, "idempotency-key-reused");
+        client.get("/v1/departures/T3/" + ApiClient.DATE).expectStatus(404);
+        assertThat(client.send("PUT", path, formatLine("T1", DEFINITION), "load")
+                        .expectStatus(201))
+                .isEqualTo(result);
+    }
+
     private ApiClient.Reply loadDepartures(String... trains) {
         return loadWithKey("nightly-load", trains);
     }
