@@ -10,7 +10,6 @@ import io.cinnabar.server.security.FormerTokensMarker;
 import io.cinnabar.server.security.SecurityFiles;
 import io.cinnabar.server.security.ServerSecurity;
 import io.cinnabar.server.security.TlsMarker;
-import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.metadata.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -45,8 +44,7 @@ public final class BackupCommand extends ClientCommand {
     protected int run() throws IOException, InterruptedException {
         ClusterConfiguration cluster = replica.getCluster();
         if (Files.isDirectory(replica.resolveDataDirectory())) {
-            DataDirectory.verifyCluster(
-                    new DiskFileSystem(replica.resolveDataDirectory()), cluster.getIdentity(replica.replicaId));
+            DataDirectory.verifyCluster(replica.resolveDataDirectory(), cluster.getIdentity(replica.replicaId));
         }
         boolean isUnauthenticated = !SecurityFiles.hasCredentials(replica.resolveSecurityDirectory())
                 && !FormerTokensMarker.isPresent(replica.resolveSecurityDirectory())

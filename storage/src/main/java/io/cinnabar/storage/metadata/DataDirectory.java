@@ -4,8 +4,11 @@ import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.FileSystem.DirectoryLock;
+import io.cinnabar.storage.file.PinnedFileSystem;
 import io.cinnabar.storage.file.StorageException;
+import io.cinnabar.storage.file.UnreadableFileException;
 import io.cinnabar.storage.log.Log;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -263,9 +266,14 @@ public final class DataDirectory implements AutoCloseable {
         return verifyIdentityPrefix(fileSystem, expected, IDENTITY_BYTES);
     }
 
-    /** Throws if an intact identity file names another cluster. Needs no lock, and writes nothing. */
-    public static void verifyCluster(FileSystem fileSystem, DirectoryIdentity expected) {
-        verifyIdentityPrefix(fileSystem, expected, 2 * Long.BYTES);
+    /** Throws if an intact, readable identity file names another cluster. Needs no lock and no write access. */
+    public static void verifyCluster(Path directory, DirectoryIdentity expected) {
+        try (PinnedFileSystem view = new PinnedFileSystem(directory)) {
+            view.tryPinFile(IDENTITY_NAME);
+            verifyIdentityPrefix(view, expected, 2 * Long.BYTES);
+        } catch (UnreadableFileException _) {
+            // Like a damaged identity, it must not prevent the last backup of a failing disk.
+        }
     }
 
     private static boolean verifyIdentityPrefix(FileSystem fileSystem, DirectoryIdentity expected, int byteCount) {
