@@ -7,11 +7,14 @@ damaged forced logs it was 50 of 100.
 
 **Cause:** A forced log hides the entries before its damage, so it cannot close the other's gap. Discarding that gap then drops the only intact copy of the damaged entry.
 
-**Fix:** Without `--accept-data-loss`, `--discard-gap` reports the index to which the replica would return, and the procedure discards the highest first. A state covers
-a gap only if it reaches the gap's end. So the highest one covers every gap that another would, and no other can cover its own.
+**Fix:** Without `--accept-data-loss`, `--discard-gap` reports the index to which the replica would return, the state that its log needs, and its last index.
+The procedure discards on the replica whose remaining state leads furthest through the other logs.
+
+**A wrong first attempt** reported only the first index, and discarded the highest. A model-run check showed that coverage is transitive: with three damaged logs,
+that order kept 80 of 100 sales, and another all.
 
 **Tests:** `DisasterRecoveryTests.discardedGapResumesSalesFromTheCheckpointOfTheOnlyRemainingDisk` fails without the report.
-`ReplicaStorageTests.forcedLogKeepsBothSidesOfItsDamageUntilTheGapIsDiscarded` compares the reported index with the log that remains.
+`ReplicaStorageTests.forcedLogKeepsBothSidesOfItsDamageUntilTheGapIsDiscarded` compares the reported indexes with the log that remains.
 
 **Cost:** One more command on each replica, which reads a forced log up to twice.
 

@@ -134,6 +134,21 @@ class DisasterRecoveryTests {
         assertThat(backup).doesNotExist();
     }
 
+    @Test
+    void storedBackupNeedsNeitherToWriteNorToReadTheIdentity() throws IOException {
+        cluster.close();
+        Path identity = directory.resolve("replica-1/data/identity");
+        Files.delete(identity);
+        // Even root can neither open a directory for writing nor read it. The entry gives it a size.
+        Files.createFile(Files.createDirectory(identity).resolve("entry-with-a-long-name"));
+        Path backup = root.resolve("backup");
+
+        assertThat(execute("backup", directory.resolve("replica-1"), backup, "--stored"))
+                .isZero();
+
+        assertThat(execute("verify", "backup", backup)).isZero();
+    }
+
     private Path restoreStoredState(Path source, String name) {
         Path backup = root.resolve(name + ".backup");
         assertThat(execute("backup", source.resolve("replica-1"), backup, "--stored"))
@@ -266,7 +281,11 @@ class DisasterRecoveryTests {
         }
         // The second report shows that the first has discarded nothing.
         for (int reportCount = 0; reportCount < 2; reportCount++) {
-            assertThat(reportDiscard("replica-1")).contains("would return to index=" + checkpointIndex + " ");
+            assertThat(reportDiscard("replica-1"))
+                    .contains(
+                            "would return to index=" + checkpointIndex + ";",
+                            "minStateIndex=1000000 ",
+                            "lastIndex=1000000.");
         }
         assertThat(reportDiscard("replica-2")).contains("has no gap");
         for (String name : List.of("replica-1", "replica-2", "replica-3")) {

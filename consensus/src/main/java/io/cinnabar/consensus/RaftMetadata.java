@@ -81,6 +81,11 @@ public final class RaftMetadata {
         return decoded.diskState == DiskState.FORCED && decoded.forceId != 0;
     }
 
+    /** Returns whether {@code metadata} exists, and records that the disk may have lost data. */
+    public static boolean isMarkedStale(byte[] metadata, int replicaCount) {
+        return metadata.length > 0 && decode(metadata, replicaCount).diskState == DiskState.STALE;
+    }
+
     static RaftMetadata decode(byte[] bytes, int replicaCount) {
         RaftMetadata metadata = new RaftMetadata(replicaCount, DiskState.STALE);
         if (bytes.length == 0) {

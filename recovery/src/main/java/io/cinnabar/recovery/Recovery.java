@@ -207,6 +207,11 @@ public final class Recovery {
         return !snapshotLeases.isEmpty();
     }
 
+    /** Is {@link #isServingTransfer}, but false while the peers fetch nothing that this replica can send. */
+    public boolean isServingActiveTransfer() {
+        return snapshotLeases.hasActiveLease();
+    }
+
     private void pollRejoin(Rejoin running) {
         running.poll();
         if (running.getReadiness() == Readiness.COMPLETE) {

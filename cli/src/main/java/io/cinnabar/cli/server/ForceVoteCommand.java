@@ -8,7 +8,6 @@ import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -41,7 +40,7 @@ public final class ForceVoteCommand implements Callable<Integer> {
             description = "Instead of forcing a vote, returns a replica with a gap to its checkpoint, which loses every"
                     + " later command on it, or ends a forced replica's damaged log before the damage. Needed when no"
                     + " remaining disk has the missing entries. Without --accept-data-loss, it only reports the"
-                    + " index to which the replica would return.")
+                    + " indexes that the replica would keep and lose.")
     boolean discardsGap;
 
     @Override
@@ -67,14 +66,15 @@ public final class ForceVoteCommand implements Callable<Integer> {
         return ExitCode.OK;
     }
 
-    /** The replica with the highest index covers every gap that another one would, so its discard comes first. */
+    /** One replica's remaining state may cover the gaps of others, so the choice needs these indexes of all. */
     private String describeDiscard(DiskFileSystem fileSystem, DirectoryIdentity identity) {
-        OptionalLong lastIndex = ReplicaStorage.findIndexAfterDiscard(fileSystem, identity, InventoryMigration::new);
-        return lastIndex.isEmpty()
-                ? "replica=%d has no gap to discard".formatted(replica.replicaId)
-                : ("replica=%d would return to index=%d and lose every later command; confirm with --accept-data-loss"
-                                + " only on the replica that reports the highest index")
-                        .formatted(replica.replicaId, lastIndex.getAsLong());
+        return ReplicaStorage.findGap(fileSystem, identity, InventoryMigration::new)
+                .map(gap ->
+                        ("replica=%d would return to index=%d; without the discard, a peer's state at minStateIndex=%d or later"
+                                        + " takes it to lastIndex=%d. Choose one replica as \"After losing a majority of the disks\" in"
+                                        + " docs/operations.md says, and confirm with --accept-data-loss")
+                                .formatted(replica.replicaId, gap.keptIndex(), gap.minStateIndex(), gap.lastIndex()))
+                .orElse("replica=%d has no gap to discard".formatted(replica.replicaId));
     }
 
     /** The replica could not open the private files that another user, such as root, would write. */

@@ -232,6 +232,9 @@ public final class FetchServer {
         if (isServed) {
             sentBytes += buffer.getLength();
             pacer.recordSent(buffer.getLength());
+            if (!(queued.request().query() instanceof LogQuery)) {
+                snapshotLeases.recordActivity();
+            }
         } else {
             refuse(queued.peerId(), queued.request());
         }

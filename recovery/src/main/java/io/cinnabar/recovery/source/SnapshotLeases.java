@@ -1,6 +1,7 @@
 package io.cinnabar.recovery.source;
 
 import static io.cinnabar.recovery.RecoverySettings.LEASE_NANOS;
+import static io.cinnabar.recovery.RecoverySettings.MAX_STALL_NANOS;
 
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.snapshot.Snapshot;
@@ -33,6 +34,9 @@ public final class SnapshotLeases {
     /** The undo logs of an ended lease are freed in the background, and until then must not end the next one too. */
     private static final long UNDO_RELEASE_NANOS = 250_000_000;
 
+    /** Well below the timeout after which a stalled transfer begins again with a new lease. */
+    private static final long IDLE_NANOS = MAX_STALL_NANOS / 4;
+
     private final RecoveryContext context;
     private final Supplier<@Nullable Snapshot> snapshotOpener;
 
@@ -41,6 +45,7 @@ public final class SnapshotLeases {
 
     private LeaseLimits limits = LeaseLimits.NONE;
     private long nextUndoCheckNanos;
+    private long activityNanos;
 
     /** @param snapshotOpener opens a snapshot at the last dispatched entry, or returns null if it cannot be served */
     public SnapshotLeases(RecoveryContext context, Supplier<@Nullable Snapshot> snapshotOpener) {
@@ -73,6 +78,7 @@ public final class SnapshotLeases {
         Lease lease = new Lease(peerId, sessionId, snapshot);
         closeLeases(other -> other.peerId == peerId && !other.isRenewed);
         leases.add(lease);
+        recordActivity();
         snapshot.whenReady(() -> lease.sendOffer(/* includesImageList= */ true));
     }
 
@@ -100,6 +106,15 @@ public final class SnapshotLeases {
 
     public boolean isEmpty() {
         return leases.isEmpty();
+    }
+
+    /** Returns whether a lease is held, and one was recently opened or has recently served a fetch. */
+    public boolean hasActiveLease() {
+        return !leases.isEmpty() && context.getNanos() - activityNanos < IDLE_NANOS;
+    }
+
+    void recordActivity() {
+        activityNanos = context.getNanos();
     }
 
     public void releaseAll() {

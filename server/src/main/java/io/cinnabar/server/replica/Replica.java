@@ -100,7 +100,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         recoveryDriver =
                 new RecoveryDriver(environment, settings.recovery(), storage, raft, applier, proposals, core, observer);
         recovery = recoveryDriver.getRecovery();
-        repairCount = storage.hasFoundDamage() ? 1 : 0;
+        repairCount = storage.hasFoundDamage() && !storage.isStaleAndEmpty(environment.getReplicaCount()) ? 1 : 0;
     }
 
     /** Takes ownership of {@code storage}. The caller then calls {@link #tick} and connects the peers. */
@@ -331,7 +331,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         readFailures.tick(
                 nowNanos,
                 applier.isBasedOnCheckpoint() && raft.getLeaderId() != Raft.NO_REPLICA,
-                recovery.isServingTransfer(),
+                recovery.isServingActiveTransfer(),
                 state.getDetailsDamage());
         if (applier.isCurrent()) {
             requests.setDiskFull(maintenance.isDiskFull());

@@ -18,7 +18,7 @@ import io.cinnabar.storage.metadata.DataDirectory;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -74,13 +74,22 @@ public record ReplicaStorage(
                 .isPresent();
     }
 
-    /** Returns the last index that {@link #discardGap} would keep, if it would change the replica. Discards nothing. */
-    public static OptionalLong findIndexAfterDiscard(
+    /**
+     * What a discard keeps and loses.
+     *
+     * @param keptIndex the index to which the replica returns
+     * @param minStateIndex the lowest index of a peer's state that the log continues without a discard
+     * @param lastIndex the end of the log without a discard
+     */
+    public record Gap(long keptIndex, long minStateIndex, long lastIndex) {}
+
+    /** Returns what {@link #discardGap} would discard, if anything. Discards nothing. */
+    public static Optional<Gap> findGap(
             FileSystem fileSystem, DirectoryIdentity identity, Function<FileSystem, Migration> migrationFactory) {
         return discardGap(fileSystem, identity, migrationFactory, /* isDryRun= */ true);
     }
 
-    private static OptionalLong discardGap(
+    private static Optional<Gap> discardGap(
             FileSystem fileSystem,
             DirectoryIdentity identity,
             Function<FileSystem, Migration> migrationFactory,
@@ -89,7 +98,8 @@ public record ReplicaStorage(
                 CheckpointStore checkpoints = CheckpointStore.open(fileSystem, StoreSettings.DEFAULT, _ -> {});
                 Migration migration = migrationFactory.apply(fileSystem)) {
             LogPoint checkpoint = findUsablePoint(checkpoints, migration, isForced(directory, identity));
-            boolean hasDamagedRange = isForced(directory, identity) && needsLaterCheckpoint(fileSystem, checkpoint);
+            OpenedLog suffix = isForced(directory, identity) ? findSuffixAfterDamage(fileSystem, checkpoint) : null;
+            boolean hasDamagedRange = suffix != null;
             OpenedLog opened = hasDamagedRange
                     ? Log.openIntactPrefix(fileSystem, LogSettings.DEFAULT, checkpoint)
                     : Log.open(fileSystem, LogSettings.DEFAULT, checkpoint);
@@ -99,11 +109,14 @@ public record ReplicaStorage(
                 if (!hasGap
                         && (!hasDamagedRange
                                 || (opened.getLastIndex() == 0 && getDamage(checkpoints, migration) != null))) {
-                    return OptionalLong.empty();
+                    return Optional.empty();
                 }
-                OptionalLong lastIndex = OptionalLong.of(hasGap ? checkpoint.index() : opened.getLastIndex());
+                Optional<Gap> gap = Optional.of(new Gap(
+                        hasGap ? checkpoint.index() : opened.getLastIndex(),
+                        Math.max(opened.gapEnd().index(), suffix == null ? 0 : suffix.firstIndex() - 1),
+                        (suffix == null ? opened : suffix).getLastIndex()));
                 if (isDryRun) {
-                    return lastIndex;
+                    return gap;
                 }
                 distrustCheckpoint(fileSystem);
                 if (directory.getCondition() == DataDirectory.Condition.INTACT) {
@@ -114,7 +127,7 @@ public record ReplicaStorage(
                     log.reset(0, checkpoint.index(), checkpoint.term());
                 }
                 log.start(Runnable::run, Runnable::run, _ -> {});
-                return lastIndex;
+                return gap;
             }
         }
     }
@@ -144,10 +157,11 @@ public record ReplicaStorage(
                 && RaftMetadata.isForced(directory.getMetadata(), identity.replicaCount());
     }
 
-    private static boolean needsLaterCheckpoint(FileSystem fileSystem, LogPoint checkpoint) {
-        try (Log log = Log.openIntactSuffix(fileSystem, LogSettings.DEFAULT, checkpoint)
-                .log()) {
-            return log.needsLaterCheckpoint();
+    /** Returns the description of a closed log, or null unless it {@linkplain Log#needsLaterCheckpoint needs a state}. */
+    private static @Nullable OpenedLog findSuffixAfterDamage(FileSystem fileSystem, LogPoint checkpoint) {
+        OpenedLog opened = Log.openIntactSuffix(fileSystem, LogSettings.DEFAULT, checkpoint);
+        try (Log log = opened.log()) {
+            return log.needsLaterCheckpoint() ? opened : null;
         }
     }
 
@@ -248,6 +262,14 @@ public record ReplicaStorage(
     /** Returns whether the directory was damaged when it was opened, and not merely empty. */
     boolean hasFoundDamage() {
         return restartState.isDamaged() && directory.getCondition() != DataDirectory.Condition.EMPTY;
+    }
+
+    /** Is true after the first start on an erased disk was interrupted, since it writes the metadata before the log. */
+    boolean isStaleAndEmpty(int replicaCount) {
+        return RaftMetadata.isMarkedStale(restartState.metadata(), replicaCount)
+                && restartState.baseIndex() == 0
+                && restartState.tail().isEmpty()
+                && getDamage(checkpoints, migration) == null;
     }
 
     /** The store would delete the data files of a missing manifest as unlisted, but keeps those of a damaged one. */

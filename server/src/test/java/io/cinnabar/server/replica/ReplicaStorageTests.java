@@ -23,7 +23,7 @@ import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -131,8 +131,11 @@ class ReplicaStorageTests {
         // The last entry is not known to be committed.
         boolean isFollowedByCommit = damagedIndex < ENTRY_COUNT - 1;
 
-        assertThat(ReplicaStorage.findIndexAfterDiscard(fileSystem, IDENTITY, _ -> Migration.NONE))
-                .isEqualTo(isFollowedByCommit ? OptionalLong.of(damagedIndex - 1) : OptionalLong.empty());
+        assertThat(ReplicaStorage.findGap(fileSystem, IDENTITY, _ -> Migration.NONE))
+                .isEqualTo(
+                        isFollowedByCommit
+                                ? Optional.of(new ReplicaStorage.Gap(damagedIndex - 1, damagedIndex, ENTRY_COUNT))
+                                : Optional.empty());
         for (int startCount = 0; startCount < 2; startCount++) {
             writeLog(log -> {
                 assertThat(log.needsLaterCheckpoint()).isEqualTo(isFollowedByCommit);

@@ -17,6 +17,7 @@ import io.cinnabar.verification.simulation.client.Workload;
 import io.cinnabar.verification.simulation.cluster.EventQueue;
 import io.cinnabar.verification.simulation.cluster.ExecutorKind;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
+import io.cinnabar.verification.simulation.cluster.SimulatedNetwork.LinkState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -198,6 +199,35 @@ class DiskScenarioTests {
         }
     }
 
+    @Test
+    void stalledTransferOfAPeerDoesNotBlockTheRepairOfDetails() {
+        try (Scenario scenario =
+                new Scenario(3, new TestProfile().setCheckpointMillis(600_000).setRetentionKib(64))) {
+            SimulatedMachine erased = scenario.getMachines().getFirst();
+            SimulatedMachine damaged = scenario.getMachines().getLast();
+            Command.Buy purchase = scenario.buySeat(scenario.getLeader(), 0);
+            scenario.discardLogPrefix();
+            erased.kill();
+            erased.getDisk().erase();
+            Corruption.flipBitIn(damaged, "checkpoint", purchase.details());
+            // The damaged replica is the only source of the erased one.
+            scenario.network.setLinkState(1, 2, LinkState.DROPPING);
+            scenario.network.setLinkState(2, 1, LinkState.DROPPING);
+            erased.start();
+
+            // The first transfer still holds its lease.
+            scenario.runMillis(18_000);
+
+            List<Boolean> areComplete = scenario.getMachines().stream()
+                    .map(machine -> machine.getStatus().health().isComplete())
+                    .toList();
+            scenario.network.heal();
+            assertThat(areComplete).endsWith(true, true);
+            scenario.checkProgress();
+            scenario.checkPurchased(purchase);
+        }
+    }
+
     /** With {@code damagedCount} 1 the outage leaves no leader, and with 2 no intact peer. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
@@ -252,6 +282,26 @@ class DiskScenarioTests {
         }
         scenario.runMillis(300);
         return purchases;
+    }
+
+    @Test
+    void killBeforeTheFirstLogFileOfAnErasedDiskCountsNoRepair() {
+        try (Scenario scenario = new Scenario(3)) {
+            SimulatedMachine erased = scenario.listFollowers().getFirst();
+            erased.kill();
+            erased.getDisk().erase();
+            erased.start();
+            erased.stall(ExecutorKind.LOG, 1_000_000_000L);
+            erased.stall(ExecutorKind.BACKGROUND, 1_000_000_000L);
+            scenario.waitUntil(() -> erased.getDisk().exists("identity"));
+            erased.kill();
+            assertThat(erased.getDisk().listFiles()).noneMatch(name -> name.startsWith("log-"));
+
+            erased.start();
+            scenario.checkProgress();
+
+            assertThat(erased.getStatus().repairCount()).isZero();
+        }
     }
 
     @Test

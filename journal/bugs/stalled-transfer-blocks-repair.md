@@ -1,0 +1,15 @@
+# A peer's stalled transfer blocked the repair of damaged details
+
+**Found by** a model-run test of the core, on real processes.
+
+**Symptom.** A replica with one flipped bit in its details stayed incomplete for over 240 s beside intact peers, while another replica's disk hung during a transfer.
+With a cut link, a transfer waited for the damaged record of its only source, and that source waited for the transfer. Sales continued.
+
+**Cause.** Every lease paused the repair's timeout, and a stalled transfer takes a new lease every 20 s with no interval.
+
+**Fix.** A lease pauses it only for 5 s after it was opened or a fetch was served. A refused fetch does not count. Bounding the total pause was rejected, because that would
+interrupt every long transfer.
+
+**Test.** `DiskScenarioTests.stalledTransferOfAPeerDoesNotBlockTheRepairOfDetails` fails without the fix.
+
+**Cost.** A damaged source may end a transfer that fetches from it less often than every 5 s.
