@@ -13,3 +13,6 @@ interrupt every long transfer.
 **Test.** `DiskScenarioTests.stalledTransferOfAPeerDoesNotBlockTheRepairOfDetails` fails without the fix.
 
 **Cost.** A damaged source may end a transfer that fetches from it less often than every 5 s.
+
+**Elsewhere.** By the code, the same leases deferred the comparison of every byte without limit. It now runs every 10 minutes during a recovery:
+`MarkerSchedulerTests.endlessRecoveryOfAPeerDefersADigestByAtMostTenMinutes`.

@@ -21,6 +21,9 @@ final class MarkerScheduler {
     /** Only a DIGEST entry hashes every byte. A checkpoint's digest covers the writes, and misses a flipped bit. */
     static final long DIGEST_INTERVAL_MILLIS = 60_000;
 
+    /** A digest would compete with a peer's recovery, but one that stalls begins again without end. */
+    private static final long DEFERRED_DIGEST_INTERVAL_MILLIS = 10 * DIGEST_INTERVAL_MILLIS;
+
     /** A leader that executes appends a sweep far more often. */
     static final long SWEEP_TIMEOUT_MILLIS = 2_000;
 
@@ -85,7 +88,7 @@ final class MarkerScheduler {
      */
     void proposeDueMarkers(boolean isPeerRecovering, boolean hasQueuedSweep) {
         proposeCheckpointIfDue(isPeerRecovering);
-        if (!isPeerRecovering && logTime - digestTime >= DIGEST_INTERVAL_MILLIS) {
+        if (logTime - digestTime >= (isPeerRecovering ? DEFERRED_DIGEST_INTERVAL_MILLIS : DIGEST_INTERVAL_MILLIS)) {
             digestTime = logTime;
             proposer.accept(EntryType.DIGEST, NO_PAYLOAD);
         }

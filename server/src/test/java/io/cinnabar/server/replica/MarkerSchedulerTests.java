@@ -79,6 +79,13 @@ class MarkerSchedulerTests {
     }
 
     @Test
+    void endlessRecoveryOfAPeerDefersADigestByAtMostTenMinutes() {
+        assertThat(runMinutes(21, markers -> markers.proposeDueMarkers(true, false), false))
+                .filteredOn(entry -> entry.type() == EntryType.DIGEST)
+                .hasSize(2);
+    }
+
+    @Test
     void leaderOmitsNoPartitionWhileSweepsAreQueued() {
         int[] tickCount = {0};
 
@@ -110,13 +117,17 @@ class MarkerSchedulerTests {
 
     /** Returns the proposed entries, each of which is dispatched in the next step. */
     private static List<LogEntry> runTenMinutes(Consumer<MarkerScheduler> tick, boolean leaderSweeps) {
+        return runMinutes(10, tick, leaderSweeps);
+    }
+
+    private static List<LogEntry> runMinutes(int minuteCount, Consumer<MarkerScheduler> tick, boolean leaderSweeps) {
         List<LogEntry> entries = new ArrayList<>();
         long[] logTime = {1};
         MarkerScheduler markers = new MarkerScheduler(
                 MaintenanceSettings.DEFAULT,
                 RETENTION_BYTES,
                 (type, payload) -> entries.add(new LogEntry(1, 1, logTime[0], type, payload)));
-        for (int dispatchedCount = 0; logTime[0] < 600_000; logTime[0] += STEP_MILLIS) {
+        for (int dispatchedCount = 0; logTime[0] < 60_000L * minuteCount; logTime[0] += STEP_MILLIS) {
             while (dispatchedCount < entries.size()) {
                 markers.onDispatched(entries.get(dispatchedCount++));
             }
