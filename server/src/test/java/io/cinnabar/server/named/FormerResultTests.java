@@ -34,6 +34,7 @@ import io.cinnabar.protocol.inventory.KeyedCommand;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Receipt;
+import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.inventory.Seat;
@@ -373,7 +374,35 @@ class FormerResultTests extends NamedInventoryTestBase {
         submitFormer(new Command.EraseDetails(current, Command.ANY_VERSION), deriveId(0, 1))
                 .getValue();
         List<Operation<?>> attempts = new ArrayList<>();
-        NamedInventory inventory = first.withSubmitter(new OperationSubmitter() {
+        NamedInventory inventory = createRecordingInventory(attempts);
+
+        for (int dayCount : new int[] {0, 1, 0}) {
+            assertThatThrownBy(() -> inventory.update(erasure, key).join())
+                    .hasMessageContaining("REQUEST_ID_REUSED (not applied)");
+            assertThatThrownBy(() -> submit(attempts.getFirst(), key).join()).hasMessageContaining("REQUEST_ID_REUSED");
+            advanceTime(Duration.ofDays(dayCount));
+        }
+    }
+
+    @Test
+    void aRefusedReuseOfAKeyKeepsItsFormerReceipt() {
+        Command.Cancel cancellation = new Command.Cancel(parseReference(buy(LINE)));
+        submitFormer(cancellation, deriveId(0, 0)).getValue();
+        // Another request under this key stores such a fence if it is refused after a stale reference.
+        KeyedCommand<?> fence = KeyedCommand.Request.forDeparture(1, false)
+                .createRejection(new Rejection(Cause.DEPARTURE_NOT_FOUND, Rejection.NO_LINE, null, 0), "");
+        submit(fence, key).join();
+
+        assertThat(createRecordingInventory(new ArrayList<>())
+                        .update(cancellation, key)
+                        .join()
+                        .rejection())
+                .isNull();
+    }
+
+    /** Adds each operation to {@code attempts}, and fails like the Java client. */
+    private NamedInventory createRecordingInventory(List<Operation<?>> attempts) {
+        return first.withSubmitter(new OperationSubmitter() {
             @Override
             public <R> CompletableFuture<R> submit(Operation<R> operation, UUID requestId) {
                 attempts.add(operation);
@@ -383,13 +412,6 @@ class FormerResultTests extends NamedInventoryTestBase {
                 });
             }
         });
-
-        for (int dayCount : new int[] {0, 1, 0}) {
-            assertThatThrownBy(() -> inventory.update(erasure, key).join())
-                    .hasMessageContaining("REQUEST_ID_REUSED (not applied)");
-            assertThatThrownBy(() -> submit(attempts.getFirst(), key).join()).hasMessageContaining("REQUEST_ID_REUSED");
-            advanceTime(Duration.ofDays(dayCount));
-        }
     }
 
     @Test
