@@ -5,8 +5,10 @@
 
 **Cause.** `ImportPlan.createDefinition` compared the schedule from the feed's stops with a recorded one from manual stops.
 
-**Fix.** An imported schedule is recomputed unless the last import loaded exactly the feed's current definition and record.
+**Failed attempt.** Commit `b48739ea` recomputed an imported schedule unless the last import had loaded exactly the feed's definition and
+record. [An unchanged feed then advanced `retire_time`](import-unchanged-feed-advances-retire-time.md), so it was undone.
 
-**Test.** `ManualChangeTests.appliesAFlagWhoseChangeEqualsTheShiftOfManualStops`.
+**Open.** Both cases store a schedule that the current flags yield from the feed's stops, and other flags from the manual ones. Telling
+them apart needs the flags in the record, which is a new format.
 
-**Cost.** Any change of the trip, such as a new `trip_id`, now applies the flags to the manual stops.
+**Test.** `ManualChangeTests.appliesAFlagWhoseChangeEqualsTheShiftOfManualStops` is expected to fail.

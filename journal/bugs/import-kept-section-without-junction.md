@@ -16,4 +16,5 @@ exemption was rejected, because it leaves the other cases.
 **Cost.** Each new train at such a stop within three hours needs a row once, whatever its route. One message prints them all.
 
 **Limit.** A trip that has only removed stops, and not the end of the train, still counts as another train. Finding it needs the
-imported stops, of which a record has only a hash.
+imported stops, of which a record has only a hash. The section then sells twice, and
+`ManualChangeTests.asksAboutATripThatHasOnlyRemovedStopsOfAKeptSection` is expected to fail.

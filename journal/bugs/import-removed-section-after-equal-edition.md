@@ -6,17 +6,20 @@ section went on sale without a question.
 **Cause.** Stops are manual if their hash differs from the recorded one, and the equal edition recorded theirs. After `--keep-manual`
 for a different edition they stayed manual, but a continuing trip was suspected only in the import that changed the train.
 
-**Fix.** An edition that equals manual stops records the inverted hash. The record's fields and syntax are unchanged, and earlier
-importers read it as manual stops too. `Confirmation.streamRemovedSections` asks about a new continuing trip even if the train is
-unchanged.
+**Failed attempt.** Commit `b48739ea` recorded the inverted hash if an edition equalled manual stops, so that they stayed manual.
+That caused [a double sale](import-equal-edition-hides-conflict.md), which is worse, and was undone.
 
 Keeping the former hash passed the tests, but was undone. If the feed then reverted, the manual stops would stay without a question,
 including an added section that another train may now have. Recording 0 was undone too, because an unchanged feed would then dispute the
 operator's next change. `acceptsAnUnchangedFeedThatEqualledEarlierManualStops` covers that.
 
-**Test.** `ManualChangeTests`: `keepsARemovedSectionOffSaleAfterAnEditionWithoutIt`, `asksAboutARemovedSectionAfterAnEditionWithoutIt`
-and `keepsManualStopsThatAnEditionEqualledUntilTheyAreOverwritten`. `keepsARemovedSectionOffSaleIfTheFeedListsItAsATrip` now expects a
+**Partial fix.** While the stops remain manual, `Confirmation.streamRemovedSections` asks about a new continuing trip even if the train
+is unchanged, but [only on its date](import-unnumbered-connection-blocks-next-week.md).
+
+**Open.** After an equal edition, nothing stored tells that an operator removed the section.
+
+**Test.** `ManualChangeTests.keepsARemovedSectionOffSaleAfterAnEditionWithoutIt` is expected to fail.
+`asksAboutARemovedSectionAfterAnEditionWithoutIt` shows the partial fix. `keepsARemovedSectionOffSaleIfTheFeedListsItAsATrip` expects a
 question about its new connection, because its stored state equals that of a returning section.
 
-**Cost.** If an operator anticipates the feed, the feed's next change of those stops needs a decision. A new connection at either end of
-a train with manual stops needs a row once. Stops that an earlier importer found equal remain the feed's.
+**Cost.** A new connection of the same date at either end of a train with manual stops needs a row once.

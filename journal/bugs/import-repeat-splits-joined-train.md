@@ -12,3 +12,5 @@ rejected, because the return of that train after a cancellation would no longer 
 
 **Cost.** A booking across the junction is a conflict in the first import. The printed rows of both trips resolve it, although the
 message lists them as alternatives. The same rows resolve a departure that an earlier importer joined.
+
+**Follow-up.** [A missing row, and trips whose first has no number](import-two-numbers-row-not-printed.md).

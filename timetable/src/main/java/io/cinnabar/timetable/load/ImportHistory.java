@@ -261,7 +261,7 @@ final class ImportHistory {
         return listEntries(createTripKey(train)).stream()
                 .anyMatch(entry -> entry.date().equals(date)
                         && !entry.isMerged()
-                        && entry.record().hasStops(hashStops(train, date)));
+                        && entry.record().getPartHash(DefinitionPart.STOPS) == hashStops(train, date));
     }
 
     /** Returns the nearest departure of a single trip on its weekday, if rows merged that. */

@@ -130,14 +130,7 @@ final class ImportPlan {
         }
         ImportRecord record = createRecord(match, definition);
         Itinerary itinerary = loaded.getItinerary();
-        // An equal hash alone is no evidence of equal flags, because the recorded schedule may count from manual stops.
-        boolean isUnchanged = (loaded.hasManualSchedule() || loaded.belongsToOtherFeed(options.feedName()))
-                ? record.getPartHash(DefinitionPart.SCHEDULE)
-                        == loaded.getRecord().getPartHash(DefinitionPart.SCHEDULE)
-                : record.equals(loaded.getRecord())
-                        && !loaded.getState().removedFromTimetable()
-                        && loaded.getState().importedHash() == definition.computeHash();
-        if (isUnchanged
+        if (record.getPartHash(DefinitionPart.SCHEDULE) == loaded.getRecord().getPartHash(DefinitionPart.SCHEDULE)
                 || !ThreeWayMerge.compare(loaded, record, options.manualChanges())
                         .keptParts()
                         .contains(DefinitionPart.STOPS)) {
@@ -147,7 +140,10 @@ final class ImportPlan {
         DepartureDefinition source = canComputeSchedule
                 ? timetable.createDefinition(match.train().withItinerary(itinerary), match.id())
                 : definition;
-        if (loaded.hasManualSchedule() || !canComputeSchedule) {
+        // If the feed has extended the train, the schedule of the imported section can precede its arrival.
+        boolean hasSameFeedStops =
+                record.getPartHash(DefinitionPart.STOPS) == loaded.getRecord().getPartHash(DefinitionPart.STOPS);
+        if (loaded.hasManualSchedule() || (!canComputeSchedule && hasSameFeedStops)) {
             source = findImportedSection(match, record).orElse(source);
         }
         return DefinitionPart.replaceParts(definition, Set.of(DefinitionPart.SCHEDULE), source);
@@ -203,30 +199,27 @@ final class ImportPlan {
                 .toList();
     }
 
-    /** Inverts the hash of the stops if the feed's equal an operator's, which would otherwise cease to be manual. */
-    @SuppressWarnings("EnumOrdinal") // The hashes are listed by ordinal.
     private ImportRecord createRecord(Match match, DepartureDefinition definition) {
-        List<Integer> partHashes = new ArrayList<>(hasher.computeHashes(definition));
-        LoadedDeparture loaded = match.loaded();
-        int stopsIndex = DefinitionPart.STOPS.ordinal();
-        if (loaded != null
-                && loaded.getRecord() != null
-                && loaded.hasManualStops()
-                && options.manualChanges() != Policy.APPLY_FEED
-                && partHashes.get(stopsIndex).equals(loaded.getPartHashes().get(stopsIndex))) {
-            partHashes.set(stopsIndex, ~partHashes.get(stopsIndex));
-        }
-        return ImportRecord.create(options.feedName(), timetable.settings(), match.train(), partHashes);
+        return ImportRecord.create(
+                options.feedName(), timetable.settings(), match.train(), hasher.computeHashes(definition));
     }
 
     private void planAmbiguity(Ambiguity ambiguity, int bookingCount) {
         LoadedDeparture departure = ambiguity.departure();
         unresolved.add(departure);
-        report(
-                departure.getId(),
-                Kind.AMBIGUOUS,
-                addManualChanges(DecisionRows.describeAmbiguity(scope, ambiguity), departure),
-                bookingCount);
+        List<String> messages = addManualChanges(DecisionRows.describeAmbiguity(scope, ambiguity), departure);
+        // Each trip that duplicates a section of the departure has its own ambiguity.
+        Difference earlier = differences.get(departure.getId());
+        if (earlier != null && ambiguity.duplicateOf() != null) {
+            messages = Stream.of(
+                            List.of("if several trips are this train, pass the row of each"),
+                            earlier.changes(),
+                            messages)
+                    .flatMap(List::stream)
+                    .distinct()
+                    .toList();
+        }
+        report(departure.getId(), Kind.AMBIGUOUS, messages, bookingCount);
     }
 
     private static List<String> addManualChanges(List<String> messages, LoadedDeparture departure) {

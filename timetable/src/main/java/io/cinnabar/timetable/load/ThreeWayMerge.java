@@ -29,7 +29,7 @@ record ThreeWayMerge(
         for (DefinitionPart part : DefinitionPart.values()) {
             int loadedHash = loaded.getPartHashes().get(part.ordinal());
             int nextHash = next.partHashes().get(part.ordinal());
-            if (loadedHash == nextHash || (part == DefinitionPart.STOPS && next.hasStops(loadedHash))) {
+            if (loadedHash == nextHash) {
                 continue;
             }
             // Release 0.1 did not record who loaded a definition. Its stops count as the feed's, and its coaches as an
@@ -41,10 +41,7 @@ record ThreeWayMerge(
             isManual |= part == DefinitionPart.SCHEDULE
                     && merge.keptParts.contains(DefinitionPart.STOPS)
                     && !canComputeSchedule(loaded.getItinerary(), next);
-            boolean isFeedUnchanged = previous != null
-                    && (part == DefinitionPart.STOPS
-                            ? previous.hasStops(nextHash)
-                            : previous.getPartHash(part) == nextHash);
+            boolean isFeedUnchanged = previous != null && previous.getPartHash(part) == nextHash;
             if (policy == Policy.APPLY_FEED || !(isManual || loaded.belongsToOtherFeed(next.feedName()))) {
                 merge.replacedParts.add(part);
             } else if (policy == Policy.KEEP_CLUSTER || isFeedUnchanged) {

@@ -20,6 +20,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -221,7 +222,8 @@ public final class Confirmation {
                                 .map(train -> Candidate.compare(train, departure))
                                 .filter(Candidate::hasCommonSection))
                 .filter(rival -> rival.train().getMerge() == Train.Merge.BY_NAME
-                        && ((departure.isCancelled() && rival.hasSameDate())
+                        && ((departure.isCancelled()
+                                        && (rival.hasSameDate() || rival.shiftSeconds() <= Matching.MAX_SHIFT_SECONDS))
                                 || rival.isSimultaneous()
                                 || sharesIdentifier(rival)
                                 || resembles(rival.train(), departure)))
@@ -354,7 +356,10 @@ public final class Confirmation {
                         .toList());
     }
 
-    /** Returns the new trains that continue or precede the match's train. Any earlier edition may have had their section. */
+    /**
+     * Returns the new trains that continue or precede the match's train. If that is unchanged, only those of its date
+     * count, whose section an earlier edition may have had.
+     */
     private Stream<Train> streamRemovedSections(Match match) {
         LoadedDeparture departure = requireNonNull(match.loaded());
         Itinerary itinerary = match.train().getItinerary();
@@ -365,6 +370,7 @@ public final class Confirmation {
                 .filter(train -> isNew(train)
                         && (itinerary.isContinuedBy(train.getItinerary())
                                 || train.getItinerary().isContinuedBy(itinerary))
+                        && (train.getDate().equals(match.train().getDate()) || !departure.wasImportedWith(itinerary))
                         && !isKnownConnection(train, departure));
     }
 
@@ -418,14 +424,41 @@ public final class Confirmation {
         }
         List<Call> section = isAfter ? inwardCalls.reversed() : inwardCalls;
         long shiftSeconds = alignment.getShiftSeconds() == Alignment.UNRELATED ? 0 : alignment.getShiftSeconds();
+        Itinerary untimedCalls = boundUntimedCalls(
+                new Itinerary(departure.getItinerary().originSeconds(), inwardCalls.subList(0, inwardCalls.size() - 1)),
+                isAfter ? ownItinerary.getEndSeconds() : ownItinerary.getStartSeconds(),
+                isAfter);
         return Stream.of(
                         changedIndex
                                 .findNear(departure.getItinerary(), Matching.MAX_SHIFT_SECONDS + shiftSeconds)
                                 .stream(),
                         changedIndex.findNear(ownItinerary, Matching.MAX_SHIFT_SECONDS + shiftSeconds).stream(),
+                        changedIndex.findNear(untimedCalls, Matching.MAX_SHIFT_SECONDS + shiftSeconds).stream(),
                         streamUndecidedNamesakes(departure, _ -> true))
                 .flatMap(trains -> trains)
                 .filter(train -> gainsLeg(train, section, true) || gainsLeg(train, section, false));
+    }
+
+    /**
+     * Returns the untimed calls of {@code keptEnd}, which lists its outermost call first, each with a stay that spans
+     * {@code junctionSeconds} and all its times. An untimed outermost call extends that by {@link
+     * Alignment#MAX_OVERLAP_SHIFT_SECONDS}.
+     */
+    private static Itinerary boundUntimedCalls(Itinerary keptEnd, long junctionSeconds, boolean isAfter) {
+        LongSummaryStatistics times = keptEnd.calls().stream()
+                .filter(Call::hasTime)
+                .mapToLong(call -> keptEnd.originSeconds() + call.departureSeconds())
+                .summaryStatistics();
+        times.accept(junctionSeconds);
+        int marginSeconds = keptEnd.calls().getFirst().hasTime() ? 0 : Alignment.MAX_OVERLAP_SHIFT_SECONDS;
+        int departureSeconds = Math.clamp(times.getMax() - times.getMin() + marginSeconds, 0, Integer.MAX_VALUE);
+        return new Itinerary(
+                times.getMin() - (isAfter ? 0 : marginSeconds),
+                keptEnd.calls().stream()
+                        .filter(call -> !call.hasTime())
+                        .map(call -> new Call(
+                                call.station(), 0, departureSeconds, call.pickupAllowed(), call.dropOffAllowed()))
+                        .toList());
     }
 
     /** Returns whether the train newly leaves, or else newly arrives at, a station where {@code section} does the same. */
@@ -557,7 +590,7 @@ public final class Confirmation {
         LocalDate date = train.getDate().plusDays(dayCount);
         int stopsHash = DefinitionPart.hashStops(shiftDate(train, dayCount).toStops());
         return recordsByDate.computeIfAbsent(date, this::listRecords).stream()
-                .anyMatch(record -> record.hasStops(stopsHash)
+                .anyMatch(record -> record.getPartHash(DefinitionPart.STOPS) == stopsHash
                         && (train.mayHaveNumber(record.number())
                                 || record.tripHash() == ImportRecord.hashTripId(train.getTripId())));
     }

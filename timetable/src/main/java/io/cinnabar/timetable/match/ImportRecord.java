@@ -19,8 +19,7 @@ import org.jspecify.annotations.Nullable;
  * What an import stores with a departure, as its import source, for the next import to compare with.
  *
  * @param number the feed's train number, or empty
- * @param partHashes of the definition that the feed gave, so a part with another hash was changed by an operator.
- *     That of the stops is inverted if the feed equalled manual stops, so that they stay manual.
+ * @param partHashes of the definition that the feed gave, so a part with another hash was changed by an operator
  */
 public record ImportRecord(String feedName, String number, long tripHash, List<Integer> partHashes, Set<Input> inputs) {
     /** The feed names that the format can hold. */
@@ -95,12 +94,6 @@ public record ImportRecord(String feedName, String number, long tripHash, List<I
     @SuppressWarnings("EnumOrdinal") // The hashes are listed by ordinal.
     public int getPartHash(DefinitionPart part) {
         return partHashes.get(part.ordinal());
-    }
-
-    /** Returns whether the feed gave the stops with {@code stopsHash}. */
-    public boolean hasStops(int stopsHash) {
-        int recordedHash = getPartHash(DefinitionPart.STOPS);
-        return recordedHash == stopsHash || recordedHash == ~stopsHash;
     }
 
     public String format() {

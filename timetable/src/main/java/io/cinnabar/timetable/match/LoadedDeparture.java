@@ -211,7 +211,8 @@ public final class LoadedDeparture {
 
     /** Returns whether the last import gave it the stops of {@code itinerary}, whatever an operator has changed since. */
     boolean wasImportedWith(Itinerary itinerary) {
-        return record != null && record.hasStops(DefinitionPart.hashStops(itinerary.toStops()));
+        return record != null
+                && record.getPartHash(DefinitionPart.STOPS) == DefinitionPart.hashStops(itinerary.toStops());
     }
 
     /** Returns whether {@code train} has its number, or its trip id if either has no number. */

@@ -17,19 +17,22 @@ import java.util.stream.IntStream;
 final class Sections {
     private Sections() {}
 
-    /** Returns two or more {@code sections} as one train, if each continues the previous one. A record has one train number, so the next import could not join a section with another. */
+    /** Returns two or more {@code sections} as one train, if each continues the previous one. A record has the first section's number, if any, so the next import could not join a section with another. */
     static Optional<Train> joinTrains(List<Train> sections) {
         long numberCount = sections.stream()
                 .map(Train::getNumberKey)
                 .filter(key -> !key.isEmpty())
                 .distinct()
                 .count();
-        if (sections.size() < 2 || numberCount > 1) {
+        if (sections.size() < 2) {
             return Optional.empty();
         }
         List<Train> trains = sections.stream()
                 .sorted(Comparator.comparingLong(train -> train.getItinerary().getStartSeconds()))
                 .toList();
+        if (numberCount > 1 && !trains.getFirst().getNumberKey().isEmpty()) {
+            return Optional.empty();
+        }
         Itinerary joined = trains.getFirst().getItinerary();
         for (Train train : trains.subList(1, trains.size())) {
             if (!joined.isContinuedBy(train.getItinerary())) {

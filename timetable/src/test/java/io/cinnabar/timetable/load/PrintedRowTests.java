@@ -288,6 +288,48 @@ class PrintedRowTests extends ImportTestBase {
         assertThat(harness.listDepartures()).isEqualTo(expectedDepartures);
     }
 
+    @Test
+    void printsTheRowOfEachTripOfASplitWithNewTripIds() {
+        String[] trips = {"p 100 A=8:00 B=9:00", "u 101 B=9:00 C=10:00 D=11:00"};
+        load("t - A=8:00 B=9:00 C=10:00 D=11:00");
+        sell("t", "A", "D");
+        harness.setDecisions(listRows(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips)).stream()
+                .filter(row -> !row.startsWith(","))
+                .toArray(String[]::new));
+        assertThat(load(trips).createdCount()).isZero();
+        assertSold("t", "A", "D");
+    }
+
+    @Test
+    void keepsJoiningTwoNumbersAfterAnUnnumberedFirstTrip() {
+        String[] trips = {"t - A=8:00 B=9:00", "p 100 B=9:00 C=10:00", "u 101 C=10:00 D=11:00"};
+        load("t - A=8:00 B=9:00 C=10:00 D=11:00");
+        sell("t", "A", "D");
+        load(trips);
+        load(trips);
+        assertOnSale("t ABCD 08:00");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2030-03-05, true", "2030-03-05, false", "'', true", "'', false"})
+    void asksAboutACancelledTrainThatRowsMergeAcrossMidnight(String rowDate, boolean hasReturned) {
+        load("t 100 A=23:55 B=24:30", OTHER_TRIP);
+        sell("100", "A", "B");
+        harness.setDecisions(CANCELLATION_ROW);
+        load(CLOSE_WITHDRAWN, OTHER_TRIP);
+        selectEdition(1);
+        String[] trips = {"p 110 A=0:03 B=0:38", "q 210 A=0:03 B=0:38"};
+        String mergingRows = "p,110,%1$s,,\nq,110,%1$s,,".formatted(rowDate);
+        harness.setDecisions(mergingRows);
+        List<String> rows = listRows(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips));
+        int rowIndex = hasReturned ? 0 : 2;
+        harness.setDecisions(rowDate.isEmpty() ? mergingRows : "", rows.get(rowIndex), rows.get(rowIndex + 1));
+        assertThat(load(trips).createdCount()).isEqualTo(hasReturned ? 0 : 1);
+        assertThat(load(trips).createdCount()).isZero();
+        assertThat(harness.buy(createId("100"), "A", "B", 0)).isFalse();
+        assertThat(harness.buy(createId("100"), "A", "B", 1)).isEqualTo(hasReturned);
+    }
+
     /** Rows merge the trip {@code t} of {@code dayOffset} days after {@code DATE} with {@code u} of the next date. */
     private void selectMergedNight(int dayOffset) {
         LocalDate date = DATE.plusDays(dayOffset);
