@@ -12,3 +12,5 @@ in between, or came from an earlier build, still admits such a list.
 **Test.** `IdempotencyKeyTests.theKeyOfAPutLoadsNoFurtherDeparture` fails without the fix.
 
 **Cost.** One more round trip and one more stored result for such a `PUT`; not measured.
+A model-run check found another: if a `PUT` of its first item reuses the key of a list of 0.1, that list's retry gets 422, [as after other reuses](fence-hides-former-receipt.md).
+The fix stays, because the bug that it replaces loaded departures and needed no upgrade.

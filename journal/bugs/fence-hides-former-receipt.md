@@ -1,4 +1,4 @@
-# A refused reuse of a key hid the receipt that 0.1 had stored under it
+# A refused reuse of a key hides the receipt that 0.1 had stored under it
 
 **Found by** a model-run test of leads, on real processes.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The refusal's [fence](refused-retry-stays-unknown.md) took the request id, which was free because the receipt of 0.1 is under another one.
 
-**Fix.** After `REQUEST_ID_REUSED`, an attempt without details looks up its former result under a random request id. No rule of the state machine changes.
+**Tried and undone.** After `REQUEST_ID_REUSED`, an attempt without details looked up its former result under a random request id. That fixed this case, but a model-run
+check found two worse ones. Above the memory limit, another sale under a used key got `duplicate-booking` with the first sale's reference, with no upgrade. Under
+the key of a list of 0.1, a `PUT` got 201 without being applied, and another list loaded a departure.
 
-**Test.** `FormerResultTests.aRefusedReuseOfAKeyKeepsItsFormerReceipt` fails without the fix.
-
-**Cost.** One more log entry for each such refusal. A request with details is still refused while the fence is kept, since that lookup would log details that may have been erased.
+**Open.** Nothing applies twice, and the refusal ends with the fence. `FormerResultTests.aRefusedReuseOfAKeyKeepsItsFormerReceipt` is expected to fail.

@@ -40,26 +40,7 @@ final class PendingRequest<T> {
             return submit(request.createExecution(command));
         }
         FormerId formerId = deriveFormerId(formerSalt);
-        return submitAfterProbe(command, formerId, () -> submit(request.createExecution(command, formerId)))
-                .exceptionallyCompose(failure -> findFormerResult(command, formerId, failure));
-    }
-
-    /**
-     * The {@linkplain #failAfterFence fence} of another request may occupy the request id. So the result of release 0.1 is
-     * looked up once more under an unused one, which executes nothing and sends no details.
-     */
-    private CompletableFuture<NamedResult<T>> findFormerResult(
-            Command<?> command, FormerId formerId, Throwable failure) {
-        if (!submitter.isRequestIdReused(failure.getCause() == null ? failure : failure.getCause())
-                || removeDetails(command) != null) {
-            return CompletableFuture.failedFuture(failure);
-        }
-        return submitter
-                .submit(request.createFormerResultLookup(command, formerId), UUID.randomUUID())
-                .handle((outcome, unused) -> outcome != null && outcome.isPresent()
-                        ? completedFuture(recordOutcome(outcome.get()))
-                        : CompletableFuture.<NamedResult<T>>failedFuture(failure))
-                .thenCompose(result -> result);
+        return submitAfterProbe(command, formerId, () -> submit(request.createExecution(command, formerId)));
     }
 
     /** Is {@link #execute}, but returns {@code rejection} instead of executing {@code command}. */

@@ -385,6 +385,7 @@ class FormerResultTests extends NamedInventoryTestBase {
     }
 
     @Test
+    @ExpectedToFail("the fence occupies the request id, and the receipt of 0.1 is under another")
     void aRefusedReuseOfAKeyKeepsItsFormerReceipt() {
         Command.Cancel cancellation = new Command.Cancel(parseReference(buy(LINE)));
         submitFormer(cancellation, deriveId(0, 0)).getValue();
