@@ -19,3 +19,5 @@ A replica that stops serving for another reason no longer passes, and a rejoin t
 
 **Tests.** `SkippedReadCheckTests`, and the seed in `SimulationTests`. With this change alone the seed passes; without the call of the observer it fails with
 its original fingerprint.
+
+A model-run check found the replacement stricter except in one point: it read the rejoin's readiness, not whether the replica refuses requests. It now reads the latter.

@@ -7,12 +7,15 @@ With a cut link, a transfer waited for the damaged record of its only source, an
 
 **Cause.** Every lease paused the repair's timeout, and a stalled transfer takes a new lease every 20 s with no interval.
 
-**Fix.** A lease pauses it only for 5 s after it was opened or a fetch was served. A refused fetch does not count. Bounding the total pause was rejected, because that would
-interrupt every long transfer.
+**Fix.** Once a lease has replaced an idle one, the leases pause it only for 5 s after one was opened or a fetch was served. A refused fetch does not count. Bounding the total
+pause was rejected, because that would interrupt every long transfer.
+
+**A wrong first attempt** applied this to the first lease too. A model-run check showed that at 150 kB/s, where the queued responses take longer than 5 s, the source ended
+a progressing transfer three times.
 
 **Test.** `DiskScenarioTests.stalledTransferOfAPeerDoesNotBlockTheRepairOfDetails` fails without the fix.
 
-**Cost.** A damaged source may end a transfer that fetches from it less often than every 5 s.
+**Cost.** The repair waits about 25 s for a stalled peer. After a stall, a damaged source may end a transfer that fetches from it less often than every 5 s.
 
 **Elsewhere.** By the code, the same leases deferred the comparison of every byte without limit. It now runs every 10 minutes during a recovery:
 `MarkerSchedulerTests.endlessRecoveryOfAPeerDefersADigestByAtMostTenMinutes`.

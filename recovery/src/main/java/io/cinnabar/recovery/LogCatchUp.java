@@ -176,7 +176,7 @@ final class LogCatchUp {
                 && context.log().estimateBytes(log.gapIndex() + 1, log.lastIndex()) > maxBytesAfterGap;
     }
 
-    private long estimateMissedBytes(LogView log) {
+    long estimateMissedBytes(LogView log) {
         return (sources.getHighestCommitIndex() - log.commitIndex()) * sources.getEntryBytes();
     }
 }

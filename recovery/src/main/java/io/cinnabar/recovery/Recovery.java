@@ -207,7 +207,7 @@ public final class Recovery {
         return !snapshotLeases.isEmpty();
     }
 
-    /** Is {@link #isServingTransfer}, but false while the peers fetch nothing that this replica can send. */
+    /** Is {@link #isServingTransfer}, but false while a peer that has begun again after a stall fetches nothing. */
     public boolean isServingActiveTransfer() {
         return snapshotLeases.hasActiveLease();
     }

@@ -46,12 +46,17 @@ public final class SnapshotLeases {
     private LeaseLimits limits = LeaseLimits.NONE;
     private long nextUndoCheckNanos;
     private long activityNanos;
+    private long lastHeldNanos;
+
+    /** Whether a lease has replaced an idle one. Idleness alone may only mean that a slow link drains the responses. */
+    private boolean hasStalled;
 
     /** @param snapshotOpener opens a snapshot at the last dispatched entry, or returns null if it cannot be served */
     public SnapshotLeases(RecoveryContext context, Supplier<@Nullable Snapshot> snapshotOpener) {
         this.context = context;
         this.snapshotOpener = snapshotOpener;
         nextUndoCheckNanos = context.getNanos();
+        lastHeldNanos = nextUndoCheckNanos - LEASE_NANOS;
     }
 
     public void handleMarker(LogEntry entry) {
@@ -78,6 +83,7 @@ public final class SnapshotLeases {
         Lease lease = new Lease(peerId, sessionId, snapshot);
         closeLeases(other -> other.peerId == peerId && !other.isRenewed);
         leases.add(lease);
+        hasStalled = context.getNanos() - lastHeldNanos < LEASE_NANOS && (hasStalled || isIdle());
         recordActivity();
         snapshot.whenReady(() -> lease.sendOffer(/* includesImageList= */ true));
     }
@@ -108,9 +114,13 @@ public final class SnapshotLeases {
         return leases.isEmpty();
     }
 
-    /** Returns whether a lease is held, and one was recently opened or has recently served a fetch. */
+    /** Returns whether a lease is held, unless a transfer has stalled and the leases are idle again. */
     public boolean hasActiveLease() {
-        return !leases.isEmpty() && context.getNanos() - activityNanos < IDLE_NANOS;
+        return !leases.isEmpty() && !(hasStalled && isIdle());
+    }
+
+    private boolean isIdle() {
+        return context.getNanos() - activityNanos >= IDLE_NANOS;
     }
 
     void recordActivity() {
@@ -128,6 +138,9 @@ public final class SnapshotLeases {
     /** Ends the leases that are not renewed, or that cost more than this replica can afford. */
     public void tick() {
         long nowNanos = context.getNanos();
+        if (!leases.isEmpty()) {
+            lastHeldNanos = nowNanos;
+        }
         revokeLeases("it was not renewed", lease -> nowNanos - lease.renewalNanos > LEASE_NANOS);
         revokeLeases(
                 "garbage collection cannot wait longer",

@@ -6,7 +6,6 @@ import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.recovery.LogView;
-import io.cinnabar.recovery.Readiness;
 import io.cinnabar.recovery.Recovery;
 import io.cinnabar.recovery.RecoveryContext;
 import io.cinnabar.recovery.RecoveryEffect;
@@ -40,6 +39,7 @@ final class RecoveryDriver implements RecoveryHost {
     private final ReplicaObserver observer;
     private final Recovery recovery;
     private boolean isCatchingUp;
+    private boolean hasFailedTransfer;
 
     RecoveryDriver(
             ReplicaEnvironment environment,
@@ -82,6 +82,14 @@ final class RecoveryDriver implements RecoveryHost {
                 && !raft.isBehindLeaderTail()
                 && !raft.isSkipPending()
                 && !isCatchingUp;
+    }
+
+    /** Tells the observer of a transfer that has failed since the last call, and whether requests are still admitted. */
+    void reportFailedTransfer(boolean isServing) {
+        if (hasFailedTransfer) {
+            hasFailedTransfer = false;
+            observer.onTransferFailed(isServing);
+        }
     }
 
     void flush() {
@@ -162,9 +170,7 @@ final class RecoveryDriver implements RecoveryHost {
                 applier.onSnapshotStored();
             }
             case DiscardState _ -> {
-                if (applier.getView().origin() == StateView.Origin.TRANSFER) {
-                    observer.onTransferFailed(recovery.getReadiness() != Readiness.RECOVERING);
-                }
+                hasFailedTransfer |= applier.getView().origin() == StateView.Origin.TRANSFER;
                 applier.discardState();
             }
             case Execute execute -> applier.addEntries(execute.entries());

@@ -366,6 +366,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         raft.releaseEntries(applier.getDispatchedIndex());
         lagMonitor.update(raft.getLeaderCommitIndex(), applier.getDispatchedIndex(), nowNanos);
         requests.setRefusal(findRefusal(nowNanos));
+        recoveryDriver.reportFailedTransfer(isServing());
         reads.dispatchConfirmed(state.getEngine(), applier.getDispatchedIndex());
     }
 

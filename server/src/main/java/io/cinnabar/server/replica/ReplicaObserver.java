@@ -21,7 +21,7 @@ public interface ReplicaObserver {
     /** The replica holds its state for a peer. {@code gapIndex} is the end of its gap, or 0. */
     default void onSnapshotLeased(long gapIndex) {}
 
-    /** A transfer has failed, and its state is discarded. {@code isServing} is the rejoin's readiness at that instant. */
+    /** A transfer has failed, and its state is discarded. {@code isServing} says whether the replica then admits requests. */
     default void onTransferFailed(boolean isServing) {}
 
     /** The replica has found its state damaged or diverged. Its next metadata write records that. */

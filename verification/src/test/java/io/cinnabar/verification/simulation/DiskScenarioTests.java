@@ -215,8 +215,8 @@ class DiskScenarioTests {
             scenario.network.setLinkState(2, 1, LinkState.DROPPING);
             erased.start();
 
-            // The first transfer still holds its lease.
-            scenario.runMillis(18_000);
+            // The first transfer has stalled, and the second still holds its lease.
+            scenario.runMillis(38_000);
 
             List<Boolean> areComplete = scenario.getMachines().stream()
                     .map(machine -> machine.getStatus().health().isComplete())
