@@ -12,4 +12,4 @@ Finder: the simulator, in 100,000 seeds at `666e3b82`. All five fail at `18c5dd3
 A lead from reading the code was a bug too: [split fetches starved the log](split-fetches-starve-log.md).
 
 With these fixes, the 65,000 seeds from 160,000,000 passed; the last 45,000 of them ran on the code of `0e86b263`. A patched build that resumes
-an eligible log without waiting for a stall passed the 4,000 seeds from 161,000,000. None of the fixes was tried on real processes.
+an eligible log without waiting for a stall passed the 4,000 seeds from 161,000,000. On real processes, a model-run check saw the first case sell after 4 s instead of 30 s; it had no targeted test of the others.
