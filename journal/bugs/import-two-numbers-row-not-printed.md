@@ -12,5 +12,5 @@ numbers even if the record gets neither.
 
 **Cost.** A longer message.
 
-**Not pursued.** The check saw once that, for a retired unnumbered train that keeps its `trip_id`, passing only the first printed row
-puts the second trip on sale.
+**Limit.** For a retired unnumbered train that keeps its `trip_id`, passing only the first printed row
+[puts the second trip on sale](import-retired-split-sells-second-trip.md).

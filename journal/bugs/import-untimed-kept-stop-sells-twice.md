@@ -11,5 +11,5 @@ as two trains. With `--keep-manual`, a seat that was booked to D sold again.
 
 **Cost.** Each new train at that stop in that interval, or within three hours of it, needs a row once.
 
-**Limit.** By the code, a trip with another number and `trip_id` is still missed beyond that interval, or if the feed has no time for
-its call.
+**Limit.** By the code, a trip with another number and `trip_id` is still missed beyond that interval, or if
+[the feed has no time for its call](import-untimed-feed-call-sells-twice.md).

@@ -480,6 +480,44 @@ class ManualChangeTests extends ImportTestBase {
     }
 
     @Test
+    @ExpectedToFail("ItineraryIndex omits the calls of the feed that have no time")
+    void asksAboutATripWithoutATimeAtAKeptStop() {
+        load("t1 412 A=8:00 B=9:00 C=10:00 D=11:00");
+        setStops("412", "A=8:00 B=9:00 D=11:00");
+        sell("412", "A", "D");
+        harness.setDecisions(NAMING_ROW);
+        harness.importTrips(KEEP, TRAIN, "u 200 C=10:00 D= E=12:00");
+        assertOnSale("412 ABD 08:00");
+    }
+
+    @Test
+    @ExpectedToFail("A kept schedule differs from the recorded hash, so the next import treats it as an operator's")
+    void refusesToKeepAnEarlierRetireTimeThatAnImportHasAlreadyKept() {
+        harness.retireAfter = Duration.ofHours(1);
+        load(TRAIN + " D=10:00");
+        setStops("412", "A=8:00 B=9:00");
+        insertUntimedStop(2);
+        sell("412", "A", "D");
+        harness.setDecisions(NAMING_ROW);
+        load(KEEP, TRAIN + " D=9:55");
+        assertThat(harness.importTrips(KEEP, TRAIN + " D=20:00").canLoad()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("The rows of the two trips are printed as alternatives, and a trip without a row is a new train")
+    void keepsARetiredTrainOffSaleAfterThePrintedRowOfItsFirstTrip() {
+        load("t - A=8:00 B=9:00 C=10:00");
+        harness.execute(new Command.SetSalesOpen(createId("t"), false));
+        assertThat(harness.execute(new Command.RetireDeparture(createId("t"))).isAccepted())
+                .isTrue();
+        String[] trips = {"t 100 A=8:00 B=9:00", "u 101 B=9:00 C=10:00"};
+        harness.setDecisions(
+                listRows(assertRefused(DEFAULTS, Kind.AMBIGUOUS, trips)).getFirst());
+        harness.importTrips(DEFAULTS, trips);
+        assertOnSale();
+    }
+
+    @Test
     void acceptsARetimedTrainOnASectionThatAnOperatorAdded() {
         load(TRAIN, "u 200 B=10:00 C=11:00");
         setStops("412", "A=8:00 B=9:00 C=10:00");

@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A true row that an error prints resolves it, and neither moves a booking to another train nor sells its seat again. */
 class PrintedRowTests extends ImportTestBase {
@@ -298,6 +299,19 @@ class PrintedRowTests extends ImportTestBase {
                 .toArray(String[]::new));
         assertThat(load(trips).createdCount()).isZero();
         assertSold("t", "A", "D");
+    }
+
+    @Test
+    @ExpectedToFail(
+            "Once the times are equal, the second departure takes the trip without a row before the trips are joined")
+    void repeatsAnImportWithThePrintedRowOfAMovedJunction() {
+        load("t 412 B=8:30 C=9:00 D=9:30", "u 412 D=9:30 E=10:00 F=10:30");
+        sell("412-B", "B", "D");
+        String[] trips = {"t 412 B=12:30 C=13:00", "u 412 C=13:00 D=13:30 E=14:00 F=14:30"};
+        harness.setDecisions(
+                listRows(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips)).getFirst());
+        load(CLOSE_WITHDRAWN, trips);
+        assertThat(harness.importTrips(CLOSE_WITHDRAWN, trips).canLoad()).isTrue();
     }
 
     @Test
