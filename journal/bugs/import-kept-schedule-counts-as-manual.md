@@ -7,6 +7,6 @@ departure kept its `retire_time` of 11:00. Without the first edition, the second
 **Cause.** The first import keeps the schedule, but records the hash of the feed's. `LoadedDeparture.hasManualSchedule` is then true,
 so `ImportPlan.findDispute` skips its comparison with the feed's retire time.
 
-**Open.** No fix was attempted.
+**Fix.** Whoever set it, a `retire_time` before the feed's arrival at an untimed last stop is refused. Such a departure then needs a `PUT`.
 
-**Test.** `ManualChangeTests.refusesToKeepAnEarlierRetireTimeThatAnImportHasAlreadyKept`, expected to fail.
+**Test.** `ManualChangeTests.refusesToKeepAnEarlierRetireTimeThatAnImportHasAlreadyKept` fails without the fix.

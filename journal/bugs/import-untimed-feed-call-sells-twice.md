@@ -6,6 +6,6 @@ at D, the import asks. `b7106cc5` sells it twice in both cases.
 
 **Cause.** `Confirmation.streamKeptEnd` searches an `ItineraryIndex` of the feed's trains, which omits calls without a time.
 
-**Open.** No fix was attempted.
+**Fix.** It also searches those calls, each with a stay that spans its trip. That costs a second index, and can ask about more trips at a kept stop.
 
-**Test.** `ManualChangeTests.asksAboutATripWithoutATimeAtAKeptStop`, expected to fail.
+**Test.** `ManualChangeTests.asksAboutATripWithoutATimeAtAKeptStop` fails without the fix.

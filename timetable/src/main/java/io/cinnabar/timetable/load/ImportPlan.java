@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DepartureState;
+import io.cinnabar.protocol.inventory.Stop;
 import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.gtfs.Timetable;
 import io.cinnabar.timetable.gtfs.Train;
@@ -351,6 +352,18 @@ final class ImportPlan {
                 return "its retire_time=%s precedes the feed's, and its manual stops lack the times for another; set those times or its retire_time, or pass --overwrite-manual"
                         .formatted(retireTime);
             }
+        }
+        // A schedule that an import has kept counts as manual too, and only the feed knows this arrival.
+        Stop lastStop = after.stops().getLast();
+        if (retireTime != null
+                && lastStop.arrivalTime() == null
+                && lastStop.departureTime() == null
+                && createDefinition(replacement.match()).stops().stream()
+                        .filter(stop -> stop.code().equals(lastStop.code()))
+                        .flatMap(stop -> Stream.ofNullable(stop.arrivalTime()))
+                        .anyMatch(retireTime::isBefore)) {
+            return "its retire_time=%s precedes the feed's arrival at its last stop, which has no time; set that time and its retire_time, or pass --overwrite-manual"
+                    .formatted(retireTime);
         }
         // A later edition may list the lost section as a new train, which would lack the operator's change.
         if (!mapping.keepsEnds()

@@ -55,6 +55,7 @@ public final class Confirmation {
 
     private final TreeMap<Long, Train> changedTrainsByStart = new TreeMap<>();
     private final ItineraryIndex<Train> changedIndex;
+    private final ItineraryIndex<Train> untimedChangedIndex;
     private final ItineraryIndex<LoadedDeparture> unmatchedIndex;
 
     private final Function<LocalDate, List<DepartureSummary>> listDepartures;
@@ -86,6 +87,10 @@ public final class Confirmation {
                 .toList();
         trains.forEach(train -> changedTrainsByStart.put(train.getItinerary().getStartSeconds(), train));
         changedIndex = new ItineraryIndex<>(trains, Train::getItinerary);
+        untimedChangedIndex = new ItineraryIndex<>(
+                trains,
+                train -> boundUntimedCalls(
+                        train.getItinerary(), train.getItinerary().getEndSeconds(), false));
         unmatchedIndex = new ItineraryIndex<>(matching.unmatched(), LoadedDeparture::getItinerary);
     }
 
@@ -428,14 +433,11 @@ public final class Confirmation {
                 new Itinerary(departure.getItinerary().originSeconds(), inwardCalls.subList(0, inwardCalls.size() - 1)),
                 isAfter ? ownItinerary.getEndSeconds() : ownItinerary.getStartSeconds(),
                 isAfter);
-        return Stream.of(
-                        changedIndex
-                                .findNear(departure.getItinerary(), Matching.MAX_SHIFT_SECONDS + shiftSeconds)
-                                .stream(),
-                        changedIndex.findNear(ownItinerary, Matching.MAX_SHIFT_SECONDS + shiftSeconds).stream(),
-                        changedIndex.findNear(untimedCalls, Matching.MAX_SHIFT_SECONDS + shiftSeconds).stream(),
-                        streamUndecidedNamesakes(departure, _ -> true))
-                .flatMap(trains -> trains)
+        long windowSeconds = Matching.MAX_SHIFT_SECONDS + shiftSeconds;
+        Stream<Train> nearTrains = Stream.of(changedIndex, untimedChangedIndex)
+                .flatMap(index -> Stream.of(departure.getItinerary(), ownItinerary, untimedCalls)
+                        .flatMap(itinerary -> index.findNear(itinerary, windowSeconds).stream()));
+        return Stream.concat(nearTrains, streamUndecidedNamesakes(departure, _ -> true))
                 .filter(train -> gainsLeg(train, section, true) || gainsLeg(train, section, false));
     }
 

@@ -480,7 +480,6 @@ class ManualChangeTests extends ImportTestBase {
     }
 
     @Test
-    @ExpectedToFail("ItineraryIndex omits the calls of the feed that have no time")
     void asksAboutATripWithoutATimeAtAKeptStop() {
         load("t1 412 A=8:00 B=9:00 C=10:00 D=11:00");
         setStops("412", "A=8:00 B=9:00 D=11:00");
@@ -491,7 +490,6 @@ class ManualChangeTests extends ImportTestBase {
     }
 
     @Test
-    @ExpectedToFail("A kept schedule differs from the recorded hash, so the next import treats it as an operator's")
     void refusesToKeepAnEarlierRetireTimeThatAnImportHasAlreadyKept() {
         harness.retireAfter = Duration.ofHours(1);
         load(TRAIN + " D=10:00");
