@@ -220,3 +220,8 @@ more, even entries that it already held, and that ended its campaign. A leadersh
 With a 2 MB/s link after an outage of 2 to 6 s, 0 of 7 rejoins had a gap and 1 served before it was complete. The missed log
 still fitted the leader's 8 MiB tail, and the live log starved on that link. With 48 MiB of details bought during the outage
 and a link of 21 MB/s, 6 of 6 were hit with a gap.
+
+## Checks of 0.2.0 before its last fixes
+
+At `18c5dd31`, 1.8 million commands on 3, 5 and 7 replicas showed no lost sale, double sale or stale read. There were five stalls of 10 to 13 s on an overloaded machine, four on
+full disks of 520 MiB, and one needless repair alert. At `b7106cc5`, 2.7 million commands showed 69 violations, all from [slow clocks after an outage](bugs/two-slow-clocks-hide-outage.md).

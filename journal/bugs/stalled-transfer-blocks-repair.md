@@ -19,3 +19,6 @@ a progressing transfer three times.
 
 **Elsewhere.** By the code, the same leases deferred the comparison of every byte without limit. It now runs every 10 minutes during a recovery:
 `MarkerSchedulerTests.endlessRecoveryOfAPeerDefersADigestByAtMostTenMinutes`.
+
+**Open.** A restart of the receiver looks like a stall. At 150 kB/s with `--route transfer`, a damaged source then ended the next transfer three times, which
+was incomplete after 200 s and takes 155 s at `b7106cc5`. That has no test. The fix stays, because the repair's backoff grows, while the former wait had no end.

@@ -22,3 +22,6 @@ the seed, in `SimulationTests`, passes with this fix alone.
 **A regression.** A model-run check showed that with `--route transfer` at 0.6 to 1 MB/s, a resumed tail of several MB delayed heartbeats and lease offers. Transfers failed
 repeatedly, and the first sale took up to 69 s instead of 36 s. A log within the leader's tail now resumes only if it lacks at most 2 MiB. That counts the padding of sectors, so 1 MiB excluded 3,000 small entries. This has no unit test, since the
 test network has no shared connection.
+
+**Open.** Above that limit, sales wait for the transfer as before: 38 s with 2.8 MB missed, against 5 s with the default route. Below it, one transfer still failed at 200 kB/s.
+`TransferProgressTests.longLogWithinTheLeaderTailResumesWhenCommitsStall` is expected to fail.

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A transfer blocks neither on a hung source nor the local log. */
 class TransferProgressTests {
@@ -26,13 +27,25 @@ class TransferProgressTests {
 
     @Test
     void logWithinTheLeaderTailResumesWhenCommitsStall() {
+        verifyLeaderTailResumes(3000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a long tail would delay the heartbeats on a slow link",
+            withExceptions = AssertionError.class)
+    void longLogWithinTheLeaderTailResumesWhenCommitsStall() {
+        verifyLeaderTailResumes(6000);
+    }
+
+    private void verifyLeaderTailResumes(int missedEntryCount) {
         subject.crash();
-        for (int count = 0; count < 3000; count++) {
+        for (int count = 0; count < missedEntryCount; count++) {
             cluster.commitCommand(TestCluster.getKey(count % 100));
             cluster.runFor(1);
         }
         startTransfer(2);
-        cluster.leaderTailLength = 5000;
+        cluster.leaderTailLength = missedEntryCount + 2000;
 
         verifyLogCatchesUpBeforeTheState();
     }
