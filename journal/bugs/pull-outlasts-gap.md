@@ -1,6 +1,6 @@
 # A replica kept pulling after its gap had closed, and the majority did not commit
 
-**Found by** the simulator, seed 170081622 (`PROGRESS`).
+**Found by** the simulator, seed 170081622 (`PROGRESS`), the only failure of 100,000 at `94dad88f`. It fails at `b7106cc5` too.
 
 **Symptom.** Two of five disks were erased. The three others elected a leader, but committed nothing for 60 s.
 
