@@ -7,6 +7,9 @@ departure kept its `retire_time` of 11:00. Without the first edition, the second
 **Cause.** The first import keeps the schedule, but records the hash of the feed's. `LoadedDeparture.hasManualSchedule` is then true,
 so `ImportPlan.findDispute` skips its comparison with the feed's retire time.
 
-**Fix.** Whoever set it, a `retire_time` before the feed's arrival at an untimed last stop is refused. Such a departure then needs a `PUT`.
+**Fix.** Whoever set it, a `retire_time` before the feed's first time at any kept stop is refused if the last stop is untimed. Such a departure then needs a `PUT`.
+A first version compared every call at the last stop only. A model-run check showed that it missed a stop that the feed leaves untimed too, and refused a circular route needlessly.
 
 **Test.** `ManualChangeTests.refusesToKeepAnEarlierRetireTimeThatAnImportHasAlreadyKept` fails without the fix.
+
+**Open.** If only that untimed call follows the `retire_time`, no time shows it: `refusesToKeepARetireTimeThatMayPrecedeAnUntimedCallOfTheFeed` is expected to fail.

@@ -358,11 +358,8 @@ final class ImportPlan {
         if (retireTime != null
                 && lastStop.arrivalTime() == null
                 && lastStop.departureTime() == null
-                && createDefinition(replacement.match()).stops().stream()
-                        .filter(stop -> stop.code().equals(lastStop.code()))
-                        .flatMap(stop -> Stream.ofNullable(stop.arrivalTime()))
-                        .anyMatch(retireTime::isBefore)) {
-            return "its retire_time=%s precedes the feed's arrival at its last stop, which has no time; set that time and its retire_time, or pass --overwrite-manual"
+                && reachesStopAfter(createDefinition(replacement.match()), after.stops(), retireTime)) {
+            return "its retire_time=%s precedes the feed's time at one of its stops, and the last has no time; set that time and its retire_time, or pass --overwrite-manual"
                     .formatted(retireTime);
         }
         // A later edition may list the lost section as a new train, which would lack the operator's change.
@@ -373,6 +370,17 @@ final class ImportPlan {
             return "it loses its first or last stop, so its closed sales or coaches would not apply to that section; undo the change, or pass --overwrite-manual";
         }
         return null;
+    }
+
+    /** Returns whether the first timed call of {@code feed} at one of {@code stops} follows {@code time}. */
+    private static boolean reachesStopAfter(DepartureDefinition feed, List<Stop> stops, Instant time) {
+        return stops.stream()
+                .flatMap(stop -> feed.stops().stream()
+                        .filter(call -> call.code().equals(stop.code()))
+                        .flatMap(call -> Stream.concat(
+                                Stream.ofNullable(call.arrivalTime()), Stream.ofNullable(call.departureTime())))
+                        .limit(1))
+                .anyMatch(time::isBefore);
     }
 
     /** Returns where the departure deliberately stays different from the feed. */

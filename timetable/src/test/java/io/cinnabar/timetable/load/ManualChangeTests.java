@@ -490,6 +490,28 @@ class ManualChangeTests extends ImportTestBase {
     }
 
     @Test
+    void refusesToKeepARetireTimeBeforeTheFirstStop() {
+        assertKeptRetireTimeIsRefused("t1 412 A=18:00 B=19:00 D= E=20:00");
+    }
+
+    @Test
+    @ExpectedToFail("Neither the feed nor the kept stops have a time after the retire time")
+    void refusesToKeepARetireTimeThatMayPrecedeAnUntimedCallOfTheFeed() {
+        assertKeptRetireTimeIsRefused("t1 412 A=9:55 B=10:55 D= E=20:00");
+    }
+
+    private void assertKeptRetireTimeIsRefused(String postponedTrip) {
+        harness.retireAfter = Duration.ofHours(1);
+        load("t1 412 A=8:00 B=9:00 D= E=10:00");
+        setStops("412", "A=8:00 B=9:00");
+        insertUntimedStop(2);
+        sell("412", "A", "D");
+        harness.setDecisions(NAMING_ROW);
+        load(KEEP, "t1 412 A=8:00 B=9:00 D= E=9:55");
+        assertThat(harness.importTrips(KEEP, postponedTrip).canLoad()).isFalse();
+    }
+
+    @Test
     void refusesToKeepAnEarlierRetireTimeThatAnImportHasAlreadyKept() {
         harness.retireAfter = Duration.ofHours(1);
         load(TRAIN + " D=10:00");
