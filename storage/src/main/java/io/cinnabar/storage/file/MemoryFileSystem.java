@@ -308,7 +308,8 @@ public final class MemoryFileSystem implements FileSystem {
 
     private FileIdentity createIdentity() {
         // The random birth time keeps identities distinct from those of an image of another file system.
-        return new FileIdentity(++createdFileCount, random.nextLong(), 0);
+        long birthTimeNanos = random.nextLong();
+        return new FileIdentity(++createdFileCount, birthTimeNanos, birthTimeNanos);
     }
 
     /** Only a restore advances the change time here, since only files that are written once have theirs examined. */

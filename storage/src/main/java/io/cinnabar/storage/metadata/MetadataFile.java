@@ -24,6 +24,9 @@ public final class MetadataFile {
     private static final ChecksummedContent FORMAT = new ChecksummedContent(0x4154_454d, 2);
     private static final int IDENTITY_BYTES = 2 * Long.BYTES;
 
+    /** A slower write that a crash leaves without a seal counts as a copy, which is the safe error. */
+    private static final long MAX_RENAME_DELAY_NANOS = 5_000_000_000L;
+
     private final FileSystem fileSystem;
     private @Nullable List<String> sealNames;
 
@@ -76,10 +79,14 @@ public final class MetadataFile {
         sealNames = List.of(sealName);
     }
 
-    /** A crash before the seal was durable leaves a file without one, which is intact. */
+    /** A crash before the seal was durable leaves a file without one, which is intact if its last change can be its rename. */
     private boolean isSealBroken(FileIdentity identity) {
         List<String> names = listSeals(formatSealPrefix(identity));
-        return !names.isEmpty() && !names.contains(formatSealName(identity));
+        if (names.isEmpty()) {
+            return identity.birthTimeNanos() != 0
+                    && identity.changeTimeNanos() - identity.birthTimeNanos() > MAX_RENAME_DELAY_NANOS;
+        }
+        return !names.contains(formatSealName(identity));
     }
 
     private List<String> listSeals(String prefix) {
