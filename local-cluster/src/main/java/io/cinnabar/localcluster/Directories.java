@@ -1,10 +1,12 @@
 package io.cinnabar.localcluster;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -14,13 +16,27 @@ public final class Directories {
 
     /** Copies the contents of {@code source} into {@code target}, which is created if it is absent. */
     public static void copy(Path source, Path target) {
+        transferFiles(source, target, (file, copy) -> Files.copy(file, copy, StandardCopyOption.COPY_ATTRIBUTES));
+    }
+
+    /** Is {@link #copy}, but deletes {@code source}. {@code target} may be a mount point. */
+    static void move(Path source, Path target) {
+        transferFiles(source, target, Files::move);
+        delete(source);
+    }
+
+    private interface FileTransfer {
+        void transfer(Path source, Path target) throws IOException;
+    }
+
+    private static void transferFiles(Path source, Path target, FileTransfer transfer) {
         try {
             for (Path path : listTree(source)) {
                 Path copy = target.resolve(source.relativize(path).toString());
                 if (Files.isDirectory(path)) {
                     Files.createDirectories(copy);
                 } else {
-                    Files.copy(path, copy, StandardCopyOption.COPY_ATTRIBUTES);
+                    transfer.transfer(path, copy);
                 }
             }
         } catch (IOException e) {
@@ -41,13 +57,14 @@ public final class Directories {
         deleteAll(paths.subList(1, paths.size()));
     }
 
-    /** Returns the total size of the files directly in {@code directory}, which may change meanwhile. */
+    /** Returns the total size of the files under {@code directory}, which may change meanwhile. */
     public static long getFileBytes(Path directory) {
-        try (Stream<Path> paths = Files.list(directory)) {
-            return paths.mapToLong(path -> path.toFile().length()).sum();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        File[] files = directory.toFile().listFiles();
+        return files == null
+                ? 0
+                : Arrays.stream(files)
+                        .mapToLong(file -> file.isDirectory() ? getFileBytes(file.toPath()) : file.length())
+                        .sum();
     }
 
     /** Returns {@code directory} and everything in it, each directory before its contents. */

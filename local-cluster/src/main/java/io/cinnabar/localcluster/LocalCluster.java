@@ -1,7 +1,11 @@
 package io.cinnabar.localcluster;
 
+import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.config.ReplicaAddress;
+import io.cinnabar.server.replica.ReplicaStorage;
+import io.cinnabar.storage.file.DiskFileSystem;
 import java.io.IOException;
+import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -9,6 +13,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Properties;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +55,9 @@ public final class LocalCluster implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
         try {
             cluster.runFormatCommand(options.isTlsEnabled());
+            if (options.diskBytes() != 0) {
+                cluster.formatLimitedDisks(options.diskBytes());
+            }
         } catch (RuntimeException e) {
             cluster.close();
             throw e;
@@ -138,6 +147,23 @@ public final class LocalCluster implements AutoCloseable {
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    // The format command refuses existing directories, and files that are moved to another disk count as a copy.
+    private void formatLimitedDisks(long diskBytes) {
+        Properties client = new Properties();
+        try (Reader reader = Files.newBufferedReader(getClientPropertiesFile())) {
+            client.load(reader);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        ClusterConfiguration cluster =
+                new ClusterConfiguration(UUID.fromString(client.getProperty("cluster-id")), addresses);
+        for (int replicaId = 1; replicaId <= replicas.size(); replicaId++) {
+            ReplicaProcess replica = getReplica(replicaId);
+            replica.mountLimitedDisk(diskBytes);
+            ReplicaStorage.format(new DiskFileSystem(replica.getDataDirectory()), cluster.getIdentity(replicaId));
         }
     }
 

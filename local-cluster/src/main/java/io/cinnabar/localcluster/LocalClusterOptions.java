@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param startArguments appended to every {@code cinnabar start}
  * @param basePort the first replica's client port, or 0 to choose free ports
  * @param hasPeerProxies whether the replicas reach each other through a {@link PeerNetwork}
+ * @param diskBytes the size of each replica's {@link LimitedDisk}, or 0 to share the disk of {@code directory}
  */
 public record LocalClusterOptions(
         int replicaCount,
@@ -18,33 +19,43 @@ public record LocalClusterOptions(
         boolean isTlsEnabled,
         List<String> startArguments,
         int basePort,
-        boolean hasPeerProxies) {
+        boolean hasPeerProxies,
+        long diskBytes) {
     public LocalClusterOptions {
         startArguments = List.copyOf(startArguments);
     }
 
     public static LocalClusterOptions ofReplicaCount(int replicaCount) {
-        return new LocalClusterOptions(replicaCount, null, false, List.of(), 0, false);
+        return new LocalClusterOptions(replicaCount, null, false, List.of(), 0, false, 0);
     }
 
     public LocalClusterOptions withDirectory(@Nullable Path newDirectory) {
         return new LocalClusterOptions(
-                replicaCount, newDirectory, isTlsEnabled, startArguments, basePort, hasPeerProxies);
+                replicaCount, newDirectory, isTlsEnabled, startArguments, basePort, hasPeerProxies, diskBytes);
     }
 
     public LocalClusterOptions withTls(boolean isEnabled) {
-        return new LocalClusterOptions(replicaCount, directory, isEnabled, startArguments, basePort, hasPeerProxies);
+        return new LocalClusterOptions(
+                replicaCount, directory, isEnabled, startArguments, basePort, hasPeerProxies, diskBytes);
     }
 
     public LocalClusterOptions withStartArguments(List<String> arguments) {
-        return new LocalClusterOptions(replicaCount, directory, isTlsEnabled, arguments, basePort, hasPeerProxies);
+        return new LocalClusterOptions(
+                replicaCount, directory, isTlsEnabled, arguments, basePort, hasPeerProxies, diskBytes);
     }
 
     public LocalClusterOptions withBasePort(int port) {
-        return new LocalClusterOptions(replicaCount, directory, isTlsEnabled, startArguments, port, hasPeerProxies);
+        return new LocalClusterOptions(
+                replicaCount, directory, isTlsEnabled, startArguments, port, hasPeerProxies, diskBytes);
     }
 
     public LocalClusterOptions withPeerProxies(boolean isEnabled) {
-        return new LocalClusterOptions(replicaCount, directory, isTlsEnabled, startArguments, basePort, isEnabled);
+        return new LocalClusterOptions(
+                replicaCount, directory, isTlsEnabled, startArguments, basePort, isEnabled, diskBytes);
+    }
+
+    public LocalClusterOptions withDiskBytes(long byteCount) {
+        return new LocalClusterOptions(
+                replicaCount, directory, isTlsEnabled, startArguments, basePort, hasPeerProxies, byteCount);
     }
 }

@@ -2,6 +2,7 @@ package io.cinnabar.localcluster;
 
 import io.cinnabar.server.runtime.ResidentMemory;
 import java.io.IOException;
+import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -9,7 +10,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Properties;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,7 @@ public final class ReplicaProcess implements AutoCloseable {
     private final Path logFile;
     private @Nullable Process process;
     private @Nullable Process pauseGuard;
+    private @Nullable LimitedDisk limitedDisk;
     private boolean isClosed;
 
     /** Creates a replica that is not running. Its output will be appended to {@code logFile}. */
@@ -154,8 +158,32 @@ public final class ReplicaProcess implements AutoCloseable {
                 : process.info().totalCpuDuration().orElse(Duration.ZERO);
     }
 
-    public long getDiskBytes() {
-        return Directories.getFileBytes(dataDirectory);
+    /** Returns the bytes that the current process has sent to disks, or 0 if it is not running. */
+    public synchronized long getWrittenBytes() {
+        if (process == null) {
+            return 0;
+        }
+        Properties counters = new Properties();
+        try (Reader reader = Files.newBufferedReader(Path.of("/proc", Long.toString(process.pid()), "io"))) {
+            counters.load(reader);
+        } catch (IOException processEnded) {
+            return 0;
+        }
+        return Long.parseLong(counters.getProperty("write_bytes", "0"));
+    }
+
+    public synchronized long getDiskBytes() {
+        return limitedDisk == null ? Directories.getFileBytes(dataDirectory) : limitedDisk.getUsedBytes();
+    }
+
+    /** Replaces the data directory by an empty {@link LimitedDisk} of {@code byteCount} bytes, until {@link #close}. */
+    public synchronized void mountLimitedDisk(long byteCount) {
+        eraseData();
+        limitedDisk = new LimitedDisk(dataDirectory, byteCount);
+    }
+
+    public synchronized Optional<LimitedDisk> getLimitedDisk() {
+        return Optional.ofNullable(limitedDisk);
     }
 
     /** Empties the data directory, as if the disk had been replaced. */
@@ -178,15 +206,10 @@ public final class ReplicaProcess implements AutoCloseable {
         Directories.copy(source, dataDirectory);
     }
 
-    /** Like {@link #restoreData}, but renames {@code source}, so that no copying loads the disk. */
+    /** Like {@link #restoreData}, but moves the files of {@code source}, so that within one disk nothing is copied. */
     public synchronized void replaceData(Path source) {
-        requireNotRunning();
-        Directories.delete(dataDirectory);
-        try {
-            Files.move(source, dataDirectory);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        eraseData();
+        Directories.move(source, dataDirectory);
     }
 
     public synchronized void evictDataFromPageCache() {
@@ -199,6 +222,7 @@ public final class ReplicaProcess implements AutoCloseable {
     public synchronized void close() {
         isClosed = true;
         kill();
+        getLimitedDisk().ifPresent(LimitedDisk::close);
     }
 
     private Process getRunningProcess() {

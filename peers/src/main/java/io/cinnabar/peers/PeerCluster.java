@@ -51,6 +51,9 @@ public final class PeerCluster implements AutoCloseable {
                 .mapToObj(replicaId -> createReplica(replicaId, command))
                 .toList();
         Runtime.getRuntime().addShutdownHook(shutdownHook);
+        if (options.diskBytes() != 0) {
+            replicas.forEach(replica -> replica.mountLimitedDisk(options.diskBytes()));
+        }
         replicas.forEach(replica -> replica.start(ReplicaArguments.FIRST_START_FLAG));
     }
 

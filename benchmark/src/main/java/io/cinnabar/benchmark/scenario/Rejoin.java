@@ -18,12 +18,15 @@ public record Rejoin(RejoinSettings settings) implements Scenario {
     @Override
     public Measurement measure(BenchmarkRun run) {
         List<Measurement> cycles = new ArrayList<>();
-        for (int repeat = 0; repeat < settings.repeatCount(); repeat++) {
-            for (RejoinSettings.Disk disk : settings.disks()) {
-                cycles.add(new RejoinCycle(run, settings, disk).measure());
+        try (DiskMeter disks = new DiskMeter(run)) {
+            for (int repeat = 0; repeat < settings.repeatCount(); repeat++) {
+                for (RejoinSettings.Disk disk : settings.disks()) {
+                    cycles.add(new RejoinCycle(run, settings, disk).measure());
+                }
             }
+            Measurement combined = combineCycles(cycles);
+            return new Measurement(combined.window(), combined.fields().putAll(disks.describeUsage()));
         }
-        return combineCycles(cycles);
     }
 
     /** Returns the slowest cycle's fields, with the worst shares of all cycles and a row for each. */

@@ -47,6 +47,17 @@ abstract class ScenarioCommand implements Callable<Integer> {
     @Nullable
     Path directory;
 
+    @Option(
+            names = "--disk-size",
+            paramLabel = "SIZE",
+            converter = Quantities.ByteSize.class,
+            description =
+                    "Give each replica a temporary file system of this size, which needs root; 0 for the shared disk.")
+    long diskBytes;
+
+    @Option(names = "--port", description = "The first replica's client port; 0 for free ports.")
+    int basePort;
+
     @Option(names = "--start-option", paramLabel = "FLAG", description = "Passed to every replica's start command.")
     List<String> startArguments = List.of();
 
@@ -109,6 +120,10 @@ abstract class ScenarioCommand implements Callable<Integer> {
     @Override
     public final Integer call() {
         CommandLine commandLine = spec.commandLine();
+        if (diskBytes != 0 && clientPropertiesFile != null) {
+            throw new CommandLine.ParameterException(
+                    commandLine, "--disk-size cannot limit the disks of a running --cluster");
+        }
         Scenario scenario = createScenario();
         return output.print(
                 commandLine, Benchmark.run(createSettings(scenario), scenario, commandLine.getErr()::println));
@@ -118,6 +133,8 @@ abstract class ScenarioCommand implements Callable<Integer> {
         LocalClusterOptions cluster = LocalClusterOptions.ofReplicaCount(replicaCount)
                 .withDirectory(directory)
                 .withTls(isTlsEnabled)
+                .withBasePort(basePort)
+                .withDiskBytes(diskBytes)
                 .withPeerProxies(scenario.needsPeerProxies())
                 .withStartArguments(startArguments);
         WorkloadSettings settings = workload.createSettings(getDefaultHotTrainShare(), shardIndex, shardCount);
