@@ -16,12 +16,18 @@
 
   <modules>
     <module>protocol</module>
+    <module>cluster</module>
     <module>storage</module>
     <module>consensus</module>
     <module>engine</module>
     <module>recovery</module>
     <module>inventory</module>
     <module>client</module>
+    <module>transport</module>
+    <module>replica</module>
+    <module>migration</module>
+    <module>backup</module>
+    <module>api</module>
     <module>server</module>
     <module>timetable</module>
     <module>local-cluster</module>

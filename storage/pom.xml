@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.cinnabar</groupId>
-      <artifactId>cinnabar-protocol</artifactId>
+      <artifactId>cinnabar-cluster</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -1,11 +1,11 @@
 package io.cinnabar.cli;
 
+import io.cinnabar.api.http.HttpSettings;
 import io.cinnabar.benchmark.scenario.TrainingRun;
 import io.cinnabar.cli.server.StartArguments;
 import io.cinnabar.cli.server.StartCommand;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.server.Server;
-import io.cinnabar.server.http.HttpSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

@@ -3,14 +3,14 @@ package io.cinnabar.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinnabar.backup.BackupHeader;
+import io.cinnabar.backup.BackupProgress;
+import io.cinnabar.backup.BackupReader;
+import io.cinnabar.backup.OnlineBackup;
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.admin.ClusterAdministrator;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.localcluster.EmbeddedCluster;
-import io.cinnabar.server.backup.BackupHeader;
-import io.cinnabar.server.backup.BackupProgress;
-import io.cinnabar.server.backup.BackupReader;
-import io.cinnabar.server.backup.OnlineBackup;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;

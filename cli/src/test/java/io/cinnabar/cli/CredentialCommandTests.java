@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cinnabar.cli.support.ExitCodes;
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.localcluster.EmbeddedCluster;
 import io.cinnabar.server.config.ClusterFormatter;
-import io.cinnabar.server.config.ReplicaAddress;
 import io.cinnabar.server.config.ReplicaReplacer;
 import io.cinnabar.server.security.CredentialIssuer;
 import java.io.IOException;

@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.cinnabar.api.http.HttpSettings;
 import io.cinnabar.cli.server.StartCommand;
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.ClientSettings;
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.localcluster.EmbeddedCluster;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.server.Server;
 import io.cinnabar.server.config.ClusterFormatter;
-import io.cinnabar.server.config.ReplicaAddress;
-import io.cinnabar.server.http.HttpSettings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;

@@ -2,17 +2,17 @@ package io.cinnabar.cli;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinnabar.backup.BackupProgress;
+import io.cinnabar.backup.BackupReader;
+import io.cinnabar.backup.OnlineBackup;
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.admin.ClusterAdministrator;
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.localcluster.Directories;
 import io.cinnabar.localcluster.EmbeddedCluster;
 import io.cinnabar.protocol.Bytes;
-import io.cinnabar.server.backup.BackupProgress;
-import io.cinnabar.server.backup.BackupReader;
-import io.cinnabar.server.backup.OnlineBackup;
 import io.cinnabar.server.config.ClusterFormatter;
-import io.cinnabar.server.config.ReplicaAddress;
 import io.cinnabar.server.config.ReplicaReplacer;
 import java.io.IOException;
 import java.nio.file.FileSystem;

@@ -2,9 +2,9 @@ package io.cinnabar.client;
 
 import io.cinnabar.client.CinnabarException.Reason;
 import io.cinnabar.client.Endpoint.Failure;
-import io.cinnabar.client.transport.Addresses;
 import io.cinnabar.client.transport.FramedConnection;
 import io.cinnabar.client.transport.Transport;
+import io.cinnabar.protocol.wire.Addresses;
 import io.cinnabar.protocol.wire.ClientHello;
 import io.cinnabar.protocol.wire.ConnectionException;
 import io.cinnabar.protocol.wire.Frame;

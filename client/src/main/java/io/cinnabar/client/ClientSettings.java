@@ -1,6 +1,6 @@
 package io.cinnabar.client;
 
-import io.cinnabar.client.transport.Addresses;
+import io.cinnabar.protocol.wire.Addresses;
 import io.cinnabar.protocol.wire.Frame;
 import java.io.IOException;
 import java.nio.file.Files;

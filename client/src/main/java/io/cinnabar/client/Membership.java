@@ -3,7 +3,7 @@ package io.cinnabar.client;
 import io.cinnabar.client.CinnabarException.Reason;
 import io.cinnabar.client.Endpoint.Failure;
 import io.cinnabar.client.Endpoint.State;
-import io.cinnabar.client.transport.Addresses;
+import io.cinnabar.protocol.wire.Addresses;
 import io.cinnabar.protocol.wire.ClientHello;
 import io.cinnabar.protocol.wire.ConnectionError;
 import io.cinnabar.protocol.wire.ConnectionException;

@@ -83,7 +83,9 @@ final class Leader implements RoleState {
     }
 
     private boolean canPropose() {
-        return transferTarget == null && !clock.isStepPending() && context.hasRoomAfter(log.getDurableCommitIndex());
+        return transferTarget == null
+                && !clock.isStepPending()
+                && context.hasCapacityAfter(log.getDurableCommitIndex());
     }
 
     private long append(EntryType type, byte[] payload) {

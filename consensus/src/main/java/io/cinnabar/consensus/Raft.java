@@ -1,5 +1,6 @@
 package io.cinnabar.consensus;
 
+import io.cinnabar.cluster.ClaimKind;
 import io.cinnabar.consensus.RaftMessage.AppendRequest;
 import io.cinnabar.consensus.RaftMessage.AppendResponse;
 import io.cinnabar.consensus.RaftMessage.CounterUpdate;
@@ -233,7 +234,7 @@ public final class Raft {
 
     /** Returns whether fewer than {@link RaftSettings#maxPendingBytes} are waiting for a sync. */
     public boolean canAppendCommitted() {
-        return context.hasRoomAfter(log.getSyncedIndex());
+        return context.hasCapacityAfter(log.getSyncedIndex());
     }
 
     /**

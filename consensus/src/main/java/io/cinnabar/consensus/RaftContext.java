@@ -184,7 +184,7 @@ final class RaftContext {
         return values[replicaCount - quorumSize];
     }
 
-    boolean hasRoomAfter(long index) {
+    boolean hasCapacityAfter(long index) {
         return log.getByteCount(index, log.getLastIndex()) < settings.maxPendingBytes();
     }
 

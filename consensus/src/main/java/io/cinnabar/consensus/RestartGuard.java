@@ -1,5 +1,6 @@
 package io.cinnabar.consensus;
 
+import io.cinnabar.cluster.ClaimKind;
 import io.cinnabar.consensus.RaftMessage.CounterUpdate;
 import io.cinnabar.consensus.RaftMessage.ProbeRequest;
 import io.cinnabar.consensus.RaftMessage.ProbeResponse;

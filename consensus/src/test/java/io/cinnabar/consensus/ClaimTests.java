@@ -2,6 +2,7 @@ package io.cinnabar.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.cluster.ClaimKind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -5,28 +5,28 @@ import io.cinnabar.protocol.MalformedMessageException;
 /**
  * The version of the state's format and rules. Each COMMANDS and SWEEP entry names the one that it follows, so an old log
  * replays with the same replies. It never decreases along a log. Every replica converts an older state just before the
- * first entry of {@link #THIRD} or later. Later versions need no conversion.
+ * first entry of {@link #V3} or later. Later versions need no conversion.
  */
 public final class FormatVersion {
     /** Release 0.1.0. Its stored bytes are read only by the migration. */
-    public static final int FIRST = 1;
+    public static final int V1 = 1;
 
-    /** Releases 0.1.1 and 0.1.2, whose stored bytes differ from those of {@link #FIRST}, but not their replies. */
-    public static final int SECOND = 2;
+    /** Releases 0.1.1 and 0.1.2, whose stored bytes differ from those of {@link #V1}, but not their replies. */
+    public static final int V2 = 2;
 
     /** Commit 8a3e90a: the state is images and details, and remembers the bookings that ended or moved. */
-    public static final int THIRD = 3;
+    public static final int V3 = 3;
 
-    /** Commit e23d75b8. Like each later version, it opens the state of {@link #THIRD} as it is, and has other rules. */
-    public static final int FOURTH = 4;
+    /** Commit e23d75b8. Like each later version, it opens the state of {@link #V3} as it is, and has other rules. */
+    public static final int V4 = 4;
 
     /** Commit 18c5dd31. */
-    public static final int FIFTH = 5;
+    public static final int V5 = 5;
 
     /** Release 0.2.0. */
-    public static final int SIXTH = 6;
+    public static final int V6 = 6;
 
-    public static final int CURRENT = SIXTH;
+    public static final int CURRENT = V6;
 
     private static final int VALUE_BITS = 16;
 
@@ -34,12 +34,12 @@ public final class FormatVersion {
 
     /** Returns whether only the migration can execute an entry of {@code version}. */
     public static boolean needsConversion(int version) {
-        return version < THIRD;
+        return version < V3;
     }
 
     /** Returns the i32 field of an entry's payload with a u16 value, and above it the version minus 1. */
     static int pack(int value) {
-        return (CURRENT - FIRST) << VALUE_BITS | value;
+        return (CURRENT - V1) << VALUE_BITS | value;
     }
 
     static int unpackValue(int field) {
@@ -47,7 +47,7 @@ public final class FormatVersion {
     }
 
     static int unpackVersion(int field) {
-        int version = FIRST + (field >>> VALUE_BITS);
+        int version = V1 + (field >>> VALUE_BITS);
         if (version > CURRENT) {
             throw new MalformedMessageException(
                     "an entry has formatVersion=%d, but this release reads up to %d".formatted(version, CURRENT));

@@ -31,7 +31,7 @@ public final class AcceptanceMarkers {
      * definition.
      */
     boolean hasMarker(Request command, int keyedOffset, ExecutionContext context) {
-        return context.getFormatVersion() >= FormatVersion.SIXTH
+        return context.getFormatVersion() >= FormatVersion.V6
                 && (Envelope.getDeadline(command.array, command.offset) & KeyedCommand.UNIQUE_LOW_HALF_FLAG) != 0
                 && usesDefinition(command.opcode)
                 && (containsMarker(command, 0, context)

@@ -186,7 +186,7 @@ final class DepartureCommands {
             return Cause.RETIRE_TIME_PASSED;
         }
         StoredDeparture departure = departures.get(0);
-        if (!departure.hasRoomForDefinition(definition, request.tailLength)) {
+        if (!departure.hasCapacityForDefinition(definition, request.tailLength)) {
             return Cause.STORAGE_FULL;
         }
         if (!header.exists()) {

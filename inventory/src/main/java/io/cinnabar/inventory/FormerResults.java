@@ -39,7 +39,7 @@ final class FormerResults {
 
     /** Returns whether the command is that of a probe, and carries the fingerprint that it has with its details. */
     static boolean carriesFingerprint(byte[] array, int offset, ExecutionContext context) {
-        return context.getFormatVersion() >= FormatVersion.SIXTH
+        return context.getFormatVersion() >= FormatVersion.V6
                 && (Envelope.getDeadline(array, offset) & KeyedCommand.FORMER_FINGERPRINT_FLAG) != 0;
     }
 

@@ -98,13 +98,13 @@ public final class InventoryStateMachine implements StateMachine {
             case CANCEL, EXCHANGE -> workspace.readBookingForUpdate(BookingStatus.PURCHASED);
             // The used id of an erasure may be on a departure that only the current reference names.
             case ERASE_DETAILS ->
-                context.getFormatVersion() >= FormatVersion.FIFTH
+                context.getFormatVersion() >= FormatVersion.V5
                                 && workspace.readBookingForUpdate(BookingStatus.PURCHASED) == Cause.STALE_REFERENCE
                         ? Cause.STALE_REFERENCE
                         : null;
             default -> null;
         };
-        if (cause == null || (context.getFormatVersion() >= FormatVersion.FOURTH && canCease(cause))) {
+        if (cause == null || (context.getFormatVersion() >= FormatVersion.V4 && canCease(cause))) {
             return false;
         }
         encoder.writeRejection(result, cause);

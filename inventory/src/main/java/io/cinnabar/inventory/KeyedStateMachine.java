@@ -102,7 +102,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         int contentOffset = getContentOffset(array, offset);
         Request.checkRange("content length", end - contentOffset, 1, Envelope.MAX_LENGTH);
         long idLow = Envelope.getRequestIdLow(array, offset);
-        long homeKey = KeyedCommand.getHomeSegmentKey(Envelope.getRequestIdHigh(array, offset), idLow);
+        long homeKey = KeyedCommand.getResultSegmentKey(Envelope.getRequestIdHigh(array, offset), idLow);
         long homeMask = 1L << Envelope.getResultPart(idLow);
         if (Envelope.getSegmentKey(array, offset, 0) != homeKey || Envelope.getPartMask(array, offset, 0) != homeMask) {
             throw new MalformedMessageException(
@@ -161,7 +161,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
             shouldStoreResult = true;
             retention = KeyRetention.REJECTED;
         }
-        if (context.getFormatVersion() < FormatVersion.FOURTH) {
+        if (context.getFormatVersion() < FormatVersion.V4) {
             retention = KeyRetention.GUARDED;
         }
     }
@@ -178,7 +178,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
             return answerSharedIdLookup(array, offset, context, result);
         }
         CommandContext commandContext = new CommandContext(context);
-        return (context.getFormatVersion() >= FormatVersion.FIFTH
+        return (context.getFormatVersion() >= FormatVersion.V5
                         && answerFromFormerResult(array, offset, commandContext, result))
                 || delegate.answerWithoutGrowth(
                         array, getContentOffset(array, offset), commandContext, result.writeString(""));
@@ -186,7 +186,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
 
     @Override
     public boolean isSharedIdLookup(byte[] array, int offset, int formatVersion) {
-        return formatVersion >= FormatVersion.FIFTH
+        return formatVersion >= FormatVersion.V5
                 && isKeyed(array, offset)
                 && array[Envelope.getCommandBodyOffset(array, offset) + KeyedCommand.LONG_LIVED_OFFSET]
                         == KeyedCommand.SHARED_ID_LOOKUP;
@@ -364,7 +364,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     }
 
     private boolean leavesUsedId(byte[] array, int keyedOffset, ExecutionContext context) {
-        return context.getFormatVersion() >= FormatVersion.FIFTH
+        return context.getFormatVersion() >= FormatVersion.V5
                 && getFlag(array, keyedOffset, KeyedCommand.LONG_LIVED_OFFSET)
                 && KeyRetention.select(describer.getRequest(), true).isUnguarded();
     }
@@ -401,11 +401,11 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         boolean isAccepted = reader.readBoolean();
         int resultOffset = result.getLength();
         result.writeString("");
-        boolean isFourthVersion = context.getFormatVersion() >= FormatVersion.FOURTH;
+        boolean isFourthVersion = context.getFormatVersion() >= FormatVersion.V4;
         retention = KeyRetention.select(describer.getRequest(), isAccepted);
         if (isAccepted && hasReceipt) {
             DescribedReceipt receipt = describer.describeReceipt(reader, context);
-            if (isFormerResult && context.getFormatVersion() >= FormatVersion.SIXTH) {
+            if (isFormerResult && context.getFormatVersion() >= FormatVersion.V6) {
                 receipt = describer.addCommandReference(receipt);
             }
             receipt.write(result.writeBoolean(true));

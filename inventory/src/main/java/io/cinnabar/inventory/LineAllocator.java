@@ -43,8 +43,8 @@ final class LineAllocator {
         if (exceedsLimits(keyMask)) {
             return Cause.BOOKING_TOO_LARGE;
         }
-        if (!workspace.writer.hasRoomForShares(keyMask)
-                || !workspace.writer.hasRoomForDetails(keyMask, detailsLength)) {
+        if (!workspace.writer.hasCapacityForShares(keyMask)
+                || !workspace.writer.hasCapacityForDetails(keyMask, detailsLength)) {
             return Cause.STORAGE_FULL;
         }
         for (int index = 0; index < request.lineCount; index++) {

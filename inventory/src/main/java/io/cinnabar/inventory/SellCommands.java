@@ -66,7 +66,7 @@ final class SellCommands {
         if (cause != null) {
             return cause;
         }
-        if (!workspace.writer.hasRoomForDetails(booking.getShareMask(), request.tailLength)) {
+        if (!workspace.writer.hasCapacityForDetails(booking.getShareMask(), request.tailLength)) {
             return Cause.STORAGE_FULL;
         }
         booking.setPurchased();

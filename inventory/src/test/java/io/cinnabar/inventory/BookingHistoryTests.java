@@ -96,7 +96,7 @@ class BookingHistoryTests extends InventoryTestBase {
 
     @Test
     void bookingOfAnOlderReleaseIsRememberedOnceItEnds() {
-        inventory.engine.setFormatVersion(FormatVersion.SECOND);
+        inventory.engine.setFormatVersion(FormatVersion.V2);
         Command.Buy purchase = createBuy(TRAIN_A);
         BookingReference purchased = accept(purchase).reference();
         Command.Hold hold = createHold(requestBest(TRAIN_A, 1));
@@ -151,7 +151,7 @@ class BookingHistoryTests extends InventoryTestBase {
 
     @Test
     void holdsDoNotOverwriteTheIdOfAPurchaseThatWasCancelledUnderTheThirdVersion() {
-        inventory.engine.setFormatVersion(FormatVersion.THIRD);
+        inventory.engine.setFormatVersion(FormatVersion.V3);
         Command.Buy bought = createBuy(TRAIN_A);
         accept(new Command.Cancel(accept(bought).reference()));
         inventory.engine.setFormatVersion(FormatVersion.CURRENT);

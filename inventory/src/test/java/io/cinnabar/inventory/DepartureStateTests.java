@@ -154,7 +154,7 @@ class DepartureStateTests extends InventoryTestBase {
 
     @Test
     void departureOfAnOldReleaseIsListedWithUnknownOriginUntilAnImportAdoptsIt() {
-        inventory.engine.setFormatVersion(FormatVersion.SECOND);
+        inventory.engine.setFormatVersion(FormatVersion.V2);
         load(IMPORTED);
         buy(requestBest(TRAIN, 1));
         accept(new Command.SetSalesOpen(TRAIN, false));

@@ -165,14 +165,14 @@ class DepartureTimeTests extends InventoryTestBase {
 
     @Test
     void oldEntryStillSellsATrainThatHasLeft() {
-        inventory.engine.setFormatVersion(FormatVersion.SECOND);
+        inventory.engine.setFormatVersion(FormatVersion.V2);
         load(new DepartureDefinition(TRAIN, TIMED_STOPS, COACHES));
         inventory.now = ARRIVAL_TIME;
         IntStream.range(0, 4).forEach(stop -> buy(requestFrom(stop)));
     }
 
     private void store(DepartureDefinition definition, Storage storage) {
-        inventory.engine.setFormatVersion(storage == Storage.CURRENT ? FormatVersion.CURRENT : FormatVersion.SECOND);
+        inventory.engine.setFormatVersion(storage == Storage.CURRENT ? FormatVersion.CURRENT : FormatVersion.V2);
         load(definition);
         inventory.engine.setFormatVersion(FormatVersion.CURRENT);
         if (storage == Storage.OLD_AND_SWEPT) {

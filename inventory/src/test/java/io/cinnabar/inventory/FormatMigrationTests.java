@@ -35,7 +35,7 @@ class FormatMigrationTests {
     static void recordLog() {
         RandomTraffic traffic = new RandomTraffic(1);
         try (InventoryHarness harness = new InventoryHarness()) {
-            harness.engine.setFormatVersion(FormatVersion.FIRST);
+            harness.engine.setFormatVersion(FormatVersion.V1);
             for (int index = 0; index < ENTRY_COUNT; index++) {
                 harness.now = getLogTime(index);
                 Command<?> command = traffic.createFirstReleaseCommand(harness.now);
@@ -72,8 +72,8 @@ class FormatMigrationTests {
                 if (index == restartIndex) {
                     harness.reloadImages();
                 }
-                int laterVersion = index < secondUpgradeIndex ? FormatVersion.SECOND : FormatVersion.CURRENT;
-                engine.setFormatVersion(index < upgradeIndex ? FormatVersion.FIRST : laterVersion);
+                int laterVersion = index < secondUpgradeIndex ? FormatVersion.V2 : FormatVersion.CURRENT;
+                engine.setFormatVersion(index < upgradeIndex ? FormatVersion.V1 : laterVersion);
                 ByteWriter result = new ByteWriter();
                 engine.executeCommand(COMMANDS.get(index), 0, getLogTime(index), result);
                 replies.update(result.getArray(), 0, getComparedLength(result));

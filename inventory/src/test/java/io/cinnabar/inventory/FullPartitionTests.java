@@ -60,7 +60,7 @@ class FullPartitionTests extends InventoryTestBase {
 
     @Test
     void storedEntryThatOverflowedItsPartitionReplays() {
-        inventory.engine.setFormatVersion(FormatVersion.THIRD);
+        inventory.engine.setFormatVersion(FormatVersion.V3);
         freeSmallBlocksOfImage(THIRD_MAX_LENGTH);
 
         accept(createLargeLoad());
@@ -83,15 +83,15 @@ class FullPartitionTests extends InventoryTestBase {
 
     @Test
     void partitionThatOverflowedSellsUnderTheFifthVersionOnly() {
-        inventory.engine.setFormatVersion(FormatVersion.THIRD);
+        inventory.engine.setFormatVersion(FormatVersion.V3);
         freeSmallBlocksOfImage(THIRD_MAX_LENGTH);
         accept(createLargeLoad());
-        inventory.engine.setFormatVersion(FormatVersion.FOURTH);
+        inventory.engine.setFormatVersion(FormatVersion.V4);
         inventory.engine.sweepAll(inventory.now);
         assertRefused(createHold(requestBest(TRAIN_A, 1)));
         int length = getImage().getLength();
 
-        inventory.engine.setFormatVersion(FormatVersion.FIFTH);
+        inventory.engine.setFormatVersion(FormatVersion.V5);
 
         BookingReference reference = buy(requestBest(TRAIN_A, 1)).reference();
         assertThat(readBooking(reference).lines()).hasSize(1);

@@ -21,12 +21,12 @@ class KeyedCommandTests extends InventoryTestBase {
 
     /** A rejection's step is {@code scale} times 256 KiB. */
     @ParameterizedTest
-    @CsvSource({FormatVersion.THIRD + ", 1", FormatVersion.FOURTH + ", 2"})
+    @CsvSource({FormatVersion.V3 + ", 1", FormatVersion.V4 + ", 2"})
     void retentionHalvesWithEachStepOfAPartitionsResults(int formatVersion, int scale) {
         inventory.engine.setFormatVersion(formatVersion);
         // Each of these ids selects the same partition, and each result takes a little over 1,000 bytes.
         List<Long> ids = LongStream.iterate(0, id -> id + 1)
-                .filter(id -> KeyedCommand.getHomeSegmentKey(id, 0) == KeyedCommand.getHomeSegmentKey(0, 0))
+                .filter(id -> KeyedCommand.getResultSegmentKey(id, 0) == KeyedCommand.getResultSegmentKey(0, 0))
                 .limit(4000L * scale)
                 .boxed()
                 .toList();

@@ -51,7 +51,7 @@ class RepeatedStopTests extends InventoryTestBase {
 
     @Test
     void anEntryOfTheFifthVersionMatchesCallsByOccurrence() {
-        inventory.engine.setFormatVersion(FormatVersion.FIFTH);
+        inventory.engine.setFormatVersion(FormatVersion.V5);
         BookingReference reference = buyRange("ABXC", 0, 2);
         load(createDefinition("AXBXC"));
         assertThat(readRange(reference)).containsExactly(0, 1);

@@ -1,9 +1,10 @@
 package io.cinnabar.localcluster;
 
-import io.cinnabar.server.config.ClusterConfiguration;
-import io.cinnabar.server.config.ReplicaAddress;
-import io.cinnabar.server.replica.ReplicaStorage;
+import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.storage.file.DiskFileSystem;
+import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
@@ -163,7 +164,8 @@ public final class LocalCluster implements AutoCloseable {
         for (int replicaId = 1; replicaId <= replicas.size(); replicaId++) {
             ReplicaProcess replica = getReplica(replicaId);
             replica.mountLimitedDisk(diskBytes);
-            ReplicaStorage.format(new DiskFileSystem(replica.getDataDirectory()), cluster.getIdentity(replicaId));
+            ReplicaStorage.format(
+                    new DiskFileSystem(replica.getDataDirectory()), DirectoryIdentity.of(cluster, replicaId));
         }
     }
 

@@ -1,6 +1,6 @@
 package io.cinnabar.localcluster;
 
-import io.cinnabar.server.config.ReplicaAddress;
+import io.cinnabar.cluster.ReplicaAddress;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;

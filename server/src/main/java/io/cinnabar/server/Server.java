@@ -1,38 +1,39 @@
 package io.cinnabar.server;
 
+import io.cinnabar.api.connection.ClientListener;
+import io.cinnabar.api.connection.ClientListenerSettings;
+import io.cinnabar.api.endpoint.HttpApi;
+import io.cinnabar.api.http.HttpSettings;
+import io.cinnabar.api.metrics.ReplicaMonitor;
+import io.cinnabar.backup.BackupLinkPurger;
 import io.cinnabar.client.transport.Transport;
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.engine.StateMachine;
-import io.cinnabar.server.backup.BackupLinkPurger;
+import io.cinnabar.migration.InventoryMigration;
+import io.cinnabar.replica.Replica;
+import io.cinnabar.replica.ReplicaEnvironment;
+import io.cinnabar.replica.maintenance.MemoryLimit;
+import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.server.config.ListenAddresses;
-import io.cinnabar.server.config.ReplicaAddress;
 import io.cinnabar.server.config.ServerConfiguration;
-import io.cinnabar.server.http.HttpSettings;
-import io.cinnabar.server.http.api.HttpApi;
-import io.cinnabar.server.metrics.ReplicaMonitor;
-import io.cinnabar.server.migration.InventoryMigration;
-import io.cinnabar.server.network.ClientListener;
-import io.cinnabar.server.network.ClientListenerSettings;
-import io.cinnabar.server.network.MemberTable;
-import io.cinnabar.server.network.NettyPeerTransport;
-import io.cinnabar.server.network.PeerSettings;
-import io.cinnabar.server.replica.MemoryLimit;
-import io.cinnabar.server.replica.Replica;
-import io.cinnabar.server.replica.ReplicaEnvironment;
-import io.cinnabar.server.replica.ReplicaStorage;
 import io.cinnabar.server.runtime.CommitWitness;
 import io.cinnabar.server.runtime.MachineMemory;
+import io.cinnabar.server.runtime.ProcessOutput;
 import io.cinnabar.server.runtime.ReplicaThreads;
 import io.cinnabar.server.runtime.ResidentMemory;
 import io.cinnabar.server.runtime.SpaceReclaimer;
 import io.cinnabar.server.runtime.StatePrefaulter;
 import io.cinnabar.server.runtime.UnreadableFileRepair;
-import io.cinnabar.server.security.ServerSecurity;
 import io.cinnabar.server.security.TlsMarker;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.GuardedFileSystem;
 import io.cinnabar.storage.file.UnreadableFileException;
+import io.cinnabar.transport.MemberTable;
+import io.cinnabar.transport.NettyPeerTransport;
+import io.cinnabar.transport.PeerSettings;
+import io.cinnabar.transport.security.ServerSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -282,6 +283,7 @@ public final class Server implements AutoCloseable {
                 members::getAddresses,
                 security,
                 monitor,
+                ProcessOutput::getDroppedCount,
                 settings);
         closeActions.addFirst(api::close);
         httpApi = api;

@@ -8,7 +8,7 @@ import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.SchedulerKind;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.inventory.InventoryStateMachine;
-import io.cinnabar.server.replica.ReplicaExecutors;
+import io.cinnabar.replica.ReplicaExecutors;
 import io.cinnabar.server.runtime.ReplicaThreads;
 import io.cinnabar.server.runtime.StatePrefaulter;
 import io.cinnabar.storage.EntryType;

@@ -16,7 +16,7 @@ import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Result;
-import io.cinnabar.server.replica.MaintenanceSettings;
+import io.cinnabar.replica.maintenance.MaintenanceSettings;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import java.util.ArrayList;

@@ -2,12 +2,12 @@ package io.cinnabar.cli.security;
 
 import io.cinnabar.cli.support.DurationConverter;
 import io.cinnabar.cli.support.Table;
+import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.protocol.wire.Role;
-import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.config.ClusterFile;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.server.security.RevocationChecker;
-import io.cinnabar.server.security.TokenEntry;
+import io.cinnabar.transport.security.TokenEntry;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

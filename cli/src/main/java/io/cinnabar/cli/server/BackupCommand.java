@@ -1,16 +1,17 @@
 package io.cinnabar.cli.server;
 
+import io.cinnabar.backup.BackupHeader;
+import io.cinnabar.backup.OnlineBackup;
 import io.cinnabar.cli.support.ClientCommand;
 import io.cinnabar.client.admin.ClusterAdministrator;
-import io.cinnabar.server.backup.BackupHeader;
-import io.cinnabar.server.backup.OnlineBackup;
-import io.cinnabar.server.config.ClusterConfiguration;
-import io.cinnabar.server.config.ReplicaAddress;
-import io.cinnabar.server.security.FormerTokensMarker;
-import io.cinnabar.server.security.SecurityFiles;
-import io.cinnabar.server.security.ServerSecurity;
+import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.server.security.TlsMarker;
 import io.cinnabar.storage.metadata.DataDirectory;
+import io.cinnabar.storage.metadata.DirectoryIdentity;
+import io.cinnabar.transport.security.FormerTokensMarker;
+import io.cinnabar.transport.security.SecurityFiles;
+import io.cinnabar.transport.security.ServerSecurity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,7 +45,8 @@ public final class BackupCommand extends ClientCommand {
     protected int run() throws IOException, InterruptedException {
         ClusterConfiguration cluster = replica.getCluster();
         if (Files.isDirectory(replica.resolveDataDirectory())) {
-            DataDirectory.verifyCluster(replica.resolveDataDirectory(), cluster.getIdentity(replica.replicaId));
+            DataDirectory.verifyCluster(
+                    replica.resolveDataDirectory(), DirectoryIdentity.of(cluster, replica.replicaId));
         }
         boolean isUnauthenticated = !SecurityFiles.hasCredentials(replica.resolveSecurityDirectory())
                 && !FormerTokensMarker.isPresent(replica.resolveSecurityDirectory())

@@ -1,7 +1,7 @@
 package io.cinnabar.cli.server;
 
-import io.cinnabar.server.backup.BackupHeader;
-import io.cinnabar.server.backup.BackupReader;
+import io.cinnabar.backup.BackupHeader;
+import io.cinnabar.backup.BackupReader;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.cinnabar.cli.server;
 
-import io.cinnabar.server.backup.BackupProgress;
+import io.cinnabar.backup.BackupProgress;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
 import me.tongfei.progressbar.ProgressBarStyle;

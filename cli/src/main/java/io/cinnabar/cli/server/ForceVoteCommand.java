@@ -1,8 +1,8 @@
 package io.cinnabar.cli.server;
 
 import com.sun.security.auth.module.UnixSystem;
-import io.cinnabar.server.migration.InventoryMigration;
-import io.cinnabar.server.replica.ReplicaStorage;
+import io.cinnabar.migration.InventoryMigration;
+import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.io.IOException;
@@ -50,7 +50,7 @@ public final class ForceVoteCommand implements Callable<Integer> {
         }
         requireReplicaUser();
         DiskFileSystem fileSystem = new DiskFileSystem(replica.resolveDataDirectory());
-        DirectoryIdentity identity = replica.getCluster().getIdentity(replica.replicaId);
+        DirectoryIdentity identity = DirectoryIdentity.of(replica.getCluster(), replica.replicaId);
         if (!acceptsDataLoss) {
             throw new ParameterException(spec.commandLine(), describeDiscard(fileSystem, identity));
         }

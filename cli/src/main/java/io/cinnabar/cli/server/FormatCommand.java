@@ -1,8 +1,8 @@
 package io.cinnabar.cli.server;
 
-import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.server.config.ClusterFormatter;
-import io.cinnabar.server.config.ReplicaAddress;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

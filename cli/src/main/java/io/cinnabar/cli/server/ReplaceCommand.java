@@ -1,6 +1,6 @@
 package io.cinnabar.cli.server;
 
-import io.cinnabar.server.config.ReplicaAddress;
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.server.config.ReplicaReplacer;
 import java.io.IOException;
 import java.nio.file.Path;

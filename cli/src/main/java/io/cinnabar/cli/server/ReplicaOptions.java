@@ -1,9 +1,9 @@
 package io.cinnabar.cli.server;
 
 import io.cinnabar.cli.support.UuidConverter;
-import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.server.config.ClusterFormatter;
-import io.cinnabar.server.config.ReplicaAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;

@@ -1,11 +1,11 @@
 package io.cinnabar.cli.server;
 
-import io.cinnabar.server.backup.BackupReader;
+import io.cinnabar.backup.BackupReader;
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.server.config.ClusterFormatter;
-import io.cinnabar.server.config.ReplicaAddress;
-import io.cinnabar.server.security.FormerTokensMarker;
-import io.cinnabar.server.security.ServerSecurity;
+import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.transport.security.ServerSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -56,7 +56,7 @@ public final class RestoreCommand extends FormatCommand {
 
     private void writeInitialState(int replicaId, FileSystem dataDirectory) throws IOException {
         if (dropsTokens) {
-            FormerTokensMarker.markRestoredReplica(directory, replicaId);
+            CredentialIssuer.markRestoredReplica(directory, replicaId);
         }
         try (ByteProgressBar progress = new ByteProgressBar("Replica " + replicaId)) {
             BackupReader.restore(file, dataDirectory, progress);

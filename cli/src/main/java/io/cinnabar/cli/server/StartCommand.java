@@ -1,18 +1,18 @@
 package io.cinnabar.cli.server;
 
+import io.cinnabar.api.http.HttpSettings;
 import io.cinnabar.cli.logging.LogFormat;
 import io.cinnabar.cli.logging.LogLayout;
+import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.engine.SchedulerKind;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.recovery.RouteChoice;
+import io.cinnabar.replica.ReplicaSettings;
+import io.cinnabar.replica.maintenance.MaintenanceSettings;
 import io.cinnabar.server.Server;
-import io.cinnabar.server.config.ClusterConfiguration;
-import io.cinnabar.server.config.ReplicaAddress;
 import io.cinnabar.server.config.ServerConfiguration;
-import io.cinnabar.server.http.HttpSettings;
-import io.cinnabar.server.replica.MaintenanceSettings;
-import io.cinnabar.server.replica.ReplicaSettings;
 import io.cinnabar.server.runtime.JavaHeapPrefaulter;
 import io.cinnabar.server.runtime.ProcessOutput;
 import io.cinnabar.storage.log.LogSettings;

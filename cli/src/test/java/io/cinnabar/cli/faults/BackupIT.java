@@ -2,6 +2,8 @@ package io.cinnabar.cli.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.backup.BackupHeader;
+import io.cinnabar.backup.OnlineBackup;
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.ClientSettings;
 import io.cinnabar.client.admin.ClusterAdministrator;
@@ -9,8 +11,6 @@ import io.cinnabar.localcluster.LocalCluster;
 import io.cinnabar.localcluster.LocalClusterOptions;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
-import io.cinnabar.server.backup.BackupHeader;
-import io.cinnabar.server.backup.OnlineBackup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,6 +3,7 @@ package io.cinnabar.cli.faults;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
@@ -13,7 +14,6 @@ import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Stop;
 import io.cinnabar.protocol.wire.ClientHello;
 import io.cinnabar.protocol.wire.FrameType;
-import io.cinnabar.server.config.ReplicaAddress;
 import io.cinnabar.verification.faults.workload.Polling;
 import java.io.BufferedReader;
 import java.io.IOException;

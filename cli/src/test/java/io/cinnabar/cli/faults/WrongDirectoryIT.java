@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.ClientSettings;
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.localcluster.LocalCluster;
 import io.cinnabar.localcluster.LocalClusterOptions;
 import io.cinnabar.localcluster.ReplicaProcess;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
-import io.cinnabar.server.config.ReplicaAddress;
 import io.cinnabar.verification.faults.workload.Polling;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -49,7 +49,7 @@ public final class Checkpointer {
     private boolean isYielding;
     private @Nullable Run run;
     private long spareGarbageBytes = Long.MAX_VALUE;
-    private boolean isDiskShort;
+    private boolean isDiskSpaceLow;
 
     /** The {@link FileDetailsStore#getAppendedBytes} from which a recount is due. */
     private long recountBytes;
@@ -118,7 +118,7 @@ public final class Checkpointer {
         if (run != null) {
             run.tick();
         }
-        collector.tick(nowNanos, isDiskShort);
+        collector.tick(nowNanos, isDiskSpaceLow);
     }
 
     /**
@@ -129,7 +129,7 @@ public final class Checkpointer {
      */
     public void setDiskSpace(long spareBytes, boolean isShort) {
         spareGarbageBytes = spareBytes;
-        isDiskShort = isShort;
+        isDiskSpaceLow = isShort;
     }
 
     /**
@@ -147,7 +147,7 @@ public final class Checkpointer {
     public void expedite() {
         if (run != null) {
             run.isExpedited = true;
-            if (!isDiskShort) {
+            if (!isDiskSpaceLow) {
                 run.isMinimal = true;
             }
         }
@@ -297,7 +297,7 @@ public final class Checkpointer {
             long writingNanos = nowNanos - preparedNanos - settings.startDelay().toNanos();
             double elapsedShare = (double) writingNanos / settings.maxDuration().toNanos();
             boolean isUrgent = isExpedited || currentJob.images.getProgress() < elapsedShare;
-            boolean isPaused = isYielding && mayYield && !isExpedited && !isDiskShort && elapsedShare < 0.5;
+            boolean isPaused = isYielding && mayYield && !isExpedited && !isDiskSpaceLow && elapsedShare < 0.5;
             if (isPaused || (!isUrgent && (writingNanos < 0 || !bucket.hasCredit()))) {
                 return;
             }
@@ -345,7 +345,7 @@ public final class Checkpointer {
         private long computeBackoffBytes(long stepNanos) {
             double stepBytes = stepNanos / NANOS_PER_SECOND * settings.writeBytesPerSecond();
             long excessBytes = (long) stepBytes - store.getSettings().chunkBytes();
-            return isDiskShort ? 0 : BACKOFF_FACTOR * Math.max(0, excessBytes);
+            return isDiskSpaceLow ? 0 : BACKOFF_FACTOR * Math.max(0, excessBytes);
         }
 
         private Runnable commit(Job currentJob) {

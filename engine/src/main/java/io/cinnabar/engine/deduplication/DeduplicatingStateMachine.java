@@ -71,7 +71,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     public void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
         long logTime = context.getLogTime();
         long field = Envelope.getDeadline(array, offset);
-        long deadline = context.getFormatVersion() < FormatVersion.FOURTH ? field : Deadlines.getDeadline(field);
+        long deadline = context.getFormatVersion() < FormatVersion.V4 ? field : Deadlines.getDeadline(field);
         if (deadline > logTime + ResultCode.MAX_DEADLINE_MILLIS
                 || Deadlines.getExtraRetentionMillis(field) > Deadlines.MAX_EXTRA_RETENTION_MILLIS) {
             result.writeEnum(ResultCode.DEADLINE_TOO_FAR);
@@ -91,7 +91,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
             }
         } else if (deadline < logTime) {
             result.writeEnum(ResultCode.DEADLINE_EXCEEDED);
-        } else if (!hasRoom(array, offset, context)) {
+        } else if (!hasCapacity(array, offset, context)) {
             result.writeEnum(ResultCode.RESULT_STORE_FULL);
         } else {
             executeAndStore(array, offset, context, result);
@@ -119,7 +119,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     }
 
     private void convertResults(ExecutionContext context) {
-        if (context.getFormatVersion() >= FormatVersion.FIFTH) {
+        if (context.getFormatVersion() >= FormatVersion.V5) {
             results.convertResults(context.getSharedSegment(), context.getLogTime(), policy);
         }
     }
@@ -132,7 +132,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     }
 
     /** Keeps a share of the capacity for administrative commands, so that no load can prevent closing sales. */
-    private boolean hasRoom(byte[] array, int offset, ExecutionContext context) {
+    private boolean hasCapacity(byte[] array, int offset, ExecutionContext context) {
         for (int keyIndex = 0; keyIndex < Envelope.getKeyCount(array, offset); keyIndex++) {
             Image image = context.getSegment(keyIndex).getImage();
             if (image.isExhausted(context.getFormatVersion())
@@ -155,7 +155,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     private boolean findRoomInExhaustedImage(Image image, byte[] array, int offset, int formatVersion) {
         image.mergeFreeBlocksIfExhausted(formatVersion, /* isSweep= */ false);
         return !image.isExhausted(formatVersion)
-                || (image.hasRoomForRetirement(formatVersion)
+                || (image.hasCapacityForRetirement(formatVersion)
                         && delegate.isAdministrative(array, offset)
                         && !delegate.canGrowState(array, offset));
     }
@@ -192,7 +192,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
             results.append(shared, encodedRecord.writeBytes(result.getArray(), resultOffset, length), logTime);
             resultOffset += length;
         } while (resultOffset < result.getLength());
-        if (context.getFormatVersion() >= FormatVersion.FIFTH) {
+        if (context.getFormatVersion() >= FormatVersion.V5) {
             results.markConverted(shared); // This result may have created the store.
         }
     }
@@ -213,7 +213,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
             record = isRecordFull ? findRecord(array, offset, part, context) : Image.NULL;
         }
         ByteReader stored = new ByteReader(result.getArray(), resultOffset, result.getLength() - resultOffset);
-        if (context.getFormatVersion() >= FormatVersion.FOURTH && !policy.canAnswer(array, offset, stored)) {
+        if (context.getFormatVersion() >= FormatVersion.V4 && !policy.canAnswer(array, offset, stored)) {
             result.truncate(codeOffset);
             result.writeEnum(ResultCode.REQUEST_ID_REUSED);
         }

@@ -45,7 +45,7 @@ final class DetailsBuffer {
     }
 
     /** Counts the headers that the run will have, which also bounds the arrays. */
-    boolean hasRoom(int length) {
+    boolean hasCapacity(int length) {
         return getOffset(count) + (count + 1L) * DetailsRecords.HEADER_BYTES + length <= capacity;
     }
 

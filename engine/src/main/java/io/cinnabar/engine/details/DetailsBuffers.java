@@ -31,7 +31,7 @@ final class DetailsBuffers {
     /** Adds details with the highest id so far, and returns whether they started another buffer. */
     boolean add(long id, byte[] array, int offset, int length, int checksum, int purgeEpoch) {
         DetailsBuffer buffer = openBuffer;
-        if (buffer != null && buffer.hasRoom(length)) {
+        if (buffer != null && buffer.hasCapacity(length)) {
             buffer.add(id, array, offset, length, checksum);
             return false;
         }

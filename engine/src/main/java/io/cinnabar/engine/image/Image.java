@@ -25,7 +25,7 @@ public final class Image {
     /** The bytes at offset 0 that belong to the owner of the image. */
     public static final int HEADER_BYTES = LINE_BYTES;
 
-    /** Entries of {@link FormatVersion#THIRD} that passed this length stopped the release that wrote them. */
+    /** Entries of {@link FormatVersion#V3} that passed this length stopped the release that wrote them. */
     private static final int THIRD_MAX_LENGTH = Integer.MAX_VALUE & -(1 << 22);
 
     private static final int FULL_LENGTH = THIRD_MAX_LENGTH - (256 << 20);
@@ -94,24 +94,24 @@ public final class Image {
 
     /** Is {@link #isFull} for a block of {@code byteCount} bytes. Smaller free blocks are no room. */
     public boolean isFullFor(int byteCount, int formatVersion) {
-        return isFull() || (length >= FULL_LENGTH && formatVersion >= FormatVersion.FOURTH && !hasFreeBlock(byteCount));
+        return isFull() || (length >= FULL_LENGTH && formatVersion >= FormatVersion.V4 && !hasFreeBlock(byteCount));
     }
 
     /**
      * Returns whether the reserve of a full image is used up, so that commands must be refused. The length never
-     * decreases, so from {@link FormatVersion#FIFTH} free blocks restore the reserve.
+     * decreases, so from {@link FormatVersion#V5} free blocks restore the reserve.
      */
     public boolean isExhausted(int formatVersion) {
-        if (length <= (formatVersion >= FormatVersion.FOURTH ? EXHAUSTED_LENGTH : THIRD_MAX_LENGTH)) {
+        if (length <= (formatVersion >= FormatVersion.V4 ? EXHAUSTED_LENGTH : THIRD_MAX_LENGTH)) {
             return false;
         }
-        return formatVersion < FormatVersion.FIFTH
+        return formatVersion < FormatVersion.V5
                 || !hasFreeBlock(length <= MAX_REUSE_LENGTH ? RESULT_CHUNK_BYTES : MARGIN_BYTES);
     }
 
     /** Returns whether an {@link #isExhausted exhausted} image still admits administrative commands that add no content. */
-    public boolean hasRoomForRetirement(int formatVersion) {
-        return formatVersion >= FormatVersion.FIFTH && length <= MAX_RETIREMENT_LENGTH;
+    public boolean hasCapacityForRetirement(int formatVersion) {
+        return formatVersion >= FormatVersion.V5 && length <= MAX_RETIREMENT_LENGTH;
     }
 
     /**
@@ -120,7 +120,7 @@ public final class Image {
      */
     public void mergeFreeBlocksIfExhausted(int formatVersion, boolean isSweep) {
         if (isExhausted(formatVersion)
-                && formatVersion >= FormatVersion.FIFTH
+                && formatVersion >= FormatVersion.V5
                 && BlockAllocator.countBytesChangedSinceMerge(this) >= (isSweep ? LINE_BYTES : MARGIN_BYTES)) {
             BlockAllocator.mergeFreeBlocks(this);
             recordFragments.clear();

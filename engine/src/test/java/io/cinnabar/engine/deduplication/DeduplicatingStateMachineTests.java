@@ -109,7 +109,7 @@ class DeduplicatingStateMachineTests {
 
     @Test
     void thirdFormatVersionReadsTheWholeFieldAsTheDeadline() {
-        engine.setFormatVersion(FormatVersion.THIRD);
+        engine.setFormatVersion(FormatVersion.V3);
         assertThat(submit(1, Deadlines.pack(now, 1_000), 0).code()).isEqualTo(ResultCode.DEADLINE_TOO_FAR);
         assertThat(submit(1, Deadlines.toLookup(now), 0).code()).isEqualTo(ResultCode.DEADLINE_TOO_FAR);
     }

@@ -112,7 +112,7 @@ public final class BookingDraft {
     void releaseDetails(ExecutionContext context) {
         if (detailsLength > 0) {
             // An old entry leaves a retired departure's share until the next sweep, whatever the reference lists.
-            boolean isLastReference = !hasRetiredDeparture() && context.getFormatVersion() >= FormatVersion.THIRD;
+            boolean isLastReference = !hasRetiredDeparture() && context.getFormatVersion() >= FormatVersion.V3;
             context.releaseDetails(
                     detailsId, detailsLength * Integer.bitCount(shareMask) / referenceKeyCount, isLastReference);
         }

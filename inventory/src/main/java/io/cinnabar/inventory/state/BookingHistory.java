@@ -6,7 +6,7 @@ import io.cinnabar.engine.image.Image;
 /**
  * What the departures remember of bookings that they no longer have, in their {@link UsedIds} and {@link ForwardTable}.
  * A hold expires without a command, so its id is recorded when it is created. That of a purchased booking is recorded
- * when the booking is cancelled or the departure is retired. Entries before {@link FormatVersion#THIRD} neither read nor
+ * when the booking is cancelled or the departure is retired. Entries before {@link FormatVersion#V3} neither read nor
  * write a history.
  */
 public final class BookingHistory {

@@ -8,14 +8,14 @@ import io.cinnabar.protocol.inventory.Parts;
 import java.util.function.IntConsumer;
 
 /**
- * A departure's {@link ShareCodec shares} of bookings, each identified by its head slot. The table keeps its index, the
+ * A departure's {@link BookingRecordCodec shares} of bookings, each identified by its head slot. The table keeps its index, the
  * queues of holds and the counts of details in step with them. Except for expiry, the caller marks the seats.
  */
 public final class BookingTable {
     public static final int NOT_FOUND = Image.NULL;
 
     private final StoredDeparture departure;
-    private final ShareCodec codec;
+    private final BookingRecordCodec codec;
     private final BookingDraft expiredHold;
     private final HashIndex index = new HashIndex(RootLayout.BOOKING_INDEX_NUMBER);
     private final TimeQueue expiryQueue;
@@ -29,8 +29,8 @@ public final class BookingTable {
         expiryQueue = new TimeQueue(
                 departure,
                 RootLayout.EXPIRY_QUEUE_OFFSET,
-                (share, time) -> getKind(share) == ShareCodec.HELD
-                        ? ShareCodec.getExpiryTime(departure.image, share)
+                (share, time) -> getKind(share) == BookingRecordCodec.HELD
+                        ? BookingRecordCodec.getExpiryTime(departure.image, share)
                         : TimeQueue.NOT_QUEUED);
         discardQueue = new TimeQueue(departure, RootLayout.DISCARD_QUEUE_OFFSET, (share, time) -> time);
     }
@@ -73,17 +73,17 @@ public final class BookingTable {
     }
 
     public boolean isPurchased(int share) {
-        return getKind(share) == ShareCodec.PURCHASED;
+        return getKind(share) == BookingRecordCodec.PURCHASED;
     }
 
     /** Returns whether the share is purchased, or a hold that has not expired. */
     public boolean isLive(int share) {
-        return isPurchased(share) || departure.logTime < ShareCodec.getExpiryTime(departure.image, share);
+        return isPurchased(share) || departure.logTime < BookingRecordCodec.getExpiryTime(departure.image, share);
     }
 
     /** Returns whether the share is live, or an expired hold that is not yet forgotten. */
     public boolean isRemembered(int share) {
-        return isPurchased(share) || departure.logTime < ShareCodec.getDiscardTime(departure.image, share);
+        return isPurchased(share) || departure.logTime < BookingRecordCodec.getDiscardTime(departure.image, share);
     }
 
     public boolean hasLiveShare() {
@@ -98,22 +98,22 @@ public final class BookingTable {
     public void listDetails(DetailsConsumer consumer) {
         Image image = departure.image;
         forEachShare(share -> {
-            int length = ShareCodec.getDetailsLength(image, share);
+            int length = BookingRecordCodec.getDetailsLength(image, share);
             if (length > 0) {
-                consumer.accept(ShareCodec.getDetailsId(image, share), length);
+                consumer.accept(BookingRecordCodec.getDetailsId(image, share), length);
             }
         });
     }
 
     /** The limit of releases 0.1.x was per booking part and in other units, so it does not bind their entries. */
-    boolean hasRoomForShare() {
+    boolean hasCapacityForShare() {
         int usedCount = SlotPool.getUsedCount(departure.image, getPool());
         return !departure.isImageFullFor(PageList.PAGE_BYTES)
                 && (usedCount < Limits.MAX_BOOKING_BYTES / SlotPool.SLOT_BYTES || !departure.hasCurrentRules);
     }
 
     /** Returns whether the draft's booking part has room for {@code newLength} bytes in place of {@code oldLength}. */
-    boolean hasRoomForDetails(BookingDraft booking, int oldLength, int newLength) {
+    boolean hasCapacityForDetails(BookingDraft booking, int oldLength, int newLength) {
         int addedBytes = getCountedBytes(newLength) - getCountedBytes(oldLength);
         return addedBytes <= 0
                 || departure.image.getInt(locateDetailsBytes(booking.idHigh, booking.idLow)) + addedBytes
@@ -143,8 +143,8 @@ public final class BookingTable {
     public void update(int share, BookingDraft booking) {
         Image image = departure.image;
         long oldExpiryTime = getExpiryTime(share);
-        int oldDetailsLength = ShareCodec.getDetailsLength(image, share);
-        SlotPool.freeExtensions(image, getPool(), ShareCodec.getExtension(image, share));
+        int oldDetailsLength = BookingRecordCodec.getDetailsLength(image, share);
+        SlotPool.freeExtensions(image, getPool(), BookingRecordCodec.getExtension(image, share));
         writeShare(share, booking, oldDetailsLength);
         if (booking.expiryTime == oldExpiryTime) {
             return;
@@ -165,9 +165,9 @@ public final class BookingTable {
     void remove(int share) {
         Image image = departure.image;
         long expiryTime = getExpiryTime(share);
-        countDetails(share, ShareCodec.getDetailsLength(image, share), 0);
+        countDetails(share, BookingRecordCodec.getDetailsLength(image, share), 0);
         if (expiryTime != BookingDraft.SOLD) {
-            ShareCodec.markExpired(image, share);
+            BookingRecordCodec.markExpired(image, share);
             expiryQueue.remove(share, expiryTime);
         }
         freeShare(share);
@@ -212,8 +212,8 @@ public final class BookingTable {
     }
 
     private void rememberHold(int share) {
-        ShareCodec.markExpired(departure.image, share);
-        discardQueue.add(share, ShareCodec.getDiscardTime(departure.image, share));
+        BookingRecordCodec.markExpired(departure.image, share);
+        discardQueue.add(share, BookingRecordCodec.getDiscardTime(departure.image, share));
     }
 
     private void writeShare(int share, BookingDraft booking, int oldDetailsLength) {
@@ -227,7 +227,7 @@ public final class BookingTable {
         if (index.exists()) {
             index.remove(SlotPool.hashId(image, share), share);
         }
-        SlotPool.freeExtensions(image, getPool(), ShareCodec.getExtension(image, share));
+        SlotPool.freeExtensions(image, getPool(), BookingRecordCodec.getExtension(image, share));
         SlotPool.free(image, getPool(), share);
     }
 
@@ -250,7 +250,7 @@ public final class BookingTable {
     }
 
     private long getExpiryTime(int share) {
-        return isPurchased(share) ? BookingDraft.SOLD : ShareCodec.getExpiryTime(departure.image, share);
+        return isPurchased(share) ? BookingDraft.SOLD : BookingRecordCodec.getExpiryTime(departure.image, share);
     }
 
     private int getKind(int share) {

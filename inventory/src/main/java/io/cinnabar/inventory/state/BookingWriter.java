@@ -18,10 +18,10 @@ public final class BookingWriter {
     }
 
     /** Returns whether each existing departure in {@code keyMask} can store another share. */
-    public boolean hasRoomForShares(int keyMask) {
+    public boolean hasCapacityForShares(int keyMask) {
         for (int remaining = keyMask; remaining != 0; remaining &= remaining - 1) {
             StoredDeparture departure = departures.get(Integer.numberOfTrailingZeros(remaining));
-            if (departure.exists() && !departure.getBookings().hasRoomForShare()) {
+            if (departure.exists() && !departure.getBookings().hasCapacityForShare()) {
                 return false;
             }
         }
@@ -29,11 +29,11 @@ public final class BookingWriter {
     }
 
     /** Returns whether each existing departure in {@code keyMask} can have details of {@code newLength} bytes. */
-    public boolean hasRoomForDetails(int keyMask, int newLength) {
+    public boolean hasCapacityForDetails(int keyMask, int newLength) {
         for (int remaining = keyMask; remaining != 0; remaining &= remaining - 1) {
             StoredDeparture departure = departures.get(Integer.numberOfTrailingZeros(remaining));
             int oldLength = booking.hasShare(departure.keyIndex) ? booking.detailsLength : 0;
-            if (departure.exists() && !departure.getBookings().hasRoomForDetails(booking, oldLength, newLength)) {
+            if (departure.exists() && !departure.getBookings().hasCapacityForDetails(booking, oldLength, newLength)) {
                 return false;
             }
         }

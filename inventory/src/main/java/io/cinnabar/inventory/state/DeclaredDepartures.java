@@ -51,7 +51,7 @@ public final class DeclaredDepartures {
         return departures[0].logTime;
     }
 
-    /** Returns false for an entry from before {@link FormatVersion#THIRD}, which keeps its old rules. */
+    /** Returns false for an entry from before {@link FormatVersion#V3}, which keeps its old rules. */
     public boolean hasCurrentRules() {
         return departures[0].hasCurrentRules;
     }

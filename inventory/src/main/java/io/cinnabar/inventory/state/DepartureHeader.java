@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * A departure that an operator retired has counts and a retire time of 0, and as its close time the time until which it
- * is listed. Entries from before {@link FormatVersion#THIRD} use the scheduled times, and ignore stop times.
+ * is listed. Entries from before {@link FormatVersion#V3} use the scheduled times, and ignore stop times.
  */
 public final class DepartureHeader {
     private static final int COUNTS_OFFSET = RootLayout.HEADER_OFFSET;

@@ -252,7 +252,7 @@ public final class DeparturePrefetcher {
             Access access = accesses[lookups.indexes[number]];
             Image image = group.getImage(access.partitionNumber);
             if (access.share != HashIndex.END) {
-                image.prefetchForWrite(ShareCodec.getExtension(image, access.share), group.getPrefetcher());
+                image.prefetchForWrite(BookingRecordCodec.getExtension(image, access.share), group.getPrefetcher());
             }
             TimeQueue.prefetchEnd(image, access.root + RootLayout.EXPIRY_QUEUE_OFFSET, group.getPrefetcher());
         }
@@ -285,7 +285,7 @@ public final class DeparturePrefetcher {
                 Image image = group.getImage(access.partitionNumber);
                 HashIndex.prefetch(
                         access.bookingIndex, SlotPool.hashId(image, access.forgottenShare), group.getPrefetcher());
-                image.prefetch(ShareCodec.getExtension(image, access.forgottenShare), group.getPrefetcher());
+                image.prefetch(BookingRecordCodec.getExtension(image, access.forgottenShare), group.getPrefetcher());
             }
         }
     }
@@ -293,7 +293,7 @@ public final class DeparturePrefetcher {
     private static void addShareSeats(RequestGroup group, Access access, int share) {
         Image image = group.getImage(access.partitionNumber);
         if (share != Image.NULL && SlotPool.getKind(image, share) != 0) {
-            ShareCodec.prefetchSeats(image, access.root, share, group.getPrefetcher());
+            BookingRecordCodec.prefetchSeats(image, access.root, share, group.getPrefetcher());
         }
     }
 }

@@ -2,7 +2,7 @@ package io.cinnabar.inventory.state;
 
 /** The scratch space that the {@link StoredDeparture}s of one thread share. */
 final class Scratch {
-    final ShareCodec codec = new ShareCodec();
+    final BookingRecordCodec codec = new BookingRecordCodec();
     final BookingDraft booking = new BookingDraft();
 
     /** A mask over a seat matrix, which grows to the largest one. */

@@ -31,7 +31,7 @@ public final class StoredDeparture {
     long logTime;
     int formatVersion;
 
-    /** False for an entry from before {@link FormatVersion#THIRD}, which knows no stop times, states or history. */
+    /** False for an entry from before {@link FormatVersion#V3}, which knows no stop times, states or history. */
     boolean hasCurrentRules;
 
     private final DepartureHeader header = new DepartureHeader(this);
@@ -70,7 +70,7 @@ public final class StoredDeparture {
         root = newRoot;
         logTime = newLogTime;
         formatVersion = newFormatVersion;
-        hasCurrentRules = formatVersion >= FormatVersion.THIRD;
+        hasCurrentRules = formatVersion >= FormatVersion.V3;
         header.refresh();
         seats.restoreIgnoredSeats();
         return this;
@@ -92,7 +92,7 @@ public final class StoredDeparture {
         return header.exists();
     }
 
-    public boolean hasRoomForDefinition(DepartureDefinition definition, int encodedBytes) {
+    public boolean hasCapacityForDefinition(DepartureDefinition definition, int encodedBytes) {
         return !isImageFullFor(Math.max(DepartureHeader.getRootBytes(definition), encodedBytes));
     }
 
@@ -101,11 +101,11 @@ public final class StoredDeparture {
     }
 
     boolean hasFourthRules() {
-        return formatVersion >= FormatVersion.FOURTH;
+        return formatVersion >= FormatVersion.V4;
     }
 
     boolean hasFifthRules() {
-        return formatVersion >= FormatVersion.FIFTH;
+        return formatVersion >= FormatVersion.V5;
     }
 
     /**

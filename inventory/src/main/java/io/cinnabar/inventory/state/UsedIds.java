@@ -12,10 +12,10 @@ import io.cinnabar.protocol.inventory.Limits;
  * {@link Limits#MAX_USED_IDS}. An entry is a u64: a 61-bit fingerprint, above 3 bits that count the booking's other
  * departures. Once the ring is full, the stored count is the limit plus the position of the oldest entry.
  *
- * <p>From {@link FormatVersion#FOURTH}, purchases have a second ring, so that abandoned holds cannot overwrite them. A
+ * <p>From {@link FormatVersion#V4}, purchases have a second ring, so that abandoned holds cannot overwrite them. A
  * ring is an offset, from which its fields are as far as the first ring's are from the {@link RootLayout root}.
  *
- * <p>From {@link FormatVersion#FIFTH}, a first ring that an earlier version began is not overwritten, because it may have
+ * <p>From {@link FormatVersion#V5}, a first ring that an earlier version began is not overwritten, because it may have
  * purchases. When it is full it becomes a third, frozen ring, and holds start a new one.
  */
 final class UsedIds {

@@ -9,7 +9,7 @@ import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.admin.StateDigest;
-import io.cinnabar.server.replica.MaintenanceSettings;
+import io.cinnabar.replica.maintenance.MaintenanceSettings;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

@@ -179,7 +179,7 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
         this.rejection = rejection;
     }
 
-    public static long getHomeSegmentKey(long requestIdHigh, long requestIdLow) {
+    public static long getResultSegmentKey(long requestIdHigh, long requestIdLow) {
         return FIRST_HOME_SEGMENT_KEY + Math.floorMod(Hashes.hashId(requestIdHigh, requestIdLow), HOME_SEGMENT_COUNT);
     }
 
@@ -211,7 +211,7 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
             commandKeyCount = Envelope.getKeyCount(content, 0);
         }
         int offset = Envelope.begin(writer, 1 + commandKeyCount);
-        Envelope.writeKey(writer, getHomeSegmentKey(requestIdHigh, requestIdLow), 0);
+        Envelope.writeKey(writer, getResultSegmentKey(requestIdHigh, requestIdLow), 0);
         for (int keyIndex = 0; keyIndex < commandKeyCount; keyIndex++) {
             Envelope.writeKey(
                     writer, Envelope.getSegmentKey(content, 0, keyIndex), Envelope.getPartMask(content, 0, keyIndex));

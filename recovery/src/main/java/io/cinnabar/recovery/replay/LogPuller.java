@@ -77,10 +77,10 @@ public final class LogPuller implements Fetch.Supplier {
             long index = remainder.getKey();
             // Only the stripe that the consumer waits for may exceed the limit, since later ones may fill the memory.
             boolean isAwaited = index == window.nextOrderedIndex && !hasEntries();
-            return source.hasEntry(index) && (isAwaited || hasRoom()) ? fetchRemainder(index) : null;
+            return source.hasEntry(index) && (isAwaited || hasCapacity()) ? fetchRemainder(index) : null;
         }
         long firstIndex = window.nextRequestIndex;
-        if (firstIndex > lastIndex || !source.hasEntry(firstIndex) || !hasRoom()) {
+        if (firstIndex > lastIndex || !source.hasEntry(firstIndex) || !hasCapacity()) {
             return null;
         }
         long fullIndex = Math.min(lastIndex, estimateStripeEnd(firstIndex));
@@ -106,7 +106,7 @@ public final class LogPuller implements Fetch.Supplier {
         return firstIndex + Math.max(0, context.settings().chunkBytes() / entryBytes - 1);
     }
 
-    private boolean hasRoom() {
+    private boolean hasCapacity() {
         RecoverySettings settings = context.settings();
         return window.stripeBytes + (long) window.requestCount * settings.chunkBytes() < settings.getPullBufferBytes();
     }

@@ -1,6 +1,9 @@
 package io.cinnabar.server.config;
 
 import io.cinnabar.client.SettingsFiles;
+import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.transport.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

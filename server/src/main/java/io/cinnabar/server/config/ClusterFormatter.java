@@ -1,10 +1,14 @@
 package io.cinnabar.server.config;
 
-import io.cinnabar.server.replica.ReplicaStorage;
+import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.server.security.CredentialIssuer;
-import io.cinnabar.server.security.SecurityFiles;
 import io.cinnabar.server.security.TlsMarker;
 import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.metadata.DirectoryIdentity;
+import io.cinnabar.transport.security.PrivateFiles;
+import io.cinnabar.transport.security.SecurityFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,7 +51,7 @@ public final class ClusterFormatter {
         for (int replicaId = 1; replicaId <= cluster.getReplicaCount(); replicaId++) {
             FileSystem dataDirectory = PrivateFiles.openDirectory(
                     resolveReplicaDirectory(directory, replicaId).resolve(DATA_DIRECTORY));
-            ReplicaStorage.format(dataDirectory, cluster.getIdentity(replicaId));
+            ReplicaStorage.format(dataDirectory, DirectoryIdentity.of(cluster, replicaId));
             if (SecurityFiles.hasCredentials(CredentialIssuer.resolveSecurityDirectory(directory, replicaId))) {
                 TlsMarker.createIfAbsent(dataDirectory);
             }

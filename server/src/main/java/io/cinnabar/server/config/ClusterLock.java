@@ -1,5 +1,6 @@
 package io.cinnabar.server.config;
 
+import io.cinnabar.transport.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.LinkOption;

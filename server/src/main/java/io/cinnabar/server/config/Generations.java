@@ -1,6 +1,7 @@
 package io.cinnabar.server.config;
 
 import io.cinnabar.client.SettingsFiles;
+import io.cinnabar.transport.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

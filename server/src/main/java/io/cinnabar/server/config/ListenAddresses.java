@@ -1,5 +1,7 @@
 package io.cinnabar.server.config;
 
+import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.ReplicaAddress;
 import io.netty.util.NetUtil;
 import java.util.function.Predicate;
 import org.slf4j.LoggerFactory;

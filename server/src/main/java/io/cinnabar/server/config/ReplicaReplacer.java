@@ -1,10 +1,13 @@
 package io.cinnabar.server.config;
 
 import io.cinnabar.client.SettingsFiles;
+import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.server.security.CredentialIssuer;
-import io.cinnabar.server.security.FormerTokensMarker;
-import io.cinnabar.server.security.SecurityFiles;
-import io.cinnabar.server.security.ServerSecurity;
+import io.cinnabar.transport.security.FormerTokensMarker;
+import io.cinnabar.transport.security.PrivateFiles;
+import io.cinnabar.transport.security.SecurityFiles;
+import io.cinnabar.transport.security.ServerSecurity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

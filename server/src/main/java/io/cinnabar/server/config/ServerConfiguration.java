@@ -1,6 +1,8 @@
 package io.cinnabar.server.config;
 
-import io.cinnabar.server.replica.ReplicaSettings;
+import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.replica.ReplicaSettings;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -49,6 +51,6 @@ public record ServerConfiguration(
     }
 
     public DirectoryIdentity getIdentity() {
-        return cluster.getIdentity(replicaId);
+        return DirectoryIdentity.of(cluster, replicaId);
     }
 }

@@ -1,11 +1,11 @@
 package io.cinnabar.server.runtime;
 
+import io.cinnabar.cluster.PeerListener;
+import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.consensus.RaftMessage.AppendRequest;
 import io.cinnabar.consensus.RaftMessageCodec;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.MalformedMessageException;
-import io.cinnabar.server.replica.PeerListener;
-import io.cinnabar.server.replica.PeerMessageType;
 import java.time.Duration;
 
 /** Follows the leader's heartbeats in place of a replica that cannot start, and answers nothing. Thread-safe. */

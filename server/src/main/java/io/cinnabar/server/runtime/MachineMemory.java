@@ -1,9 +1,9 @@
 package io.cinnabar.server.runtime;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.cinnabar.server.config.ClusterConfiguration;
+import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.replica.maintenance.MemoryLimit;
 import io.cinnabar.server.config.ServerConfiguration;
-import io.cinnabar.server.replica.MemoryLimit;
 import java.lang.management.ManagementFactory;
 
 /** Derives a replica's {@link MemoryLimit} from the memory of its machine or container. */

@@ -2,6 +2,7 @@ package io.cinnabar.server.runtime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cinnabar.transport.Libc;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.cinnabar.server.runtime;
 
-import io.cinnabar.server.replica.ReplicaExecutors;
+import io.cinnabar.replica.ReplicaExecutors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;

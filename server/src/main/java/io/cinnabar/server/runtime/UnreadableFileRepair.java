@@ -1,6 +1,6 @@
 package io.cinnabar.server.runtime;
 
-import io.cinnabar.server.replica.ReplicaStorage;
+import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.UnreadableFileException;
 import io.cinnabar.storage.metadata.DataDirectory;

@@ -1,5 +1,6 @@
 package io.cinnabar.server.security;
 
+import io.cinnabar.transport.security.Credential;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;

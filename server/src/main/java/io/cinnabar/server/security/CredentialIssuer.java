@@ -1,13 +1,20 @@
 package io.cinnabar.server.security;
 
 import io.cinnabar.client.SettingsFiles;
+import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.protocol.wire.Role;
-import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.config.ClusterFile;
 import io.cinnabar.server.config.ClusterLock;
 import io.cinnabar.server.config.Generations;
-import io.cinnabar.server.config.PrivateFiles;
-import io.cinnabar.server.config.ReplicaAddress;
+import io.cinnabar.transport.security.Credential;
+import io.cinnabar.transport.security.FormerTokensMarker;
+import io.cinnabar.transport.security.PrivateFiles;
+import io.cinnabar.transport.security.ReplicaSubject;
+import io.cinnabar.transport.security.SecurityFiles;
+import io.cinnabar.transport.security.ServerSecurity;
+import io.cinnabar.transport.security.TokenEntry;
+import io.cinnabar.transport.security.TokenFormat;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -38,18 +45,12 @@ import javax.security.auth.x500.X500Principal;
 public final class CredentialIssuer {
     public static final String CLIENT_PROPERTIES = "client.properties";
 
-    /** No token of version 0.1.0 has it. */
-    public static final String TOKEN_PREFIX = "v2.";
-
     private static final String ADMIN_TOKEN_NAME = "admin";
     private static final String PREVIOUS_TOKEN_SUFFIX = ".previous";
     private static final String REVOKED_TOKENS = "revoked-tokens";
 
     /** An empty file in the authority's directory, if the cluster, or that of its backup, may have run without TLS. */
     private static final String PLAIN_CLUSTER_MARKER = "ran-without-tls";
-
-    /** Ends the tokens of such a cluster. No secret contains it. */
-    private static final String PLAIN_CLUSTER_SUFFIX = "~";
 
     private static final int TOKEN_BYTES = 32;
 
@@ -93,6 +94,11 @@ public final class CredentialIssuer {
 
     public boolean hasAuthority() {
         return Files.exists(authorityDirectory.resolve(SecurityFiles.AUTHORITY_CREDENTIAL));
+    }
+
+    public static void markRestoredReplica(Path clusterDirectory, int replicaId) throws IOException {
+        FormerTokensMarker.create(clusterDirectory);
+        FormerTokensMarker.create(resolveSecurityDirectory(clusterDirectory, replicaId));
     }
 
     public static Path resolveSecurityDirectory(Path clusterDirectory, int replicaId) {
@@ -188,20 +194,6 @@ public final class CredentialIssuer {
         return name + PREVIOUS_TOKEN_SUFFIX;
     }
 
-    /**
-     * Returns what all tokens that were issued under one name have in common: the text before the secret. A token of
-     * 0.1.x contains no name, and is returned whole.
-     */
-    public static String getTokenOwner(String token) {
-        int separatorIndex = token.lastIndexOf('.');
-        return separatorIndex < TOKEN_PREFIX.length() ? token : token.substring(0, separatorIndex);
-    }
-
-    /** Returns whether the holder of {@code token} may have sent requests before its cluster had tokens. */
-    public static boolean followsPlainCluster(String token) {
-        return token.endsWith(PLAIN_CLUSTER_SUFFIX);
-    }
-
     private void markPlainCluster() throws IOException {
         PrivateFiles.writeFile(authorityDirectory.resolve(PLAIN_CLUSTER_MARKER), "");
     }
@@ -215,9 +207,11 @@ public final class CredentialIssuer {
     private Path addToken(List<TokenEntry> entries, String name, Role role) throws IOException {
         byte[] secret = new byte[TOKEN_BYTES];
         new SecureRandom().nextBytes(secret);
-        String token = TOKEN_PREFIX + name + "."
+        String token = TokenFormat.TOKEN_PREFIX + name + "."
                 + Base64.getUrlEncoder().withoutPadding().encodeToString(secret)
-                + (Files.exists(authorityDirectory.resolve(PLAIN_CLUSTER_MARKER)) ? PLAIN_CLUSTER_SUFFIX : "");
+                + (Files.exists(authorityDirectory.resolve(PLAIN_CLUSTER_MARKER))
+                        ? TokenFormat.PLAIN_CLUSTER_SUFFIX
+                        : "");
         entries.add(new TokenEntry(name, role, TokenEntry.hashToken(token)));
         Path file = resolveClientProperties(name);
         PrivateFiles.writeFile(

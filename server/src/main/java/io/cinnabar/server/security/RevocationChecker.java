@@ -1,14 +1,17 @@
 package io.cinnabar.server.security;
 
 import io.cinnabar.client.SettingsFiles;
+import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.FrameType;
-import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.config.ClusterFile;
 import io.cinnabar.server.config.Generations;
+import io.cinnabar.transport.security.Credential;
+import io.cinnabar.transport.security.SecurityFiles;
+import io.cinnabar.transport.security.TokenEntry;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;

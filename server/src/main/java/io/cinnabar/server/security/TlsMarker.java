@@ -2,6 +2,7 @@ package io.cinnabar.server.security;
 
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.metadata.DataDirectory;
+import io.cinnabar.transport.security.SecurityFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

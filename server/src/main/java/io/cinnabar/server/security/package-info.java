@@ -1,2 +1,2 @@
-/** TLS, replica certificates and client tokens: how they are issued, loaded and checked. */
+/** Issues and revokes replica certificates and client tokens. */
 package io.cinnabar.server.security;

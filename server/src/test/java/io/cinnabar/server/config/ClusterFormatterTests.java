@@ -3,8 +3,10 @@ package io.cinnabar.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.server.security.CredentialIssuer;
-import io.cinnabar.server.security.ServerSecurity;
+import io.cinnabar.transport.security.ServerSecurity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

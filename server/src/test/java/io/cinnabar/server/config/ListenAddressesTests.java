@@ -3,9 +3,11 @@ package io.cinnabar.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.recovery.RouteChoice;
-import io.cinnabar.server.replica.ReplicaSettings;
+import io.cinnabar.replica.ReplicaSettings;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;

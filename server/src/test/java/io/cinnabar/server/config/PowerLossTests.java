@@ -4,20 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.cinnabar.client.SettingsFiles;
+import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.consensus.RaftMetadata;
 import io.cinnabar.consensus.RestartState;
 import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.recovery.RouteChoice;
-import io.cinnabar.server.replica.ReplicaSettings;
-import io.cinnabar.server.replica.ReplicaStorage;
+import io.cinnabar.replica.ReplicaSettings;
+import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.server.security.CredentialIssuer;
-import io.cinnabar.server.security.ServerSecurity;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.storage.file.SimulatedCrashException;
 import io.cinnabar.storage.metadata.DataDirectory;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
+import io.cinnabar.transport.security.ServerSecurity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -145,7 +147,7 @@ final class PowerLossTests {
         for (int replicaId = 1; replicaId <= ADDRESSES.size(); replicaId++) {
             Path replicaDirectory = ClusterFormatter.resolveReplicaDirectory(directory, replicaId);
             MemoryFileSystem disk = directories.getDisk(replicaDirectory.resolve(ClusterFormatter.DATA_DIRECTORY));
-            assertIntact(readRestartState(disk, cluster.getIdentity(replicaId)));
+            assertIntact(readRestartState(disk, DirectoryIdentity.of(cluster, replicaId)));
             assertThat(disk.readFile(STATE_NAME)).hasSize(1);
             assertThat(disk.exists(DataDirectory.TLS_MARKER_NAME)).isEqualTo(usesTls);
             assertCredentials(directory, replicaDirectory, cluster, replicaId, usesTls);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.storage.file.SimulatedCrashException;
+import io.cinnabar.transport.security.PrivateFiles;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;

@@ -455,7 +455,7 @@ class FormerResultTests extends NamedInventoryTestBase {
     }
 
     private <T> Result<T> submitFormer(Command<T> command, UUID requestId) {
-        engine.setFormatVersion(FormatVersion.SECOND);
+        engine.setFormatVersion(FormatVersion.V2);
         Result<T> result = submit(command, requestId).join();
         engine.setFormatVersion(FormatVersion.CURRENT);
         markAcceptedResults();

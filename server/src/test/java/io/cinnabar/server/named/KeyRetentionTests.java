@@ -34,7 +34,7 @@ class KeyRetentionTests extends NamedInventoryTestBase {
     private static final DepartureId DEPARTURE = new DepartureId("1", DATE);
 
     private final Iterator<UUID> keysOfOnePartition = LongStream.iterate(0, low -> low + 1)
-            .filter(low -> KeyedCommand.getHomeSegmentKey(1, low) == KeyedCommand.getHomeSegmentKey(1, 0))
+            .filter(low -> KeyedCommand.getResultSegmentKey(1, low) == KeyedCommand.getResultSegmentKey(1, 0))
             .mapToObj(low -> new UUID(1, low))
             .iterator();
     private final UUID key = keysOfOnePartition.next();
@@ -144,7 +144,7 @@ class KeyRetentionTests extends NamedInventoryTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {FormatVersion.THIRD, FormatVersion.FOURTH})
+    @ValueSource(ints = {FormatVersion.V3, FormatVersion.V4})
     void aCommandOnADepartureOfAnEarlierVersionKeepsItsResult(int formatVersion) {
         assertClosingIsNotRepeatedAfterUpgrade(formatVersion, Duration.ofDays(29));
     }
@@ -152,12 +152,12 @@ class KeyRetentionTests extends NamedInventoryTestBase {
     @Test
     @ExpectedToFail("before version 5, nothing of a command on a departure outlived its result")
     void aCommandWhoseResultExpiredBeforeTheUpgradeIsNotRepeated() {
-        assertClosingIsNotRepeatedAfterUpgrade(FormatVersion.FOURTH, Duration.ofDays(31));
+        assertClosingIsNotRepeatedAfterUpgrade(FormatVersion.V4, Duration.ofDays(31));
     }
 
     @Test
     void anErasureOfTheFourthVersionKeepsItsResult() {
-        engine.setFormatVersion(FormatVersion.FOURTH);
+        engine.setFormatVersion(FormatVersion.V4);
         Command.EraseDetails erasure =
                 new Command.EraseDetails(parseReference(buy(createLine("1"))), Command.ANY_VERSION);
         NamedResult<NamedReceipt> erased = first.update(erasure, key).join();

@@ -10,15 +10,15 @@ import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.Operation;
 
 /** A request whose result is its {@code value}. */
-record Echo(boolean isCommand, long value, int paddingBytes) implements Operation<Long> {
-    static final long INVALID_VALUE = -1;
+public record Echo(boolean isCommand, long value, int paddingBytes) implements Operation<Long> {
+    public static final long INVALID_VALUE = -1;
     static final long ADMINISTRATIVE_VALUE = -2;
 
-    static Echo createCommand(long value) {
+    public static Echo createCommand(long value) {
         return new Echo(true, value, 0);
     }
 
-    static Echo createRead(long value) {
+    public static Echo createRead(long value) {
         return new Echo(false, value, 0);
     }
 
@@ -39,7 +39,7 @@ record Echo(boolean isCommand, long value, int paddingBytes) implements Operatio
         Envelope.end(writer, offset);
     }
 
-    byte[] encodeCopies(int count) {
+    public byte[] encodeCopies(int count) {
         ByteWriter writer = new ByteWriter();
         for (int index = 0; index < count; index++) {
             encode(writer, 1, index, 0);
@@ -53,7 +53,7 @@ record Echo(boolean isCommand, long value, int paddingBytes) implements Operatio
     }
 
     /** Only validates; the listener must never execute. */
-    static final class Validator implements StateMachine {
+    public static final class Validator implements StateMachine {
 
         @Override
         public void validate(byte[] array, int offset, boolean isCommand) {

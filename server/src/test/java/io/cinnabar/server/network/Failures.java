@@ -15,7 +15,7 @@ public final class Failures {
         return assertFailure(future, expectedReason, false);
     }
 
-    static CinnabarException assertOutcomeUnknown(CompletableFuture<?> future, Reason expectedReason) {
+    public static CinnabarException assertOutcomeUnknown(CompletableFuture<?> future, Reason expectedReason) {
         return assertFailure(future, expectedReason, true);
     }
 

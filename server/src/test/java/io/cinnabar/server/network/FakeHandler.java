@@ -6,36 +6,36 @@ import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.RecoveryStatus;
 import io.cinnabar.protocol.admin.ReplicaHealth;
 import io.cinnabar.protocol.admin.ReplicaStatus;
-import io.cinnabar.server.replica.RequestBatch;
-import io.cinnabar.server.replica.RequestHandler;
+import io.cinnabar.replica.request.RequestBatch;
+import io.cinnabar.replica.request.RequestHandler;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 
 /** Records each batch, and by default answers it at once. */
-final class FakeHandler implements RequestHandler {
-    static final long LOG_TIME = 1_000_000;
+public final class FakeHandler implements RequestHandler {
+    public static final long LOG_TIME = 1_000_000;
 
-    final Queue<RequestBatch> batches = new ConcurrentLinkedQueue<>();
-    final Queue<AdminRequest> adminRequests = new ConcurrentLinkedQueue<>();
-    volatile Consumer<RequestBatch> behavior = FakeHandler::answerBatch;
-    volatile boolean isServing = true;
-    volatile boolean isLogTimeOutdated;
-    volatile boolean answersAdminRequests = true;
-    volatile boolean isLeader;
-    volatile boolean isLogRateHigh;
+    public final Queue<RequestBatch> batches = new ConcurrentLinkedQueue<>();
+    public final Queue<AdminRequest> adminRequests = new ConcurrentLinkedQueue<>();
+    public volatile Consumer<RequestBatch> behavior = FakeHandler::answerBatch;
+    public volatile boolean isServing = true;
+    public volatile boolean isLogTimeOutdated;
+    public volatile boolean answersAdminRequests = true;
+    public volatile boolean isLeader;
+    public volatile boolean isLogRateHigh;
     private final int replicaId;
 
     FakeHandler(int replicaId) {
         this.replicaId = replicaId;
     }
 
-    static void answerBatch(RequestBatch batch) {
+    public static void answerBatch(RequestBatch batch) {
         answerBatch(batch, 0);
     }
 
-    static void answerBatch(RequestBatch batch, int paddingBytes) {
+    public static void answerBatch(RequestBatch batch, int paddingBytes) {
         byte[] envelopes = batch.envelopes();
         batch.callback().onResults(target -> {
             for (int offset = 0; offset < envelopes.length; offset += Envelope.getLength(envelopes, offset)) {
@@ -47,7 +47,7 @@ final class FakeHandler implements RequestHandler {
         });
     }
 
-    int getRequestCount() {
+    public int getRequestCount() {
         return batches.stream().mapToInt(RequestBatch::count).sum();
     }
 

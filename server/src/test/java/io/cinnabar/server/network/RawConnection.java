@@ -13,18 +13,18 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 
 /** A blocking connection that can send what the real client never would. */
-final class RawConnection implements AutoCloseable {
-    record Response(FrameType type, int frameId, byte[] payload) {}
+public final class RawConnection implements AutoCloseable {
+    public record Response(FrameType type, int frameId, byte[] payload) {}
 
     private final Socket socket = new Socket();
 
-    RawConnection(InetSocketAddress address) throws IOException {
+    public RawConnection(InetSocketAddress address) throws IOException {
         socket.setSoTimeout(20_000);
         socket.setTcpNoDelay(true);
         socket.connect(address);
     }
 
-    static byte[] encodeFrame(FrameType type, int frameId, byte[] payload) {
+    public static byte[] encodeFrame(FrameType type, int frameId, byte[] payload) {
         return new ByteWriter()
                 .writeInt(payload.length)
                 .writeEnum(type)
@@ -33,21 +33,21 @@ final class RawConnection implements AutoCloseable {
                 .finish();
     }
 
-    RawConnection completeHandshake() throws IOException {
+    public RawConnection completeHandshake() throws IOException {
         sendFrame(FrameType.HELLO, 0, new ClientHello(ClientHello.ANY_CLUSTER, "").encode());
         assertThat(readFrame().type()).isEqualTo(FrameType.WELCOME);
         return this;
     }
 
-    void sendFrame(FrameType type, int frameId, byte[] payload) throws IOException {
+    public void sendFrame(FrameType type, int frameId, byte[] payload) throws IOException {
         sendBytes(encodeFrame(type, frameId, payload));
     }
 
-    void sendBytes(byte[] bytes) throws IOException {
+    public void sendBytes(byte[] bytes) throws IOException {
         socket.getOutputStream().write(bytes);
     }
 
-    Response readFrame() throws IOException {
+    public Response readFrame() throws IOException {
         ByteReader header = new ByteReader(socket.getInputStream().readNBytes(Frame.HEADER_BYTES));
         int length = header.readInt();
         return new Response(
@@ -56,13 +56,13 @@ final class RawConnection implements AutoCloseable {
                 socket.getInputStream().readNBytes(length));
     }
 
-    ConnectionError readError() throws IOException {
+    public ConnectionError readError() throws IOException {
         Response response = readFrame();
         assertThat(response.type()).isEqualTo(FrameType.ERROR);
         return ConnectionError.decode(response.payload());
     }
 
-    void assertClosed() throws IOException {
+    public void assertClosed() throws IOException {
         assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
 

@@ -1,19 +1,19 @@
 package io.cinnabar.server.network;
 
-import io.cinnabar.server.replica.PeerListener;
+import io.cinnabar.cluster.PeerListener;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /** Records what a transport delivers, and on which thread. */
-final class RecordingListener implements PeerListener {
-    record Delivery(int peerId, byte[] message, String threadName) {}
+public final class RecordingListener implements PeerListener {
+    public record Delivery(int peerId, byte[] message, String threadName) {}
 
-    final Set<Integer> connectedPeers = ConcurrentHashMap.newKeySet();
-    final BlockingQueue<Integer> disconnections = new LinkedBlockingQueue<>();
-    final BlockingQueue<Delivery> controlMessages = new LinkedBlockingQueue<>();
-    final BlockingQueue<Delivery> bulkMessages = new LinkedBlockingQueue<>();
+    public final Set<Integer> connectedPeers = ConcurrentHashMap.newKeySet();
+    public final BlockingQueue<Integer> disconnections = new LinkedBlockingQueue<>();
+    public final BlockingQueue<Delivery> controlMessages = new LinkedBlockingQueue<>();
+    public final BlockingQueue<Delivery> bulkMessages = new LinkedBlockingQueue<>();
 
     @Override
     public void onConnected(int peerId) {

@@ -1,13 +1,18 @@
 package io.cinnabar.server.network;
 
+import io.cinnabar.api.connection.ClientListener;
+import io.cinnabar.api.connection.ClientListenerSettings;
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.ClientSettings;
+import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.PeerListener;
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.protocol.wire.Member;
-import io.cinnabar.server.config.ClusterConfiguration;
-import io.cinnabar.server.config.ReplicaAddress;
-import io.cinnabar.server.replica.PeerListener;
 import io.cinnabar.server.security.CredentialIssuer;
-import io.cinnabar.server.security.ServerSecurity;
+import io.cinnabar.transport.MemberTable;
+import io.cinnabar.transport.NettyPeerTransport;
+import io.cinnabar.transport.PeerSettings;
+import io.cinnabar.transport.security.ServerSecurity;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -22,18 +27,18 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A formatted cluster on loopback whose listeners and transports a test starts as it needs them. */
-final class TestCluster implements AutoCloseable {
+public final class TestCluster implements AutoCloseable {
     /** Below the ephemeral range and that of local clusters, so that nothing takes a port after its check. */
     private static final AtomicInteger NEXT_PORT =
             new AtomicInteger(ThreadLocalRandom.current().nextInt(8100, 9400));
 
     final Path directory;
-    final ClusterConfiguration configuration;
+    public final ClusterConfiguration configuration;
     final CredentialIssuer issuer;
     private final Map<Integer, ClientListener> listeners = new HashMap<>();
     private final List<AutoCloseable> resources = new ArrayList<>();
 
-    TestCluster(Path directory, int replicaCount, boolean useTls) throws IOException {
+    public TestCluster(Path directory, int replicaCount, boolean useTls) throws IOException {
         List<ReplicaAddress> addresses = new ArrayList<>();
         while (addresses.size() < replicaCount) {
             int port = NEXT_PORT.getAndAdd(ReplicaAddress.PORT_COUNT);
@@ -47,7 +52,7 @@ final class TestCluster implements AutoCloseable {
         CredentialIssuer.format(directory, configuration, useTls);
     }
 
-    <T extends AutoCloseable> T closeLater(T resource) {
+    public <T extends AutoCloseable> T closeLater(T resource) {
         resources.add(resource);
         return resource;
     }
@@ -57,7 +62,7 @@ final class TestCluster implements AutoCloseable {
         return closeLater(ServerSecurity.load(securityDirectory, configuration, replicaId, 0));
     }
 
-    List<FakeHandler> startListeners() throws IOException {
+    public List<FakeHandler> startListeners() throws IOException {
         List<FakeHandler> handlers = new ArrayList<>();
         for (int replicaId = 1; replicaId <= configuration.getReplicaCount(); replicaId++) {
             handlers.add(startListener(replicaId, ClientListenerSettings.DEFAULT));
@@ -65,7 +70,7 @@ final class TestCluster implements AutoCloseable {
         return handlers;
     }
 
-    FakeHandler startListener(int replicaId, ClientListenerSettings settings) throws IOException {
+    public FakeHandler startListener(int replicaId, ClientListenerSettings settings) throws IOException {
         FakeHandler handler = new FakeHandler(replicaId);
         ServerSecurity security = loadSecurity(replicaId);
         listeners.put(
@@ -82,13 +87,14 @@ final class TestCluster implements AutoCloseable {
         return handler;
     }
 
-    NettyPeerTransport startTransport(int replicaId, PeerSettings settings, PeerListener listener) throws IOException {
+    public NettyPeerTransport startTransport(int replicaId, PeerSettings settings, PeerListener listener)
+            throws IOException {
         MemberTable members = new MemberTable(configuration, replicaId, 0, new byte[0], _ -> {}, Runnable::run);
         return startTransport(replicaId, settings, listener, members);
     }
 
-    NettyPeerTransport startTransport(int replicaId, PeerSettings settings, PeerListener listener, MemberTable members)
-            throws IOException {
+    public NettyPeerTransport startTransport(
+            int replicaId, PeerSettings settings, PeerListener listener, MemberTable members) throws IOException {
         NettyPeerTransport transport =
                 closeLater(new NettyPeerTransport(configuration, replicaId, loadSecurity(replicaId), settings));
         transport.start(listener, members, configuration.getAddress(replicaId));
@@ -96,21 +102,21 @@ final class TestCluster implements AutoCloseable {
     }
 
     /** Returns the members of the formatted cluster, as a hello lists them. */
-    List<Member> listMembers() {
+    public List<Member> listMembers() {
         return configuration.addresses().stream()
                 .map(address -> new Member(0, address.toString()))
                 .toList();
     }
 
-    ClientListener getListener(int replicaId) {
+    public ClientListener getListener(int replicaId) {
         return listeners.get(replicaId);
     }
 
-    ClientSettings.Builder loadClientSettings() throws IOException {
+    public ClientSettings.Builder loadClientSettings() throws IOException {
         return ClientSettings.load(directory.resolve(CredentialIssuer.CLIENT_PROPERTIES)).toBuilder();
     }
 
-    CinnabarClient connect(ClientSettings.Builder settings) {
+    public CinnabarClient connect(ClientSettings.Builder settings) {
         return closeLater(CinnabarClient.connect(settings.build()));
     }
 
@@ -118,7 +124,7 @@ final class TestCluster implements AutoCloseable {
         return connect(ClientSettings.load(propertiesFile).toBuilder());
     }
 
-    RawConnection openRawConnection() throws IOException {
+    public RawConnection openRawConnection() throws IOException {
         return closeLater(new RawConnection(configuration.getAddress(1).resolveClientAddress()));
     }
 

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.transport.security.Credential;
+import io.cinnabar.transport.security.Reloadable;
+import io.cinnabar.transport.security.TokenEntry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

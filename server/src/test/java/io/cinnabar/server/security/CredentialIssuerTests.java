@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.client.ClientSettings;
+import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.protocol.wire.Role;
-import io.cinnabar.server.config.ClusterConfiguration;
-import io.cinnabar.server.config.ReplicaAddress;
+import io.cinnabar.transport.security.Credential;
+import io.cinnabar.transport.security.ServerSecurity;
+import io.cinnabar.transport.security.TokenEntry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,15 +2,15 @@ package io.cinnabar.server.security;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinnabar.api.http.FreePorts;
+import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.recovery.RouteChoice;
+import io.cinnabar.replica.ReplicaSettings;
 import io.cinnabar.server.Server;
-import io.cinnabar.server.config.ClusterConfiguration;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.ServerConfiguration;
-import io.cinnabar.server.http.FreePorts;
-import io.cinnabar.server.replica.ReplicaSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package io.cinnabar.verification.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.protocol.inventory.Command;
-import io.cinnabar.server.replica.RequestSettings;
+import io.cinnabar.replica.request.RequestSettings;
 import io.cinnabar.verification.simulation.client.Attempt;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import java.util.ArrayList;

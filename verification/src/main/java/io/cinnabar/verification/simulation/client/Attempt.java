@@ -6,7 +6,7 @@ import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.inventory.Query;
-import io.cinnabar.server.replica.RequestBatch;
+import io.cinnabar.replica.request.RequestBatch;
 import io.cinnabar.verification.simulation.check.Counter;
 import io.cinnabar.verification.simulation.check.Invariant;
 import io.cinnabar.verification.simulation.check.TrackedCommand;

@@ -4,7 +4,7 @@ import io.cinnabar.consensus.VotingState;
 import io.cinnabar.protocol.admin.RecoveryStatus;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.admin.StateDigest;
-import io.cinnabar.server.replica.ReplicaObserver;
+import io.cinnabar.replica.ReplicaObserver;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.verification.simulation.check.Counter;

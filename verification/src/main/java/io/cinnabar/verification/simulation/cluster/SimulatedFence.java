@@ -1,13 +1,13 @@
 package io.cinnabar.verification.simulation.cluster;
 
-import io.cinnabar.consensus.ClaimKind;
+import io.cinnabar.cluster.ClaimKind;
+import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.protocol.wire.ConnectionException;
 import io.cinnabar.protocol.wire.PeerHello;
-import io.cinnabar.server.config.ClusterConfiguration;
-import io.cinnabar.server.config.ReplicaAddress;
-import io.cinnabar.server.network.MemberTable;
 import io.cinnabar.storage.metadata.DataDirectory;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
+import io.cinnabar.transport.MemberTable;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;

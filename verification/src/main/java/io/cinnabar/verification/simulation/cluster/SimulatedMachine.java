@@ -1,16 +1,16 @@
 package io.cinnabar.verification.simulation.cluster;
 
+import io.cinnabar.cluster.PeerListener;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.wire.PeerHello;
-import io.cinnabar.server.replica.PeerListener;
-import io.cinnabar.server.replica.Replica;
-import io.cinnabar.server.replica.ReplicaEnvironment;
-import io.cinnabar.server.replica.ReplicaStorage;
-import io.cinnabar.server.replica.RequestBatch;
+import io.cinnabar.replica.Replica;
+import io.cinnabar.replica.ReplicaEnvironment;
+import io.cinnabar.replica.request.RequestBatch;
+import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.storage.checkpoint.UncertainCommitException;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.MemoryFileSystem;

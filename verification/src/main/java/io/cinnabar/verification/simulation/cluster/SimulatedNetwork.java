@@ -1,14 +1,14 @@
 package io.cinnabar.verification.simulation.cluster;
 
-import io.cinnabar.consensus.ClaimKind;
+import io.cinnabar.cluster.ClaimKind;
+import io.cinnabar.cluster.PeerListener;
+import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.wire.PeerHello;
 import io.cinnabar.recovery.message.FetchResponse;
 import io.cinnabar.recovery.message.Message.FetchRequest;
 import io.cinnabar.recovery.message.MessageCodec;
 import io.cinnabar.recovery.message.Query.DetailsQuery;
-import io.cinnabar.server.replica.PeerListener;
-import io.cinnabar.server.replica.PeerTransport;
 import io.cinnabar.verification.simulation.check.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,6 +1,6 @@
 package io.cinnabar.verification.simulation.cluster;
 
-import io.cinnabar.server.replica.ReplicaExecutors;
+import io.cinnabar.replica.ReplicaExecutors;
 import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.verification.simulation.check.Invariant;
 import java.util.ArrayDeque;

@@ -1,6 +1,6 @@
 package io.cinnabar.verification.simulation.cluster;
 
-import io.cinnabar.server.replica.ReplicaSettings;
+import io.cinnabar.replica.ReplicaSettings;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.storage.log.Log;

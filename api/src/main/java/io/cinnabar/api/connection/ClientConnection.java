@@ -1,0 +1,402 @@
+package io.cinnabar.api.connection;
+
+import io.cinnabar.client.transport.FramedConnection;
+import io.cinnabar.client.transport.Transport;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Refusal;
+import io.cinnabar.protocol.admin.AdminRequest;
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.wire.ClientHello;
+import io.cinnabar.protocol.wire.ConnectionError.Code;
+import io.cinnabar.protocol.wire.ConnectionException;
+import io.cinnabar.protocol.wire.Frame;
+import io.cinnabar.protocol.wire.FrameType;
+import io.cinnabar.protocol.wire.InvalidRequest;
+import io.cinnabar.protocol.wire.ReplicaLoad;
+import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.protocol.wire.ServingState;
+import io.cinnabar.protocol.wire.Welcome;
+import io.cinnabar.replica.request.RefusalTimer;
+import io.cinnabar.replica.request.RequestBatch;
+import io.cinnabar.transport.security.Authenticator;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replica's side of one client connection. It stops reading while too much is unanswered or unsent, so TCP slows
+ * down a greedy or slow client and no other. Confined to the channel's event loop, except for {@link Response}.
+ */
+final class ClientConnection extends FramedConnection {
+    private static final int MAX_EAGER_BYTES = 64 * 1024;
+    private static final int PAUSE_UNSENT_BYTES = 4 * 1024 * 1024;
+
+    /** Pausing does not bound the results of reads already in flight, which can be large; above this they are refused. */
+    private static final int REFUSE_READS_UNSENT_BYTES = 32 * 1024 * 1024;
+
+    private static final int TYPICAL_RESULT_BYTES = 40;
+
+    /** A smaller change in the number of active clients is not announced. */
+    private static final int MIN_LOAD_CHANGE = 4;
+
+    /** The outcome of the handshake, and the authenticator that gave it. */
+    private record Session(String token, Role role, Authenticator authenticator) {}
+
+    private final ClientListener.Context context;
+    private final ConnectionSupervisor supervisor;
+    private final RequestValidator validator;
+    private final boolean exceedsConnectionLimit;
+    private final long acceptNanos = System.nanoTime();
+    private final RefusalTimer refusals = new RefusalTimer(System::nanoTime);
+    private @Nullable Session session;
+    private List<String> announcedMembers = List.of();
+    private boolean acceptsLoad;
+    private ReplicaLoad announcedLoad = ReplicaLoad.IDLE_FOLLOWER;
+    private long lastRequestNanos = acceptNanos;
+    private int inFlightCount;
+    private int inFlightBytes;
+    private int adminRequestCount;
+    private long commandCost;
+    private long readCost;
+    private long lastProgressNanos = acceptNanos;
+    private boolean hasSentSinceCheck;
+    private boolean isReading = true;
+
+    ClientConnection(
+            Channel channel,
+            ClientListener.Context context,
+            ConnectionSupervisor supervisor,
+            RequestValidator validator,
+            boolean exceedsConnectionLimit) {
+        super(channel);
+        this.context = context;
+        this.supervisor = supervisor;
+        this.validator = validator;
+        this.exceedsConnectionLimit = exceedsConnectionLimit;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext handlerContext, Object message) {
+        int byteCount = ((ByteBuf) message).readableBytes();
+        long earlierBytes = getBufferedBytes();
+        super.channelRead(handlerContext, message);
+        // One byte can allocate the buffer of a whole frame.
+        supervisor.recordBufferedBytes(Math.max(byteCount, getBufferedBytes() - earlierBytes));
+    }
+
+    @Override
+    protected void handleFrame(FrameType type, int frameId, byte[] payload) {
+        Session current = session;
+        if (current == null && type == FrameType.TOKEN_CHECK) {
+            writeFrame(type, frameId, createTokenCheckResponse(new ByteReader(payload)));
+            updateReading();
+            return;
+        } else if ((current == null) != (type == FrameType.HELLO)) {
+            throw createUnexpectedFrameError(type);
+        } else if (current == null) {
+            handleHello(ClientHello.decode(payload));
+            acceptsLoad = (frameId & ClientHello.ACCEPTS_LOAD) != 0;
+            return;
+        }
+        Role role = refreshSession(current).role();
+        switch (type) {
+            case COMMANDS, READS -> handleRequests(frameId, type == FrameType.COMMANDS, payload, role);
+            case ADMIN -> handleAdminRequest(frameId, payload, role);
+            case PING -> supervisor.answerPing(this);
+            default -> throw createUnexpectedFrameError(type);
+        }
+        updateReading();
+    }
+
+    private byte[] createTokenCheckResponse(ByteReader request) {
+        ByteWriter response = new ByteWriter()
+                .writeByte(context.replicaId())
+                .writeBoolean(context.security().getAuthenticator().acceptsHash(request.readString()));
+        if (request.getRemaining() > 0 && request.readBoolean()) {
+            response.writeByte(context.addresses().get().size())
+                    .writeLong(context.security().getGeneration());
+        }
+        return response.finish();
+    }
+
+    @Override
+    protected void handleBytesSent() {
+        hasSentSinceCheck = true;
+        updateReading();
+    }
+
+    void sendPong() {
+        writeFrame(FrameType.PONG, 0, getServingState().encode(new ByteWriter()).finish());
+    }
+
+    /** Sends {@code members} if they differ from the last ones sent, so that the client finds a replaced replica. */
+    void announceMembers(List<String> members) {
+        if (session != null && !members.equals(announcedMembers)) {
+            announcedMembers = members;
+            ByteWriter payload = new ByteWriter().writeList(members, (member, target) -> target.writeString(member));
+            writeFrame(FrameType.MEMBERS, 0, payload.finish());
+        }
+    }
+
+    /** Tells even an idle client of a change, because one that avoids the leader would not hear from it otherwise. */
+    void announceLeadership() {
+        if (supervisor.getLoad().isLeader() != announcedLoad.isLeader()) {
+            announceLoad();
+        }
+    }
+
+    /** Closes the connection if it has timed out or its token is no longer accepted. */
+    void checkHealth(long nowNanos) {
+        if (hasSentSinceCheck || getUnsentBytes() == 0) {
+            hasSentSinceCheck = false;
+            lastProgressNanos = nowNanos;
+        }
+        Session current = session;
+        if (nowNanos - lastProgressNanos > context.settings().stallTimeout().toNanos()) {
+            abort(new IOException("the client stopped reading"));
+        } else if (current == null
+                && nowNanos - acceptNanos
+                        > context.settings().handshakeTimeout().toNanos()) {
+            abort(new IOException("the handshake timed out"));
+        } else if (current != null) {
+            try {
+                refreshSession(current);
+            } catch (ConnectionException revoked) {
+                refuse(revoked);
+            }
+        }
+    }
+
+    private void handleHello(ClientHello hello) {
+        if (exceedsConnectionLimit) {
+            throw new ConnectionException(
+                    Code.TOO_MANY_CONNECTIONS,
+                    "reached maxConnectionCount=" + context.settings().maxConnectionCount());
+        }
+        if (!hello.clusterId().equals(ClientHello.ANY_CLUSTER)
+                && !hello.clusterId().equals(context.clusterId())) {
+            throw new ConnectionException(
+                    Code.WRONG_CLUSTER,
+                    "expected clusterId=%s, but clusterId=%s".formatted(hello.clusterId(), context.clusterId()));
+        }
+        Session established = authenticate(hello.token());
+        session = established;
+        setFrameLimits(Frame.MAX_REQUEST_BYTES, MAX_EAGER_BYTES);
+        announcedMembers = context.listMembers();
+        Welcome welcome = new Welcome(
+                context.clusterId(), context.replicaId(), established.role(), getServingState(), announcedMembers);
+        writeFrame(FrameType.WELCOME, 0, welcome.encode());
+    }
+
+    /** Authenticates again if the tokens have changed. */
+    private Session refreshSession(Session current) {
+        if (current.authenticator() == context.security().getAuthenticator()) {
+            return current;
+        }
+        Session refreshed = authenticate(current.token());
+        session = refreshed;
+        return refreshed;
+    }
+
+    private Session authenticate(String token) {
+        Authenticator authenticator = context.security().getAuthenticator();
+        Role role = authenticator.findRole(token);
+        if (role == null) {
+            throw new ConnectionException(
+                    Code.UNAUTHENTICATED, token.isEmpty() ? "a token is required" : "the token is unknown or revoked");
+        }
+        return new Session(token, role, authenticator);
+    }
+
+    private void handleRequests(int frameId, boolean isCommand, byte[] envelopes, Role role) {
+        long nowNanos = System.nanoTime();
+        supervisor.getActiveClientMeter().recordRequest(lastRequestNanos, nowNanos);
+        lastRequestNanos = nowNanos;
+        int count = RequestValidator.countEnvelopes(envelopes, isCommand);
+        List<InvalidRequest> invalidRequests = validator.findInvalidRequests(envelopes, isCommand, role);
+        if (invalidRequests.isEmpty()) {
+            Response response = beginResponse(frameId, isCommand, count, envelopes.length);
+            context.handler().submit(new RequestBatch(isCommand, envelopes, count, response));
+        } else if (RepeatedCommandLookup.isNeeded(invalidRequests)) {
+            Response response = beginResponse(frameId, true, count, envelopes.length);
+            context.handler()
+                    .submit(RepeatedCommandLookup.createBatch(envelopes, invalidRequests, response, refused -> {
+                        if (refused.isEmpty()) {
+                            context.handler().submit(new RequestBatch(true, envelopes, count, response));
+                        } else {
+                            response.post(
+                                    FrameType.INVALID, new ByteWriter().writeList(refused, InvalidRequest::encode));
+                        }
+                    }));
+        } else {
+            // The client sends the others again, and they then get their lookup.
+            sendInvalid(
+                    frameId,
+                    invalidRequests.stream()
+                            .filter(request -> request.refusal() != Refusal.MEMORY_FULL)
+                            .toList());
+        }
+    }
+
+    private void handleAdminRequest(int frameId, byte[] payload, Role role) {
+        ByteReader reader = new ByteReader(payload);
+        AdminRequest request = AdminRequest.decode(reader);
+        reader.requireEnd();
+        if (request.action() != AdminRequest.Action.GET_STATUS && role != Role.ADMIN) {
+            sendInvalid(frameId, List.of(RequestValidator.createForbidden(0, role, Role.ADMIN)));
+        } else if (request.argument() > context.listMembers().size()) {
+            String message = "replicaId=%d is outside 0..%d"
+                    .formatted(request.argument(), context.listMembers().size());
+            sendInvalid(frameId, List.of(new InvalidRequest(0, Refusal.MALFORMED, message)));
+        } else if (adminRequestCount > 0 && !supervisor.hasCapacityForAdminRequest()) {
+            // A connection's first request is always admitted, so that a burst of others cannot keep an operator out.
+            writeFrame(
+                    FrameType.REFUSED,
+                    frameId,
+                    new ByteWriter(1).writeEnum(Refusal.OVERLOADED).finish());
+        } else {
+            addAdminRequests(1);
+            context.handler().administer(request, beginResponse(frameId, false, 1, payload.length)::onStatus);
+        }
+    }
+
+    private void addAdminRequests(int count) {
+        adminRequestCount += count;
+        supervisor.addAdminRequests(count);
+    }
+
+    /** Precedes results, with which it shares a packet. */
+    private void announceLoadChange() {
+        ReplicaLoad load = supervisor.getLoad();
+        if (Math.abs(load.activeClientCount() - announcedLoad.activeClientCount()) >= MIN_LOAD_CHANGE
+                || load.isLogRateHigh() != announcedLoad.isLogRateHigh()) {
+            announceLoad();
+        }
+    }
+
+    private void announceLoad() {
+        if (acceptsLoad) {
+            announcedLoad = supervisor.getLoad();
+            writeFrame(FrameType.LOAD, 0, announcedLoad.encode());
+        }
+    }
+
+    private void sendInvalid(int frameId, List<InvalidRequest> requests) {
+        writeFrame(
+                FrameType.INVALID,
+                frameId,
+                new ByteWriter().writeList(requests, InvalidRequest::encode).finish());
+    }
+
+    private Response beginResponse(int frameId, boolean isCommand, int count, int byteCount) {
+        Response response = new Response(frameId, isCommand, count, byteCount);
+        response.addToInFlight(1);
+        return response;
+    }
+
+    private void updateReading() {
+        boolean shouldRead = inFlightCount < Frame.MAX_IN_FLIGHT_COUNT
+                && inFlightBytes < Frame.MAX_IN_FLIGHT_BYTES
+                && getUnsentBytes() < PAUSE_UNSENT_BYTES;
+        if (shouldRead != isReading) {
+            isReading = shouldRead;
+            channel.config().setAutoRead(shouldRead);
+        }
+    }
+
+    /** Reads the log time second, so that it is current whenever the replica is reported to serve. */
+    private ServingState getServingState() {
+        return new ServingState(
+                context.handler().canAnnounceLogTime(), context.handler().getLogTime());
+    }
+
+    /** Encodes the answer to one frame on the handler's thread, and writes it on the event loop. */
+    private final class Response implements RequestBatch.Callback {
+        private final int frameId;
+        private final boolean isCommand;
+        private final int count;
+        private final int byteCount;
+        private final long earlierCost;
+
+        Response(int frameId, boolean isCommand, int count, int byteCount) {
+            this.frameId = frameId;
+            this.isCommand = isCommand;
+            this.count = count;
+            this.byteCount = byteCount;
+            this.earlierCost = isCommand ? commandCost : readCost;
+        }
+
+        /** Adds the frame to the connection's totals if {@code sign} is 1, and removes it if it is -1. */
+        void addToInFlight(int sign) {
+            inFlightCount += sign * count;
+            inFlightBytes += sign * byteCount;
+            int cost = sign * RequestBatch.computeCost(count, byteCount);
+            if (isCommand) {
+                commandCost += cost;
+            } else {
+                readCost += cost;
+            }
+        }
+
+        @Override
+        public long getClientOutstandingBytes() {
+            return earlierCost;
+        }
+
+        @Override
+        public long getClientWaitMillis() {
+            return refusals.getWaitMillis(isCommand);
+        }
+
+        @Override
+        public void onResults(RequestBatch.Results results) {
+            refusals.recordResults(isCommand);
+            ByteWriter payload = new ByteWriter(Long.BYTES + count * TYPICAL_RESULT_BYTES);
+            payload.writeLong(context.handler().getLogTime());
+            supervisor
+                    .getResultQueue()
+                    .postResults(isCommand, count, results, payload, filled -> write(FrameType.RESULTS, filled));
+        }
+
+        @Override
+        public void onRefused(Refusal refusal) {
+            refusals.recordRefusal(isCommand, refusal);
+            ByteWriter payload = new ByteWriter(1).writeEnum(refusal);
+            if (channel.eventLoop().inEventLoop()) {
+                // As tasks, the refusals of all readable connections would accumulate before any is counted.
+                write(FrameType.REFUSED, payload);
+            } else {
+                post(FrameType.REFUSED, payload);
+            }
+        }
+
+        void onStatus(ReplicaStatus status) {
+            ByteWriter payload = new ByteWriter();
+            status.encode(payload);
+            post(FrameType.STATUS, payload);
+        }
+
+        private void post(FrameType type, ByteWriter payload) {
+            Transport.tryExecute(channel.eventLoop(), () -> write(type, payload));
+        }
+
+        private void write(FrameType type, ByteWriter payload) {
+            if (type == FrameType.RESULTS && !isCommand && getUnsentBytes() > REFUSE_READS_UNSENT_BYTES) {
+                onRefused(Refusal.OVERLOADED);
+                return;
+            }
+            announceLoadChange();
+            writeFrame(type, frameId, payload.getArray(), payload.getLength());
+            addToInFlight(-1);
+            if (type == FrameType.STATUS) {
+                addAdminRequests(-1);
+            }
+            updateReading();
+            supervisor.recordBufferedBytes(payload.getLength());
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package io.cinnabar.api.connection;
+
+import io.cinnabar.engine.StateMachine;
+import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.protocol.Refusal;
+import io.cinnabar.protocol.wire.Frame;
+import io.cinnabar.protocol.wire.InvalidRequest;
+import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.replica.request.RequestHandler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps out of the log whatever could not execute, is not permitted or finds no memory. One instance per thread. */
+public final class RequestValidator {
+    private static final int MAX_MESSAGE_LENGTH = 256;
+
+    private final StateMachine stateMachine;
+    private final RequestHandler handler;
+
+    public RequestValidator(StateMachine stateMachine, RequestHandler handler) {
+        this.stateMachine = stateMachine;
+        this.handler = handler;
+    }
+
+    /**
+     * Returns the number of envelopes in a frame's payload.
+     *
+     * @throws MalformedMessageException if their lengths do not add up, or there are none or too many
+     */
+    public static int countEnvelopes(byte[] envelopes, boolean isCommand) {
+        int count = 0;
+        for (int offset = 0; offset < envelopes.length; count++) {
+            int remaining = envelopes.length - offset;
+            int length = remaining < Integer.BYTES ? 0 : Envelope.getLength(envelopes, offset);
+            if (length < Integer.BYTES || length > remaining) {
+                throw new MalformedMessageException("envelope length=%d at offset=%d does not fit in remaining=%d"
+                        .formatted(length, offset, remaining));
+            }
+            offset += length;
+        }
+        int maxCount = isCommand ? Frame.MAX_COMMAND_COUNT : Frame.MAX_READ_COUNT;
+        if (count < 1 || count > maxCount) {
+            throw new MalformedMessageException("envelope count=%d is outside 1..%d".formatted(count, maxCount));
+        }
+        return count;
+    }
+
+    /** Checks each envelope of a payload that {@link #countEnvelopes} accepts. An empty list means all are valid. */
+    public List<InvalidRequest> findInvalidRequests(byte[] envelopes, boolean isCommand, Role role) {
+        List<InvalidRequest> invalidRequests = List.of();
+        for (int index = 0, offset = 0; offset < envelopes.length; index++) {
+            InvalidRequest invalid = checkRequest(envelopes, offset, index, isCommand, role);
+            if (invalid != null) {
+                invalidRequests = invalidRequests.isEmpty() ? new ArrayList<>() : invalidRequests;
+                invalidRequests.add(invalid);
+            }
+            offset += Envelope.getLength(envelopes, offset);
+        }
+        return invalidRequests;
+    }
+
+    /** Returns whether a valid read may return details. */
+    public boolean readsDetails(byte[] envelope) {
+        return stateMachine.readsDetails(envelope, 0);
+    }
+
+    static InvalidRequest createForbidden(int index, Role role, Role requiredRole) {
+        return new InvalidRequest(
+                index, Refusal.FORBIDDEN, "requires role=%s, but role=%s".formatted(requiredRole, role));
+    }
+
+    private @Nullable InvalidRequest checkRequest(
+            byte[] envelopes, int offset, int index, boolean isCommand, Role role) {
+        try {
+            Envelope.validate(envelopes, offset, envelopes.length, isCommand);
+            stateMachine.validate(envelopes, offset, isCommand);
+        } catch (RuntimeException malformed) {
+            // Whatever the exception's type, a request that validation cannot handle must not reach the log.
+            String message = Objects.requireNonNullElse(malformed.getMessage(), malformed.toString());
+            return new InvalidRequest(
+                    index, Refusal.MALFORMED, message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)));
+        }
+        if (!isCommand) {
+            return role.includes(Role.DETAILS) || !stateMachine.readsDetails(envelopes, offset)
+                    ? null
+                    : createForbidden(index, role, Role.DETAILS);
+        }
+        if (role != Role.ADMIN) {
+            Role requiredRole = stateMachine.isAdministrative(envelopes, offset) ? Role.ADMIN : Role.SELL;
+            if (!role.includes(requiredRole)) {
+                return createForbidden(index, role, requiredRole);
+            }
+        }
+        return handler.getMemoryPressure(envelopes, offset).admitsCommand(stateMachine, envelopes, offset)
+                ? null
+                : new InvalidRequest(
+                        index,
+                        Refusal.MEMORY_FULL,
+                        "the state is at its memory limit; retire departures or raise state-memory-bytes");
+    }
+}

@@ -1,0 +1,282 @@
+package io.cinnabar.api.endpoint;
+
+import static io.cinnabar.api.endpoint.Results.toResponse;
+import static io.cinnabar.api.http.Json.requireField;
+import static java.util.Objects.requireNonNullElse;
+
+import io.cinnabar.api.http.Request;
+import io.cinnabar.api.http.Response;
+import io.cinnabar.api.http.Route;
+import io.cinnabar.client.named.NamedInventory;
+import io.cinnabar.client.named.NamedLineRequest;
+import io.cinnabar.client.named.NamedReceipt;
+import io.cinnabar.client.named.NamedResult;
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.wire.Role;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Creates, changes and reads bookings. No default depends on the time or on chance, so a retry is the same command. */
+final class BookingEndpoints {
+    private static final String BOOKINGS_PATH = "/v1/bookings";
+    private static final String BOOKING_PATH = BOOKINGS_PATH + "/{reference}";
+    private static final byte[] NO_DETAILS = new byte[0];
+
+    // The longest encodings in a receipt: of a line with its two stops, and of a seat with its coach and class.
+    private static final int MAX_LINE_RECEIPT_BYTES = 2 * (Limits.MAX_LABEL_BYTES + Limits.MAX_NAME_BYTES) + 64;
+    private static final int MAX_SEAT_RECEIPT_BYTES = 3 * (1 + Limits.MAX_LABEL_BYTES);
+
+    private interface BookingOperation {
+        CompletableFuture<Response> run(NamedInventory inventory, Request request, UUID requestId);
+    }
+
+    private interface SaleBody {
+        @Nullable
+        String id();
+
+        List<NamedLineRequest> lines();
+    }
+
+    record HoldBody(
+            @Nullable String id,
+            List<NamedLineRequest> lines,
+            @Nullable Integer holdMillis) implements SaleBody {
+        HoldBody {
+            requireField("lines", lines);
+        }
+    }
+
+    record BuyBody(@Nullable String id, List<NamedLineRequest> lines, byte @Nullable [] details) implements SaleBody {
+        BuyBody {
+            requireField("lines", lines);
+        }
+    }
+
+    record VersionBody(@Nullable Integer expectedVersion) {}
+
+    record PurchaseBody(@Nullable Integer expectedVersion, byte @Nullable [] details) {}
+
+    record ExtendBody(
+            @Nullable Integer expectedVersion, @Nullable Integer holdMillis) {}
+
+    record CancelBody(
+            @Nullable Integer expectedVersion, @Nullable List<Integer> lineNumbers) {}
+
+    record ExchangeBody(
+            @Nullable Integer expectedVersion,
+            @Nullable List<Integer> lineNumbers,
+            List<NamedLineRequest> lines,
+            byte @Nullable [] details) {
+        ExchangeBody {
+            requireField("lines", lines);
+        }
+    }
+
+    private final NamedInventory inventory;
+    private final NamedInventory readInventory;
+    private final IdempotencyKeys keys;
+
+    BookingEndpoints(NamedInventory inventory, NamedInventory readInventory, IdempotencyKeys keys) {
+        this.inventory = inventory;
+        this.readInventory = readInventory;
+        this.keys = keys;
+    }
+
+    List<Route> listRoutes() {
+        return List.of(
+                createSaleRoute("/v1/holds", HoldBody.class, BookingEndpoints::holdSeats),
+                createSaleRoute(BOOKINGS_PATH, BuyBody.class, BookingEndpoints::buySeats),
+                createCommandRoute(BOOKING_PATH + "/exchange", Role.SELL, BookingEndpoints::exchangeLines),
+                createUpdateRoute(
+                        "purchase",
+                        Role.SELL,
+                        PurchaseBody.class,
+                        (reference, body) -> new Command.Purchase(
+                                reference,
+                                requireVersion(body.expectedVersion()),
+                                requireNonNullElse(body.details(), NO_DETAILS))),
+                createUpdateRoute(
+                        "extend",
+                        Role.SELL,
+                        ExtendBody.class,
+                        (reference, body) -> new Command.Extend(
+                                reference, requireVersion(body.expectedVersion()), getHoldMillis(body.holdMillis()))),
+                createUpdateRoute(
+                        "release",
+                        Role.SELL,
+                        VersionBody.class,
+                        (reference, body) -> new Command.Release(reference, requireVersion(body.expectedVersion()))),
+                createUpdateRoute(
+                        "cancel",
+                        Role.SELL,
+                        CancelBody.class,
+                        (reference, body) -> new Command.Cancel(
+                                reference,
+                                requireVersion(body.expectedVersion()),
+                                Set.copyOf(getLineNumbers(body.lineNumbers())))),
+                createUpdateRoute(
+                        "erase-details",
+                        Role.ADMIN,
+                        VersionBody.class,
+                        (reference, body) -> new Command.EraseDetails(
+                                reference,
+                                body.expectedVersion() == null
+                                        ? Command.ANY_VERSION
+                                        : requireVersion(body.expectedVersion()))),
+                Route.createRead(
+                        "GET",
+                        BOOKING_PATH,
+                        Role.DETAILS,
+                        request -> toResponse(readInventory.getBooking(parseReference(request)))),
+                Route.createRead(
+                        "GET",
+                        DepartureEndpoints.DEPARTURE_PATH + "/bookings/{id}",
+                        Role.DETAILS,
+                        this::getBookingById));
+    }
+
+    private Route createCommandRoute(String path, Role role, BookingOperation command) {
+        return new Route(
+                "POST",
+                path,
+                role,
+                request -> keys.runWithKey(
+                        request,
+                        inventory,
+                        List::of,
+                        List.of(),
+                        (target, requestId) -> command.run(target, request, requestId)));
+    }
+
+    private Route createSaleRoute(String path, Class<? extends SaleBody> bodyType, BookingOperation sale) {
+        return new Route(
+                "POST",
+                path,
+                Role.SELL,
+                request -> keys.runWithKey(
+                        request,
+                        inventory,
+                        () -> listSaleDepartures(request.parseBody(bodyType)),
+                        List.of(),
+                        (target, requestId) -> sale.run(target, request, requestId)));
+    }
+
+    /** Returns the departures on which the booking id is derived from the key. */
+    private static List<DepartureId> listSaleDepartures(SaleBody body) {
+        return body.id() != null
+                ? List.of()
+                : body.lines().stream()
+                        .map(line -> new DepartureId(line.train(), line.date()))
+                        .distinct()
+                        .toList();
+    }
+
+    private <B> Route createUpdateRoute(
+            String action,
+            Role role,
+            Class<B> bodyType,
+            BiFunction<BookingReference, B, Command.BookingUpdate> factory) {
+        return createCommandRoute(BOOKING_PATH + "/" + action, role, (target, request, requestId) -> {
+            Command.BookingUpdate update = factory.apply(parseReference(request), request.parseBody(bodyType));
+            return toResponse(target.update(update, requestId));
+        });
+    }
+
+    private static CompletableFuture<Response> holdSeats(NamedInventory inventory, Request request, UUID requestId) {
+        HoldBody body = request.parseBody(HoldBody.class);
+        request.memory().reserve(estimateReceiptBytes(body.lines(), 1));
+        return inventory
+                .hold(getBookingId(body.id(), requestId), body.lines(), getHoldMillis(body.holdMillis()), requestId)
+                .thenApply(BookingEndpoints::toCreatedResponse);
+    }
+
+    private static CompletableFuture<Response> buySeats(NamedInventory inventory, Request request, UUID requestId) {
+        BuyBody body = request.parseBody(BuyBody.class);
+        request.memory().reserve(estimateReceiptBytes(body.lines(), 1));
+        byte[] details = requireNonNullElse(body.details(), NO_DETAILS);
+        return inventory
+                .buy(getBookingId(body.id(), requestId), body.lines(), details, requestId)
+                .thenApply(BookingEndpoints::toCreatedResponse);
+    }
+
+    private static CompletableFuture<Response> exchangeLines(
+            NamedInventory inventory, Request request, UUID requestId) {
+        ExchangeBody body = request.parseBody(ExchangeBody.class);
+        request.memory().reserve(estimateReceiptBytes(body.lines(), Limits.MAX_BOOKED_SEATS_PER_DEPARTURE));
+        return toResponse(inventory.exchange(
+                parseReference(request),
+                requireVersion(body.expectedVersion()),
+                getLineNumbers(body.lineNumbers()),
+                body.lines(),
+                body.details(),
+                requestId));
+    }
+
+    private CompletableFuture<Response> getBookingById(Request request) {
+        BookingId id = BookingId.parse(request.pathParameters().getLast());
+        return toResponse(
+                readInventory.getBooking(new BookingReference(id, DepartureEndpoints.parseDeparture(request))));
+    }
+
+    /**
+     * Returns an upper estimate of the receipt for {@code lines}, which exists twice on its way to the event loop. It is
+     * reserved beforehand, because the result of a command cannot be dropped like that of a read.
+     */
+    private static int estimateReceiptBytes(List<NamedLineRequest> lines, int defaultSeatCount) {
+        return 2
+                * lines.stream()
+                        .limit(Limits.MAX_LINES_PER_BOOKING)
+                        .mapToInt(line -> line.seats() != null
+                                ? line.seats().size()
+                                : requireNonNullElse(line.seatCount(), defaultSeatCount))
+                        .map(seatCount -> MAX_LINE_RECEIPT_BYTES
+                                + Math.clamp(seatCount, 0, Limits.MAX_BOOKED_SEATS_PER_DEPARTURE)
+                                        * MAX_SEAT_RECEIPT_BYTES)
+                        .sum();
+    }
+
+    private static Response toCreatedResponse(NamedResult<NamedReceipt> result) {
+        NamedReceipt receipt = Results.requireAccepted(result);
+        return Response.createJson(201, receipt)
+                .withHeaders(Map.of("location", BOOKINGS_PATH + "/" + receipt.reference()));
+    }
+
+    private static BookingReference parseReference(Request request) {
+        return BookingReference.parse(request.pathParameters().getFirst());
+    }
+
+    /** The default id follows from the key, so even a retry after the key has expired cannot book twice. */
+    private static BookingId getBookingId(@Nullable String id, UUID requestId) {
+        return id == null ? BookingId.from(requestId) : BookingId.parse(id);
+    }
+
+    private static int getHoldMillis(@Nullable Integer holdMillis) {
+        return requireNonNullElse(holdMillis, Limits.DEFAULT_HOLD_MILLIS);
+    }
+
+    /** An empty set would mean all lines to the inventory, which is not what a client that sends {@code []} expects. */
+    private static List<Integer> getLineNumbers(@Nullable List<Integer> lineNumbers) {
+        if (lineNumbers != null && lineNumbers.isEmpty()) {
+            throw new IllegalArgumentException("line_numbers is empty; omit the field to select all lines");
+        }
+        return lineNumbers != null
+                ? lineNumbers
+                : Command.ALL_LINES.stream().sorted().toList();
+    }
+
+    private static int requireVersion(@Nullable Integer expectedVersion) {
+        if (expectedVersion == null || expectedVersion < 1) {
+            throw new IllegalArgumentException("field=expected_version is required, and must be at least 1");
+        }
+        return expectedVersion;
+    }
+}

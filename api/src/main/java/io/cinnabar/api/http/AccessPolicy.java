@@ -1,0 +1,95 @@
+package io.cinnabar.api.http;
+
+import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.transport.security.ServerSecurity;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.AsciiString;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Decides from a request's header whether it may use its route. Thread-safe.
+ *
+ * <p>Without TLS there are no tokens, and any web page in a browser on this machine can reach the port. Such a page
+ * cannot send JSON without a CORS preflight, which is never granted. If it rebinds its own host name to loopback, the
+ * Host header shows that name.
+ */
+final class AccessPolicy {
+    private static final String BEARER_PREFIX = "Bearer ";
+
+    private final ServerSecurity security;
+    private final Set<String> loopbackHosts;
+
+    AccessPolicy(ServerSecurity security, String replicaHost) {
+        this.security = security;
+        this.loopbackHosts = Stream.of("localhost", "127.0.0.1", "[::1]", replicaHost.toLowerCase(Locale.ROOT))
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    /** Returns the request's caller, or throws {@link ProblemException}. */
+    Caller authorize(Route route, HttpHeaders headers) {
+        String token = security.isTlsEnabled() || security.hasFormerTokens() ? parseToken(headers) : "";
+        if (!security.isTlsEnabled()) {
+            checkOrigin(headers);
+        }
+        Caller caller = Caller.ANONYMOUS;
+        if (route.role() != null) {
+            caller = authenticate(token);
+            caller.requireRole(route.role());
+        }
+        if (Route.hasBody(route.method())) {
+            checkContentType(headers);
+        }
+        return caller;
+    }
+
+    private void checkOrigin(HttpHeaders headers) {
+        String authority = headers.get(HttpHeaderNames.HOST, "localhost");
+        int portOffset = authority.lastIndexOf(':');
+        String host = portOffset > authority.lastIndexOf(']') ? authority.substring(0, portOffset) : authority;
+        if (!loopbackHosts.contains(host.toLowerCase(Locale.ROOT))) {
+            throw new ProblemException(
+                    ProblemType.CROSS_ORIGIN_REQUEST,
+                    "without TLS, host=%s must be in %s".formatted(host, loopbackHosts));
+        }
+        String origin = headers.get(HttpHeaderNames.ORIGIN);
+        if (origin != null && !origin.equalsIgnoreCase("http://" + authority)) {
+            throw new ProblemException(
+                    ProblemType.CROSS_ORIGIN_REQUEST, "origin=%s is not http://%s".formatted(origin, authority));
+        }
+    }
+
+    private Caller authenticate(String token) {
+        Role role = security.getAuthenticator().findRole(token);
+        if (role == null) {
+            String detail = token.isEmpty() ? "send Authorization: Bearer TOKEN" : "the token is unknown or revoked";
+            throw new ProblemException(
+                    Problem.create(ProblemType.UNAUTHENTICATED, detail),
+                    Map.of("www-authenticate", "Bearer realm=\"cinnabar\""));
+        }
+        return new Caller(token, role);
+    }
+
+    private static String parseToken(HttpHeaders headers) {
+        String credentials = headers.get(HttpHeaderNames.AUTHORIZATION, "");
+        return credentials.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+                ? credentials.substring(BEARER_PREFIX.length()).strip()
+                : "";
+    }
+
+    private static void checkContentType(HttpHeaders headers) {
+        String contentType = headers.get(HttpHeaderNames.CONTENT_TYPE, "");
+        if (!AsciiString.contentEqualsIgnoreCase(
+                AsciiString.trim(HttpUtil.getMimeType(contentType + ";")), HttpHeaderValues.APPLICATION_JSON)) {
+            throw new ProblemException(
+                    ProblemType.UNSUPPORTED_MEDIA_TYPE,
+                    "expected Content-Type: application/json, but got '%s'".formatted(contentType));
+        }
+    }
+}

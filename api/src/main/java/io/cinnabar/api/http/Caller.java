@@ -1,0 +1,25 @@
+package io.cinnabar.api.http;
+
+import io.cinnabar.protocol.wire.Role;
+
+/**
+ * The sender of a request. Its string form omits the token.
+ *
+ * @param token empty on a cluster that never had tokens, and on a route that needs none
+ */
+public record Caller(String token, Role role) {
+    static final Caller ANONYMOUS = new Caller("", Role.READ);
+
+    /** Throws {@link ProblemException} unless the role includes {@code requiredRole}. */
+    public void requireRole(Role requiredRole) {
+        if (!role.includes(requiredRole)) {
+            throw new ProblemException(
+                    ProblemType.FORBIDDEN, "requires role=%s, but role=%s".formatted(requiredRole, role));
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "Caller[role=%s]".formatted(role);
+    }
+}

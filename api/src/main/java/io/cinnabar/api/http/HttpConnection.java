@@ -1,0 +1,314 @@
+package io.cinnabar.api.http;
+
+import io.cinnabar.client.transport.Transport;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.AsciiString;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's connection, which has one request at a time: the next is decoded once the socket has accepted the whole
+ * response. Confined to the channel's event loop.
+ */
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
+    private static final AsciiString CONTENT_TYPE_OPTIONS = AsciiString.cached("x-content-type-options");
+    private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
+
+    /** The request in progress. */
+    private static final class Exchange {
+        final HttpRequest head;
+        Router.@Nullable Match match;
+
+        /** Set if the request was answered before its end; the rest is discarded, and the connection then closed. */
+        boolean isRefused;
+
+        boolean isReceived;
+        boolean isResponseSent;
+
+        Exchange(HttpRequest head) {
+            this.head = head;
+        }
+    }
+
+    private final HttpServer.Context server;
+    private final PausableRequestDecoder decoder;
+    private final boolean exceedsConnectionLimit;
+    private final RequestBody body;
+    private @Nullable Exchange exchange;
+    private long deadlineNanos;
+    private boolean isExecuting;
+
+    HttpConnection(HttpServer.Context server, PausableRequestDecoder decoder, boolean exceedsConnectionLimit) {
+        this.server = server;
+        this.decoder = decoder;
+        this.exceedsConnectionLimit = exceedsConnectionLimit;
+        this.body = new RequestBody(server.requestBudget());
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        setTimeout(
+                exceedsConnectionLimit
+                        ? server.settings().transferTimeout()
+                        : server.settings().idleTimeout());
+        long intervalNanos = server.settings().transferTimeout().toNanos() / 4;
+        Future<?> timer = context.executor()
+                .scheduleWithFixedDelay(
+                        () -> closeIfTimedOut(context), intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
+        context.channel().closeFuture().addListener(closed -> timer.cancel(false));
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (!isExecuting) {
+            body.release();
+        }
+    }
+
+    /** A reset or a failed TLS handshake is the client's problem. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOGGER.debug(
+                "closed the HTTP connection of address={}: {}",
+                context.channel().remoteAddress(),
+                cause.getClass());
+        context.close();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+        if (!context.channel().isActive()) {
+            return;
+        }
+        if (message instanceof HttpRequest head) {
+            exchange = new Exchange(head);
+            setTimeout(server.settings().transferTimeout());
+        }
+        Exchange current = Objects.requireNonNull(exchange);
+        // After a syntax error the decoder discards all input, so nothing more will arrive.
+        current.isReceived =
+                message instanceof LastHttpContent || message.decoderResult().isFailure();
+        if (current.isRefused) {
+            closeIfFinished(context, current);
+            return;
+        }
+        try {
+            checkSyntax(message);
+            if (message instanceof HttpRequest) {
+                admitRequest(context, current);
+            }
+            if (message instanceof HttpContent content) {
+                body.append(content.content());
+            }
+        } catch (RuntimeException failure) {
+            current.isRefused = true;
+            respond(context, current, reserveMemory(current, describeFailure(current, failure)));
+            return;
+        }
+        if (current.isReceived) {
+            execute(context, current);
+        }
+    }
+
+    private static void checkSyntax(HttpObject message) {
+        if (message.decoderResult().isFailure()) {
+            throw message.decoderResult().cause() instanceof TooLongFrameException
+                    ? new ProblemException(ProblemType.HEADER_TOO_LARGE)
+                    : new ProblemException(ProblemType.INVALID_REQUEST, "the request is not valid HTTP/1.1");
+        }
+    }
+
+    private void admitRequest(ChannelHandlerContext context, Exchange current) {
+        if (exceedsConnectionLimit) {
+            throw new ProblemException(
+                    ProblemType.OVERLOADED,
+                    "reached maxConnectionCount=" + server.settings().maxConnectionCount());
+        }
+        HttpRequest head = current.head;
+        Router.Match match = server.router().findRoute(head.method().name(), head.uri());
+        current.match = match;
+        server.accessPolicy().authorize(match.route(), head.headers());
+        body.begin(HttpUtil.getContentLength(head, 0L), match.route().maxBodyBytes());
+        if (HttpUtil.is100ContinueExpected(head)) {
+            context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+    }
+
+    private void execute(ChannelHandlerContext context, Exchange current) {
+        decoder.pause();
+        isExecuting = true;
+        server.unsentResponseCount().incrementAndGet();
+        byte[] bodyBytes = body.finish();
+        Route route = Objects.requireNonNull(current.match).route();
+        boolean usesReadThread = route.usesReadThread();
+        CompletableFuture<Response> result = usesReadThread
+                ? server.readThreads()
+                        .submit(
+                                route.path(),
+                                thread -> runHandler(current, bodyBytes, thread),
+                                context.channel()::isActive)
+                : runHandler(current, bodyBytes, context.executor());
+        result.whenComplete((value, failure) -> {
+            // Reserved on the handler's thread, so that the budget also bounds the responses on their way from there.
+            Response response = reserveMemory(current, failure == null ? value : describeFailure(current, failure));
+            if (usesReadThread) {
+                Transport.tryExecute(context.executor(), () -> respond(context, current, response));
+            } else {
+                respond(context, current, response);
+            }
+        });
+    }
+
+    /** Runs on {@code eventLoop}, which may be a read thread, so it uses no mutable field of the connection. */
+    private CompletableFuture<Response> runHandler(Exchange current, byte[] bodyBytes, Executor eventLoop) {
+        Router.Match match = Objects.requireNonNull(current.match);
+        WorkingMemory memory =
+                new WorkingMemory(server.workingBudget(), !match.route().isReadOnly());
+        CompletableFuture<Response> response;
+        try {
+            // The token may have been revoked while the body arrived, or while the request waited for a thread.
+            Caller caller = server.accessPolicy().authorize(match.route(), current.head.headers());
+            Request request = new Request(
+                    match.pathParameters(),
+                    match.queryParameters(),
+                    current.head.headers(),
+                    caller,
+                    bodyBytes,
+                    memory,
+                    eventLoop);
+            response = match.route().handler().handle(request);
+        } catch (RuntimeException failure) {
+            response = CompletableFuture.failedFuture(failure);
+        }
+        return response.whenComplete((value, failure) -> memory.release());
+    }
+
+    /** {@code response} is a result of {@link #reserveMemory}. */
+    private void respond(ChannelHandlerContext context, Exchange current, Response response) {
+        boolean wasExecuted = isExecuting;
+        isExecuting = false;
+        body.release();
+        setTimeout(server.settings().transferTimeout());
+        server.listener().onResponse(current.match == null ? null : current.match.route(), response.status());
+        boolean isKeptAlive = !current.isRefused && !server.isClosing().get() && HttpUtil.isKeepAlive(current.head);
+        context.writeAndFlush(encodeResponse(current.head, response, isKeptAlive))
+                .addListener(written -> {
+                    server.responseBudget().release(response.body().length);
+                    current.isResponseSent = true;
+                    if (wasExecuted) {
+                        server.unsentResponseCount().decrementAndGet();
+                    }
+                    if (isKeptAlive && written.isSuccess()) {
+                        exchange = null;
+                        setTimeout(server.settings().idleTimeout());
+                        decoder.resume(context);
+                    } else {
+                        closeIfFinished(context, current);
+                    }
+                });
+        if (current.isRefused) {
+            closeIfFinished(context, current);
+        }
+    }
+
+    /** Closing while the client still sends would reset the connection, and could destroy the response. */
+    private void closeIfFinished(ChannelHandlerContext context, Exchange current) {
+        if (current.isReceived) {
+            decoder.pause();
+            if (current.isResponseSent) {
+                context.close();
+            }
+        }
+    }
+
+    /** The response to a command may exceed the budget, because its loss costs the client a retry. */
+    private Response reserveMemory(Exchange current, Response result) {
+        boolean isCommand = current.match != null && !current.match.route().isReadOnly();
+        MemoryBudget budget = server.responseBudget();
+        if (isCommand ? budget.tryReserveBeyondLimit(result.body().length) : budget.tryReserve(result.body().length)) {
+            return result;
+        }
+        Response response = describeFailure(
+                current,
+                new ProblemException(
+                        isCommand ? ProblemType.OUTCOME_UNKNOWN : ProblemType.OVERLOADED,
+                        "the memory for large responses is in use"));
+        budget.reserve(response.body().length);
+        return response;
+    }
+
+    private static FullHttpResponse encodeResponse(HttpRequest head, Response response, boolean isKeptAlive) {
+        FullHttpResponse message = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1,
+                HttpResponseStatus.valueOf(response.status()),
+                head.method().equals(HttpMethod.HEAD)
+                        ? Unpooled.EMPTY_BUFFER
+                        : Unpooled.wrappedBuffer(response.body()));
+        message.headers()
+                .add(HttpHeaderNames.CONTENT_TYPE, response.contentType())
+                .addInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length)
+                .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                .add(CONTENT_TYPE_OPTIONS, NO_SNIFF);
+        response.headers().forEach(message.headers()::add);
+        HttpUtil.setKeepAlive(message.headers(), head.protocolVersion(), isKeptAlive);
+        return message;
+    }
+
+    private static Response describeFailure(Exchange current, Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        ProblemException problem = switch (cause) {
+            case ProblemException expected -> expected;
+            case RejectedExecutionException full ->
+                new ProblemException(ProblemType.OVERLOADED, String.valueOf(full.getMessage()));
+            case IllegalArgumentException invalid ->
+                new ProblemException(ProblemType.INVALID_REQUEST, String.valueOf(invalid.getMessage()));
+            case null, default -> {
+                String path =
+                        current.match == null ? "none" : current.match.route().path();
+                LOGGER.error("an HTTP request failed: route={}", path, cause);
+                yield new ProblemException(ProblemType.INTERNAL_ERROR);
+            }
+        };
+        if (problem.precedesLookup() && current.head.headers().contains(Request.IDEMPOTENCY_KEY_HEADER)) {
+            problem = problem.withUnknownOutcome();
+        }
+        String uri = current.head.uri();
+        return problem.toResponse(uri.indexOf('?') < 0 ? uri : uri.substring(0, uri.indexOf('?')));
+    }
+
+    private void setTimeout(Duration timeout) {
+        deadlineNanos = System.nanoTime() + timeout.toNanos();
+    }
+
+    /** Execution is not timed here: the replica answers every request within its own timeout. */
+    private void closeIfTimedOut(ChannelHandlerContext context) {
+        if (!isExecuting && System.nanoTime() - deadlineNanos > 0) {
+            context.close();
+        }
+    }
+}

@@ -1,0 +1,177 @@
+package io.cinnabar.backup;
+
+import io.cinnabar.engine.CommandBatch;
+import io.cinnabar.engine.FormatVersion;
+import io.cinnabar.engine.SweepEntry;
+import io.cinnabar.engine.SynchronousEngine;
+import io.cinnabar.engine.checkpoint.CheckpointLoader;
+import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.details.MemoryDetailsStore;
+import io.cinnabar.engine.image.ImageVersion;
+import io.cinnabar.engine.partition.Partition;
+import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.storage.EntryType;
+import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.checkpoint.Checkpoint;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.checkpoint.DetailsRun;
+import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.storage.file.StorageException;
+import io.cinnabar.storage.log.OpenedLog;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The state to back up: a checkpoint and the log entries replayed on it. Only a replay holds the state in memory. */
+final class BackupSource implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BackupSource.class);
+    private static final int READ_BYTES = 4 << 20;
+
+    private final Checkpoint checkpoint;
+    private final FileDetailsStore storedDetails;
+    private final MemoryDetailsStore replayedDetails = new MemoryDetailsStore();
+    private final ByteWriter buffer = new ByteWriter();
+    private @Nullable SynchronousEngine engine;
+    private LogPoint point;
+    private long completeLogTime;
+
+    BackupSource(CheckpointStore store, Checkpoint checkpoint) {
+        this.checkpoint = checkpoint;
+        storedDetails = new FileDetailsStore(store, checkpoint, Runnable::run, _ -> {});
+        point = checkpoint.getPoint();
+        completeLogTime = point.logTime();
+    }
+
+    LogPoint getPoint() {
+        return point;
+    }
+
+    /** Returns the time of the last committed entry. A later one may be from a deposed leader, and proves nothing. */
+    long getCompleteLogTime() {
+        return completeLogTime;
+    }
+
+    /** Returns the size of the checkpoint, which a replay changes. */
+    long estimateBytes() {
+        return checkpoint.getImageBytes()
+                + checkpoint.getDetailsRuns().stream()
+                        .mapToLong(DetailsRun::getDetailsBytes)
+                        .sum();
+    }
+
+    /**
+     * Replays the entries after the checkpoint, up to a gap or damage. That includes those above the recorded commit
+     * index, because a command is acknowledged before the log records that it is committed.
+     *
+     * @param committedLogTime the time of the last committed entry that the checkpoint covers
+     * @throws DamagedFileException if an image of the checkpoint is damaged or unreadable
+     */
+    void replayLog(OpenedLog opened, long committedLogTime) {
+        String damage = opened.damage();
+        completeLogTime = committedLogTime;
+        List<LogEntry> entries;
+        do {
+            try {
+                entries = readEntriesAfter(opened, point.index());
+            } catch (DamagedFileException e) {
+                damage = e.getMessage();
+                break;
+            }
+            for (LogEntry entry : entries) {
+                replayEntry(entry);
+                completeLogTime = entry.index() <= opened.committedIndex() ? entry.logTime() : completeLogTime;
+            }
+        } while (!entries.isEmpty());
+        if (damage != null || point.index() < opened.getLastIndex()) {
+            LOGGER.warn(
+                    "the log is readable only up to index={}: {}",
+                    point.index(),
+                    damage == null ? "it has a gap" : damage);
+        }
+    }
+
+    /** Returns some of the entries that directly follow {@code index}, or none at a gap or at the end. */
+    static List<LogEntry> readEntriesAfter(OpenedLog opened, long index) {
+        return index < opened.committedIndex()
+                ? opened.log()
+                        .read(index + 1, opened.committedIndex(), READ_BYTES)
+                        .decode()
+                : opened.tail().stream().filter(entry -> entry.index() > index).toList();
+    }
+
+    /** Replaces the content of {@code target}. */
+    void loadPartition(int partitionNumber, Partition target) {
+        if (engine == null) {
+            CheckpointLoader.loadPartition(checkpoint.getImage(partitionNumber), target, buffer);
+            return;
+        }
+        try (ImageVersion version =
+                engine.getState().getPartition(partitionNumber).getImage().capture(point.index())) {
+            target.load(version);
+        }
+    }
+
+    /** As {@link FileDetailsStore#readRecords}, up to the end of {@code ids}. */
+    int readRecords(long[] ids, int fromIndex, int maxBytes, ByteWriter target) {
+        if (ids[fromIndex] <= checkpoint.getPoint().position()) {
+            return storedDetails.readRecords(ids, fromIndex, ids.length, maxBytes, target);
+        }
+        int index = fromIndex;
+        while (index < ids.length && target.getLength() < maxBytes && replayedDetails.readRecord(ids[index], target)) {
+            index++;
+        }
+        return index;
+    }
+
+    @Override
+    public void close() {
+        storedDetails.close();
+        if (engine != null) {
+            engine.close();
+        }
+    }
+
+    private void replayEntry(LogEntry entry) {
+        byte[] payload = entry.payload();
+        long position = point.position();
+        if (entry.type() == EntryType.COMMANDS) {
+            SynchronousEngine target = prepareEngine(CommandBatch.getFormatVersion(payload));
+            CommandBatch.forEachCommand(payload, (array, offset) -> {
+                buffer.truncate(0);
+                target.executeCommand(array, offset, entry.logTime(), buffer);
+            });
+            position = target.getPosition();
+        } else if (entry.type() == EntryType.SWEEP) {
+            prepareEngine(SweepEntry.getFormatVersion(payload))
+                    .sweep(SweepEntry.getPartitionNumber(payload), entry.logTime());
+        }
+        point = new LogPoint(entry.index(), entry.term(), entry.logTime(), position);
+    }
+
+    /** A directory without a checkpoint may have a log of release 0.1, which only the migration replays. */
+    private SynchronousEngine prepareEngine(int formatVersion) {
+        if (FormatVersion.needsConversion(formatVersion)) {
+            throw new StorageException(
+                    "the log has formatVersion=%d of release 0.1: back it up with that release, or start the cluster first"
+                            .formatted(formatVersion));
+        }
+        SynchronousEngine loaded = loadEngine();
+        loaded.setFormatVersion(formatVersion);
+        return loaded;
+    }
+
+    private SynchronousEngine loadEngine() {
+        if (engine == null) {
+            engine = new SynchronousEngine(InventoryStateMachine.create(), replayedDetails);
+            engine.setPosition(point.position());
+            for (int partitionNumber = 0; partitionNumber < Partition.COUNT; partitionNumber++) {
+                CheckpointLoader.loadPartition(
+                        checkpoint.getImage(partitionNumber), engine.getState().getPartition(partitionNumber), buffer);
+            }
+        }
+        return engine;
+    }
+}

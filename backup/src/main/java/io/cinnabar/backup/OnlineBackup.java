@@ -1,0 +1,92 @@
+package io.cinnabar.backup;
+
+import io.cinnabar.client.admin.ClusterAdministrator;
+import io.cinnabar.client.admin.ClusterAdministrator.CheckpointRound;
+import io.cinnabar.client.admin.MemberStatus;
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.admin.StateDigest;
+import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.log.Log;
+import io.cinnabar.storage.log.OpenedLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+
+/** Takes a backup from the data directory of a replica, which may be running. */
+public record OnlineBackup(UUID clusterId, boolean isUnauthenticated, int replicaId, Path dataDirectory) {
+    /** Backs up every command that was acknowledged before this call, in a state that a majority agrees on. */
+    public BackupHeader copyNewCheckpoint(ClusterAdministrator administrator, Path file, BackupProgress progress)
+            throws IOException, InterruptedException {
+        try (CheckpointCandidates<PinnedCheckpoint> candidates = new CheckpointCandidates<>()) {
+            PinnedCheckpoint agreed =
+                    administrator.waitForAgreedCheckpoint(replicaId, round -> findAgreed(round, candidates));
+            candidates.closeOthers(agreed);
+            try (BackupSource source = agreed.createSource()) {
+                return BackupWriter.write(source, clusterId, isUnauthenticated, file, progress);
+            }
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+    }
+
+    /** Backs up what this replica has stored, without a cluster: its last checkpoint and the log after it. */
+    public BackupHeader copyStoredCheckpoint(Path file, BackupProgress progress) throws IOException {
+        if (OldDirectoryConverter.isNeeded(dataDirectory)) {
+            try (OldDirectoryConverter converter = new OldDirectoryConverter(
+                    dataDirectory, Objects.requireNonNull(file.toAbsolutePath().getParent()))) {
+                return converter.copyState(this, file, progress);
+            }
+        }
+        try (PinnedCheckpoint pinned = new PinnedCheckpoint(dataDirectory);
+                BackupSource source = pinned.createSource()) {
+            OpenedLog opened = pinned.openLog(dataDirectory);
+            try (Log _ = opened.log()) {
+                source.replayLog(opened, source.getPoint().logTime());
+            }
+            if (source.getPoint().index() == 0) {
+                throw new IOException(
+                        "dataDirectory=%s has neither a checkpoint nor a log from index=1".formatted(dataDirectory));
+            }
+            return BackupWriter.write(source, clusterId, isUnauthenticated, file, progress);
+        }
+    }
+
+    private void requireNewCheckpoint(LogPoint point, ReplicaStatus leader) throws IOException {
+        if (point.index() <= leader.commitIndex() || point.term() < leader.term()) {
+            throw new IOException(
+                    ("dataDirectory=%s is not the one that replicaId=%d runs on: its checkpoint has index=%d and term=%d,"
+                                    + " but the cluster had reached index=%d and term=%d")
+                            .formatted(
+                                    dataDirectory,
+                                    replicaId,
+                                    point.index(),
+                                    point.term(),
+                                    leader.commitIndex(),
+                                    leader.term()));
+        }
+    }
+
+    /** Pins the replica's checkpoint if that is new. */
+    private Optional<PinnedCheckpoint> findAgreed(
+            CheckpointRound round, CheckpointCandidates<PinnedCheckpoint> candidates) {
+        if (round.findStatus(replicaId)
+                .filter(status -> round.isStored(status) && status.checkpointIndex() > candidates.getLastIndex())
+                .isPresent()) {
+            try {
+                PinnedCheckpoint pinned = new PinnedCheckpoint(dataDirectory);
+                candidates.add(pinned);
+                requireNewCheckpoint(pinned.getPoint(), round.leader());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        return Optional.ofNullable(candidates.findAgreed(round.members().stream()
+                .map(MemberStatus::status)
+                .map(status -> status == null ? List.<StateDigest>of() : status.digests())
+                .toList()));
+    }
+}

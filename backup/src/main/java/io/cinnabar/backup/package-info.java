@@ -1,0 +1,2 @@
+/** Writes, verifies and reads backups. */
+package io.cinnabar.backup;

@@ -1,0 +1,25 @@
+package io.cinnabar.cluster;
+
+/** The first byte of a control message. Ordinals are sent, so constants may only be appended. */
+public enum PeerMessageType {
+    RAFT,
+    RECOVERY,
+    /** An entry for the leader to append. */
+    PROPOSAL,
+    /** The sender's latest state digests. */
+    DIGESTS,
+    /** Pings and reports, which the replica passes to its monitor. */
+    MONITORING,
+    /** A {@code SharedProposal}. */
+    SHARED_PROPOSAL,
+    /** Asks the leader for the payload of the entry at an index. */
+    PAYLOAD_REQUEST,
+    /** Answers {@link #PAYLOAD_REQUEST}. */
+    PAYLOAD,
+    /** The sender's {@code MemoryPressure}. */
+    MEMORY_PRESSURE,
+    /** A {@code PathReport}. */
+    PATH_REPORT,
+    /** The sender's commit index, for {@code PeerCommitMonitor}. */
+    COMMIT_INDEX
+}

@@ -1,0 +1,39 @@
+package io.cinnabar.cluster;
+
+import io.cinnabar.protocol.Bytes;
+
+/**
+ * Sends messages to other replicas. Thread-safe and non-blocking; a message is dropped if the peer is disconnected or
+ * its queue is full. The caller does not modify a message after sending it.
+ */
+public interface PeerTransport {
+    int MAX_MESSAGE_BYTES = 8 * 1024 * 1024;
+
+    /** Sends on the control connection, which bulk traffic never delays. */
+    void sendControl(int peerId, byte[] message);
+
+    /** Is {@link #sendControl} for the concatenation of {@code parts}, which a transport need not build on the heap. */
+    default void sendControlParts(int peerId, byte[]... parts) {
+        sendControl(peerId, Bytes.concatenate(parts));
+    }
+
+    /** Is {@link #sendControlParts} on a connection of its own, so that no control message waits behind a payload. */
+    default void sendPayloadParts(int peerId, byte[]... parts) {
+        sendControlParts(peerId, parts);
+    }
+
+    /** Is {@link #sendControl} to every replica but {@code senderId}. */
+    default void broadcastControl(int senderId, int replicaCount, byte[] message) {
+        for (int peerId = 1; peerId <= replicaCount; peerId++) {
+            if (peerId != senderId) {
+                sendControl(peerId, message);
+            }
+        }
+    }
+
+    /** Announces a claim ahead of every later message. {@link PeerListener#onSuperseded} reports its loss. */
+    default void claimReplicaId(ClaimKind kind) {}
+
+    /** Sends on a bulk connection; {@code streamIndex} is taken modulo their number. */
+    void sendBulk(int peerId, int streamIndex, byte[] message);
+}

@@ -1,0 +1,196 @@
+package io.cinnabar.replica;
+
+import io.cinnabar.cluster.ClaimKind;
+import io.cinnabar.cluster.PeerMessageType;
+import io.cinnabar.consensus.Raft;
+import io.cinnabar.consensus.RaftMessage;
+import io.cinnabar.consensus.RaftMessage.AppendRequest;
+import io.cinnabar.consensus.RaftMessageCodec;
+import io.cinnabar.consensus.RaftOutput;
+import io.cinnabar.consensus.VotingState;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.replica.payload.PayloadDistributor;
+import io.cinnabar.replica.payload.PayloadResolver;
+import io.cinnabar.replica.request.ReadPipeline;
+import io.cinnabar.replica.status.LatencyHistogram;
+import io.cinnabar.replica.status.LogTimeMonitor;
+import io.cinnabar.replica.storage.ReplicaStorage;
+import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.SkipPoint;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/** Creates a replica's {@link Raft} and carries out its effects on the network and the disk. Core thread only. */
+public final class RaftEffects implements RaftOutput {
+    private final ReplicaEnvironment environment;
+    private final ReplicaStorage storage;
+    private final ReadPipeline reads;
+    private final LogTimeMonitor logTimeMonitor;
+    private final Executor core;
+    private final Raft raft;
+    private final PayloadResolver payloads;
+    private final LatencyHistogram syncDurations = new LatencyHistogram();
+    private boolean isLogStarted;
+    private long pendingMetadataSequence;
+
+    /** Confined to the log executor. */
+    private long writeStartNanos;
+
+    RaftEffects(
+            ReplicaEnvironment environment,
+            ReplicaSettings settings,
+            ReplicaStorage storage,
+            ReadPipeline reads,
+            LogTimeMonitor logTimeMonitor,
+            Executor core) {
+        this.environment = environment;
+        this.storage = storage;
+        this.reads = reads;
+        this.logTimeMonitor = logTimeMonitor;
+        this.core = core;
+        raft = new Raft(
+                settings.raft(),
+                environment.getReplicaId(),
+                environment.getReplicaCount(),
+                environment.incarnation(),
+                storage.restartState(),
+                this,
+                environment.incarnation());
+        payloads = new PayloadResolver(
+                settings.raft().maxCacheBytes(),
+                environment.transport(),
+                new PayloadDistributor(
+                        environment.getReplicaId(),
+                        environment.getReplicaCount(),
+                        environment.transport(),
+                        environment.nanoClock()),
+                (request, peerId) -> raft.receive(peerId, request));
+    }
+
+    PayloadResolver getPayloadResolver() {
+        return payloads;
+    }
+
+    void sendPayload(int peerId, long index) {
+        payloads.sendPayload(peerId, raft.getEntry(index));
+    }
+
+    void receive(int peerId, RaftMessage message) {
+        if (message instanceof AppendRequest request) {
+            payloads.receive(peerId, request);
+        } else {
+            raft.receive(peerId, message);
+        }
+    }
+
+    public Raft getRaft() {
+        return raft;
+    }
+
+    LatencyHistogram getSyncDurations() {
+        return syncDurations;
+    }
+
+    /** Returns the sequence of the metadata write in progress, or 0. */
+    public long getPendingMetadataSequence() {
+        return pendingMetadataSequence;
+    }
+
+    void flush() {
+        if (raft.hasGap()) {
+            raft.onCheckpointSynced(storage.checkpoints().getPoint().index());
+        }
+        raft.flush();
+        // Starting the log removes a damaged tail, which is the evidence for the stale flag until that is durable.
+        if (!isLogStarted && raft.isMetadataDurable() && !mayHoldOnlyCopy()) {
+            isLogStarted = true;
+            storage.log().start(this::executeLogTask, environment.executors().logFiles(), this::onLogSynced);
+        }
+        storage.log().advanceCommitIndex(raft.getStoredCommitIndex());
+    }
+
+    /** Without a leader, what follows the damage may be needed: the operator may yet put a missing file back. */
+    private boolean mayHoldOnlyCopy() {
+        return storage.hasFoundDamage()
+                && raft.getVotingState() == VotingState.STALE
+                && raft.getLeaderId() == Raft.NO_REPLICA;
+    }
+
+    private void executeLogTask(Runnable task) {
+        environment.executors().log().execute(() -> {
+            writeStartNanos = environment.getNanos();
+            task.run();
+        });
+    }
+
+    private void onLogSynced(long sequence) {
+        core.execute(() -> raft.onLogSynced(sequence));
+        long nowNanos = environment.getNanos();
+        syncDurations.recordDuration(nowNanos - writeStartNanos, 1);
+        writeStartNanos = nowNanos;
+    }
+
+    @Override
+    public void send(int to, RaftMessage message) {
+        ClaimKind claim = raft.pollClaim();
+        if (claim != null) {
+            environment.transport().claimReplicaId(claim);
+        }
+        RaftMessage sent = message instanceof AppendRequest request ? payloads.insertReferences(to, request) : message;
+        environment
+                .transport()
+                .sendControlParts(
+                        to, RaftMessageCodec.encodeParts(sent, new ByteWriter().writeEnum(PeerMessageType.RAFT)));
+    }
+
+    @Override
+    public void appendToLog(long sequence, List<LogEntry> entries, long commitIndex) {
+        storage.log().append(sequence, entries, commitIndex);
+    }
+
+    @Override
+    public void resetLog(long sequence, long index, long term) {
+        storage.log().reset(sequence, index, term);
+    }
+
+    @Override
+    public void skipLog(long sequence, SkipPoint point) {
+        storage.log().skip(sequence, point);
+    }
+
+    @Override
+    public void closeLogGap() {
+        storage.log().closeGap();
+    }
+
+    @Override
+    public void saveMetadata(long sequence, byte[] metadata) {
+        pendingMetadataSequence = sequence;
+        long storedCommitIndex = raft.getStoredCommitIndex();
+        environment.executors().metadata().execute(() -> {
+            storage.directory().writeMetadata(metadata, storedCommitIndex);
+            core.execute(() -> {
+                pendingMetadataSequence = 0;
+                raft.onMetadataSynced(sequence);
+            });
+        });
+    }
+
+    @Override
+    public void onReadIndex(long id, long index) {
+        if (id == LogTimeMonitor.READ_ID) {
+            logTimeMonitor.onReadIndex(index);
+        } else {
+            reads.onReadIndex(id, index);
+        }
+    }
+
+    @Override
+    public void onReadIndexFailed(long id) {
+        if (id == LogTimeMonitor.READ_ID) {
+            logTimeMonitor.endConfirmation();
+        } else {
+            reads.onReadIndexFailed(id);
+        }
+    }
+}

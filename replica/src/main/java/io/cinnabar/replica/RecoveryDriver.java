@@ -1,0 +1,185 @@
+package io.cinnabar.replica;
+
+import io.cinnabar.cluster.PeerMessageType;
+import io.cinnabar.cluster.PeerTransport;
+import io.cinnabar.consensus.Raft;
+import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.partition.MemoryUsage;
+import io.cinnabar.engine.snapshot.Snapshot;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.recovery.LogView;
+import io.cinnabar.recovery.Recovery;
+import io.cinnabar.recovery.RecoveryContext;
+import io.cinnabar.recovery.RecoveryEffect;
+import io.cinnabar.recovery.RecoveryEffect.AppendCommitted;
+import io.cinnabar.recovery.RecoveryEffect.DiscardState;
+import io.cinnabar.recovery.RecoveryEffect.Execute;
+import io.cinnabar.recovery.RecoveryEffect.InstallSnapshot;
+import io.cinnabar.recovery.RecoveryEffect.LoadCheckpoint;
+import io.cinnabar.recovery.RecoveryEffect.LoadSnapshot;
+import io.cinnabar.recovery.RecoveryEffect.ObserveTerm;
+import io.cinnabar.recovery.RecoveryEffect.ProposeSnapshot;
+import io.cinnabar.recovery.RecoveryEffect.SetCatchingUp;
+import io.cinnabar.recovery.RecoveryEffect.Skip;
+import io.cinnabar.recovery.RecoveryEffect.StoreCheckpoint;
+import io.cinnabar.recovery.RecoveryHost;
+import io.cinnabar.recovery.RecoverySettings;
+import io.cinnabar.recovery.StateView;
+import io.cinnabar.replica.request.ProposalRouter;
+import io.cinnabar.replica.state.StateApplier;
+import io.cinnabar.replica.storage.ReplicaStorage;
+import io.cinnabar.storage.EntryType;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Creates a replica's {@link Recovery}, and applies its effects to Raft and the state. Confined to the core thread. */
+final class RecoveryDriver implements RecoveryHost {
+    private final PeerTransport transport;
+    private final Raft raft;
+    private final StateApplier applier;
+    private final ProposalRouter proposals;
+
+    private final ReplicaObserver observer;
+    private final Recovery recovery;
+    private boolean isCatchingUp;
+    private boolean hasFailedTransfer;
+
+    RecoveryDriver(
+            ReplicaEnvironment environment,
+            RecoverySettings settings,
+            ReplicaStorage storage,
+            Raft raft,
+            StateApplier applier,
+            ProposalRouter proposals,
+            Executor core,
+            ReplicaObserver observer) {
+        this.observer = observer;
+        this.transport = environment.transport();
+        this.raft = raft;
+        this.applier = applier;
+        this.proposals = proposals;
+
+        recovery = new Recovery(new RecoveryContext(
+                environment.getReplicaId(),
+                environment.getReplicaCount(),
+                settings,
+                this,
+                storage.log(),
+                storage.checkpoints(),
+                environment.stateMachines(),
+                core,
+                environment.executors().background(),
+                environment.nanoClock(),
+                environment.getNanos() - TimeUnit.MILLISECONDS.toNanos(environment.uptimeMillis()),
+                new AtomicLong(environment.incarnation())::getAndIncrement));
+    }
+
+    Recovery getRecovery() {
+        return recovery;
+    }
+
+    /** Returns whether this replica's acknowledgements count for new commits. */
+    boolean isVoting() {
+        return raft.getVotingState().isVoting()
+                && raft.getLeaderId() != Raft.NO_REPLICA
+                && !raft.isBehindLeaderTail()
+                && !raft.isSkipPending()
+                && !isCatchingUp;
+    }
+
+    /** Tells the observer of a transfer that has failed since the last call, and whether requests are still admitted. */
+    void reportFailedTransfer(boolean isServing) {
+        if (hasFailedTransfer) {
+            hasFailedTransfer = false;
+            observer.onTransferFailed(isServing);
+        }
+    }
+
+    void flush() {
+        for (List<RecoveryEffect> effects = recovery.poll(); !effects.isEmpty(); effects = recovery.poll()) {
+            effects.forEach(this::applyEffect);
+        }
+        raft.setStateMissing(recovery.isRepairing());
+    }
+
+    @Override
+    public void sendControl(int peerId, byte[] message) {
+        ByteWriter writer = new ByteWriter(1 + message.length).writeEnum(PeerMessageType.RECOVERY);
+        transport.sendControl(peerId, writer.writeBytes(message).finish());
+    }
+
+    @Override
+    public void sendBulk(int peerId, int streamIndex, byte[] message) {
+        transport.sendBulk(peerId, streamIndex, message);
+    }
+
+    @Override
+    public LogView getLogView() {
+        return new LogView(
+                raft.getTerm(),
+                raft.getLeaderId(),
+                raft.getCommitIndex(),
+                raft.getSyncedIndex(),
+                raft.getLastIndex(),
+                raft.getGapIndex(),
+                raft.isBehindLeaderTail(),
+                isVoting(),
+                raft.isAwaitingRepair(),
+                raft.isForced(),
+                raft.canSkip(),
+                raft.canAppendCommitted());
+    }
+
+    @Override
+    public StateView getStateView() {
+        return applier.getView();
+    }
+
+    @Override
+    public MemoryUsage getMemoryUsage() {
+        return applier.getEngine().getMemoryUsage();
+    }
+
+    @Override
+    public Snapshot openSnapshot() {
+        observer.onSnapshotLeased(raft.getGapIndex());
+        return applier.getEngine().openSnapshot();
+    }
+
+    @Override
+    public long countChangedBytes(long baseIndex) {
+        return applier.getEngine().countChangedBytes(baseIndex);
+    }
+
+    @Override
+    public FileDetailsStore getDetails() {
+        return applier.getDetails();
+    }
+
+    private void applyEffect(RecoveryEffect effect) {
+        switch (effect) {
+            case ObserveTerm(long term) -> raft.observeTerm(term);
+            case SetCatchingUp setting -> {
+                isCatchingUp = setting.isCatchingUp();
+                raft.setCatchingUp(isCatchingUp);
+            }
+            case Skip _ -> raft.trySkip();
+            case AppendCommitted append -> raft.appendCommitted(append.sourceTerm(), append.entries());
+            case ProposeSnapshot(byte[] payload) -> proposals.propose(EntryType.SNAPSHOT, payload);
+            case LoadCheckpoint _ -> applier.loadCheckpoint();
+            case LoadSnapshot snapshot -> applier.loadSnapshot(snapshot);
+            case InstallSnapshot install -> {
+                raft.installSnapshot(install.sourceTerm(), install.point());
+                applier.onSnapshotStored();
+            }
+            case DiscardState _ -> {
+                hasFailedTransfer |= applier.getView().origin() == StateView.Origin.TRANSFER;
+                applier.discardState();
+            }
+            case Execute execute -> applier.addEntries(execute.entries());
+            case StoreCheckpoint _ -> applier.storeCheckpointNow();
+        }
+    }
+}

@@ -1,0 +1,520 @@
+package io.cinnabar.replica;
+
+import io.cinnabar.cluster.PeerListener;
+import io.cinnabar.consensus.Raft;
+import io.cinnabar.consensus.Role;
+import io.cinnabar.engine.Engine;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.Refusal;
+import io.cinnabar.protocol.admin.AdminRequest;
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.recovery.Readiness;
+import io.cinnabar.recovery.Recovery;
+import io.cinnabar.replica.maintenance.Maintenance;
+import io.cinnabar.replica.maintenance.MemoryLimit;
+import io.cinnabar.replica.maintenance.MemoryPressure;
+import io.cinnabar.replica.request.CommandPipeline;
+import io.cinnabar.replica.request.LatencyMonitor;
+import io.cinnabar.replica.request.ProposalRouter;
+import io.cinnabar.replica.request.ReadPipeline;
+import io.cinnabar.replica.request.RequestBatch;
+import io.cinnabar.replica.request.RequestHandler;
+import io.cinnabar.replica.request.RequestPath;
+import io.cinnabar.replica.state.StateApplier;
+import io.cinnabar.replica.state.StateHolder;
+import io.cinnabar.replica.status.HealthMonitor;
+import io.cinnabar.replica.status.LagMonitor;
+import io.cinnabar.replica.status.LeadershipMonitor;
+import io.cinnabar.replica.status.LogRateMonitor;
+import io.cinnabar.replica.status.LogTimeMonitor;
+import io.cinnabar.replica.status.PeerCommitMonitor;
+import io.cinnabar.replica.status.ReadFailureMonitor;
+import io.cinnabar.replica.status.ReplicaDiagnostics;
+import io.cinnabar.replica.storage.ReplicaStorage;
+import io.cinnabar.storage.EntryType;
+import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.SkipPoint;
+import io.cinnabar.storage.file.UnreadableFileException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica: joins consensus, storage, the engine and recovery, without threads, clocks or sockets of its own. Public
+ * methods are thread-safe; everything else runs on the core executor.
+ */
+public final class Replica implements RequestHandler, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+    private static final byte[] NO_PAYLOAD = new byte[0];
+    private static final long IDLE_AFTER_MILLIS = 1000;
+    private static final long MAX_LOG_TIME_AGE_NANOS = 50_000_000;
+
+    private final ReplicaEnvironment environment;
+    private final ReplicaStorage storage;
+    private final ReplicaObserver observer;
+    private final Executor core;
+    private final RaftEffects raftEffects;
+    private final Raft raft;
+    private final LeadershipMonitor leadership;
+    private final ProposalRouter proposals;
+    private final LatencyMonitor latencyMonitor = new LatencyMonitor();
+    private final LagMonitor lagMonitor = new LagMonitor();
+    private final LogTimeMonitor logTimeMonitor = new LogTimeMonitor();
+    private final LogRateMonitor logRate;
+    private final PeerCommitMonitor peerCommits;
+    private final CommandPipeline commands;
+    private final ReadPipeline reads;
+    private final RequestPath requests;
+    private final StateHolder state;
+    private final Maintenance maintenance;
+    private final ReadFailureMonitor readFailures;
+    private final HealthMonitor health;
+    private final StateApplier applier;
+    private final RecoveryDriver recoveryDriver;
+    private final Recovery recovery;
+    private final long startMillis;
+    private final AtomicBoolean isTickQueued = new AtomicBoolean();
+    private volatile long logTime;
+    private volatile boolean isIdle;
+    private volatile boolean isYieldingToPeer;
+    private volatile boolean isLeader;
+    private long raftTickNanos;
+    private long raftTickWallMillis;
+    private long lastCommandLogTime;
+    private int repairCount;
+    private @Nullable Runnable drainListener;
+
+    private Replica(
+            ReplicaEnvironment environment,
+            ReplicaSettings settings,
+            ReplicaStorage storage,
+            ReplicaObserver observer) {
+        this.environment = environment;
+        this.storage = storage;
+        this.observer = observer;
+        startMillis = environment.wallClock().getAsLong() - environment.uptimeMillis();
+        core = new FlushingExecutor(environment.executors().core(), this::refreshLogTime, this::flush);
+        logRate = new LogRateMonitor(environment.getReplicaCount());
+        peerCommits = new PeerCommitMonitor(
+                environment.getReplicaId(), environment.getReplicaCount(), environment.transport());
+        reads = new ReadPipeline(settings.requests(), latencyMonitor);
+        raftEffects = new RaftEffects(environment, settings, storage, reads, logTimeMonitor, core);
+        raft = raftEffects.getRaft();
+        leadership = new LeadershipMonitor(raft, observer, settings.requests().leaderlessNanos());
+        proposals = new ProposalRouter(
+                environment, settings.requests(), raft, raftEffects.getPayloadResolver(), latencyMonitor);
+        commands = new CommandPipeline(environment.incarnation(), settings.requests(), proposals, latencyMonitor);
+        requests = new RequestPath(commands, reads, core, environment.nanoClock());
+        state = new StateHolder(environment, settings, storage.checkpoints(), core, observer, this::repairState);
+        reads.setDetailsDamageCheck(() -> state.getDetailsDamage() != null);
+        maintenance =
+                new Maintenance(environment, settings, storage, state, proposals, core, observer, this::repairState);
+        readFailures = new ReadFailureMonitor(environment, storage.checkpoints(), core, this::replaceUnreadableState);
+        health = new HealthMonitor(
+                settings.raft(), raftEffects, requests, maintenance.getMemoryMonitor(), environment.wallClock());
+        applier = new StateApplier(environment, settings, storage, raft, state, core, new ApplierListener());
+        recoveryDriver =
+                new RecoveryDriver(environment, settings.recovery(), storage, raft, applier, proposals, core, observer);
+        recovery = recoveryDriver.getRecovery();
+        repairCount = storage.hasFoundDamage() && !storage.isStaleAndEmpty(environment.getReplicaCount()) ? 1 : 0;
+    }
+
+    /** Takes ownership of {@code storage}. The caller then calls {@link #tick} and connects the peers. */
+    public static Replica start(
+            ReplicaEnvironment environment,
+            ReplicaSettings settings,
+            ReplicaStorage storage,
+            ReplicaObserver observer) {
+        Replica replica = new Replica(environment, settings, storage, observer);
+        replica.state.preloadCheckpoint();
+        replica.core.execute(() -> {
+            replica.tickRaft(environment.getNanos());
+
+            if (replica.raft.isAwaitingRepair()
+                    || replica.isCheckpointLost()
+                    || storage.log().needsLaterCheckpoint()) {
+                replica.recovery.startRepair();
+            } else if (storage.hasOnlyOldCheckpoint()) {
+                // Recovery plans from the store, to which an old checkpoint is invisible.
+                replica.applier.loadCheckpoint();
+            }
+        });
+        return replica;
+    }
+
+    public PeerListener getPeerListener() {
+        return getPeerListener((peerId, message) -> {});
+    }
+
+    /** Passes each {@code PeerMessageType.MONITORING} message to {@code monitor}, on the network's thread. */
+    public PeerListener getPeerListener(BiConsumer<Integer, ByteReader> monitor) {
+        return new PeerMessageRouter(
+                core,
+                raftEffects,
+                recovery,
+                proposals,
+                state.getDigestMonitor(),
+                maintenance.getMemoryMonitor(),
+                peerCommits,
+                peerId -> {
+                    readFailures.onPeerConnected(environment.getNanos());
+                    if (peerId == raft.getLeaderId()) {
+                        commands.resendAll(environment.getNanos());
+                    }
+                },
+                monitor);
+    }
+
+    /** Advances timeouts and pacing; call it every few milliseconds. */
+    public void tick() {
+        if (!isTickQueued.getAndSet(true)) {
+            core.execute(this::advanceTime);
+        }
+    }
+
+    /** Returns whether only heartbeats depend on {@link #tick}, so that it may be called less often. */
+    public boolean isIdle() {
+        return isIdle;
+    }
+
+    @Override
+    public void submit(RequestBatch batch) {
+        requests.submit(batch);
+    }
+
+    @Override
+    public void administer(AdminRequest request, Consumer<ReplicaStatus> callback) {
+        core.execute(() -> {
+            switch (request.action()) {
+                case GET_STATUS -> {}
+                case COMPUTE_DIGEST -> proposals.propose(EntryType.DIGEST, NO_PAYLOAD);
+                case CHECKPOINT -> proposals.propose(EntryType.CHECKPOINT, NO_PAYLOAD);
+                case TRANSFER_LEADERSHIP -> leadership.transferLeadership(request.argument());
+            }
+            callback.accept(getStatus());
+        });
+    }
+
+    /** Passes the replica's measurements to {@code callback}, on the core executor. */
+    public void readDiagnostics(Consumer<ReplicaDiagnostics> callback) {
+        core.execute(() -> {
+            Engine engine = state.getEngine();
+            ReplicaStatus status = getStatus();
+            callback.accept(new ReplicaDiagnostics(
+                    status,
+                    leadership.getLeaderChangeCount(),
+                    engine.isStarted() ? engine.getDispatchedPoint().position() - status.position() : 0,
+                    storage.checkpoints().getPoint().logTime(),
+                    maintenance.getDiskMonitor().getFreeBytes(),
+                    engine.getMemoryUsage(),
+                    maintenance.getMemoryLimit(),
+                    maintenance.getMemoryMonitor().getPressure(),
+                    maintenance.getMemoryMonitor().countFullPartitions(),
+                    raftEffects.getSyncDurations(),
+                    engine.getHotSegments(ReplicaDiagnostics.MAX_HOT_SEGMENT_COUNT),
+                    ReplicaDiagnostics.mapPartitions(engine)));
+        });
+    }
+
+    @Override
+    public boolean isServing() {
+        return requests.getRefusal() == null;
+    }
+
+    @Override
+    public boolean canAnnounceLogTime() {
+        return isServing() && logTimeMonitor.isCurrent(logTime, environment.getNanos());
+    }
+
+    @Override
+    public MemoryPressure getMemoryPressure(byte[] array, int offset) {
+        return maintenance.getMemoryMonitor().getPressure(array, offset);
+    }
+
+    /** Returns the pressure on all partitions. */
+    public MemoryPressure getMemoryPressure() {
+        return maintenance.getMemoryMonitor().getPressure();
+    }
+
+    /** Makes the status report the expiry time that {@code expiryMillis} returns. It must not block. */
+    public void setCertificateExpiry(LongSupplier expiryMillis) {
+        health.setCertificateExpiry(expiryMillis);
+    }
+
+    /** Makes the status report the resident set size that {@code byteCount} returns. It must not block. */
+    public void setResidentBytes(LongSupplier byteCount) {
+        health.setResidentBytes(byteCount);
+    }
+
+    public void setMemoryLimit(MemoryLimit limit) {
+        maintenance.setMemoryLimit(limit);
+    }
+
+    @Override
+    public boolean isLogRateHigh() {
+        return isLeader && logRate.isHigh();
+    }
+
+    @Override
+    public boolean isLeader() {
+        return isLeader;
+    }
+
+    @Override
+    public long getLogTime() {
+        return logTime;
+    }
+
+    /** Returns whether a recovering peer is using this replica, whose disk has the room to free space later. */
+    public boolean isYieldingToPeer() {
+        return isYieldingToPeer;
+    }
+
+    /** Touches the memory that the state will grow into next. It may block for milliseconds. */
+    public void prefaultState() {
+        state.getEngine().prefault();
+    }
+
+    /** Core thread only; see {@link Raft#getGapIndex}. */
+    public long getGapIndex() {
+        return raft.getGapIndex();
+    }
+
+    /** Core thread only; see {@link Raft#getSkipPoint}. */
+    public SkipPoint getSkipPoint() {
+        return raft.getSkipPoint();
+    }
+
+    /** Refuses new requests, and runs {@code listener} once the others are answered and another replica leads. */
+    public void drain(Runnable listener) {
+        core.execute(() -> {
+            drainListener = listener;
+            if (applier.isMigrating()) {
+                applier.discardState();
+            }
+        });
+    }
+
+    /** Frees memory and files. The executors must have stopped. */
+    @Override
+    public void close() {
+        applier.close();
+        storage.close();
+    }
+
+    /**
+     * After a pause, requests can precede the next tick, and would run at the log time before the pause. Only the wall
+     * clock shows a suspension of the machine. After either, a follower must not report its former reading.
+     */
+    private void refreshLogTime() {
+        long ageNanos = environment.getNanos() - raftTickNanos;
+        long wallAgeMillis =
+                raftTickWallMillis == 0 ? 0 : environment.wallClock().getAsLong() - raftTickWallMillis;
+        if ((raft.getRole() == Role.LEADER && ageNanos > MAX_LOG_TIME_AGE_NANOS)
+                || wallAgeMillis > MAX_LOG_TIME_AGE_NANOS / 1_000_000) {
+            tickRaft(environment.getNanos());
+        }
+    }
+
+    private void tickRaft(long nowNanos) {
+        raftTickNanos = nowNanos;
+        raftTickWallMillis = environment.wallClock().getAsLong();
+        raft.tick(nowNanos, raftTickWallMillis);
+    }
+
+    private void advanceTime() {
+        isTickQueued.set(false);
+        long nowNanos = environment.getNanos();
+        tickRaft(nowNanos);
+        isLeader = raft.getRole() == Role.LEADER;
+        raftEffects.getPayloadResolver().tick(nowNanos, latencyMonitor.getRecentNanos());
+        recovery.tick(latencyMonitor.getRatio());
+
+        raftEffects
+                .getPayloadResolver()
+                .getRecipients()
+                .updateRecipients(environment.getReplicaCount(), recovery::isPeerCatchingUp);
+        logRate.tick(nowNanos);
+        peerCommits.tick(nowNanos, raft.getCommitIndex());
+        commands.tick(nowNanos);
+        reads.tick(nowNanos);
+        latencyMonitor.tick(nowNanos, commands.getUncommittedNanos(nowNanos));
+        state.tick(nowNanos, recovery.isServingTransfer());
+        maintenance.tick(nowNanos, logTime, applier, recovery, raft);
+        if (isLeader && recovery.isLogOverLimit()) {
+            leadership.transferLeadership(Raft.NO_REPLICA);
+        }
+        readFailures.tick(
+                nowNanos,
+                applier.isBasedOnCheckpoint() && raft.getLeaderId() != Raft.NO_REPLICA,
+                recovery.isServingActiveTransfer(),
+                state.getDetailsDamage());
+        if (applier.isCurrent()) {
+            requests.setDiskFull(maintenance.isDiskFull());
+        }
+        health.tick(nowNanos, state.getEngine());
+        isYieldingToPeer = recovery.isPeerRecovering() && !maintenance.isDiskSpaceLow();
+        isIdle = logTime - lastCommandLogTime > IDLE_AFTER_MILLIS
+                && isServing()
+                && raft.getLeaderId() != Raft.NO_REPLICA
+                && requests.getOutstandingBytes() == 0
+                && !state.isCheckpointing()
+                && !recovery.isPeerRecovering();
+        if (drainListener != null
+                && !leadership.transferLeadership(Raft.NO_REPLICA)
+                && requests.getOutstandingBytes() == 0) {
+            drainListener.run();
+        }
+    }
+
+    /** Turns the inputs since the last flush into messages, log writes and dispatched entries. */
+    private void flush() {
+        long nowNanos = environment.getNanos();
+        if (leadership.pollNewLeader(nowNanos)) {
+            commands.resendAll(nowNanos);
+        }
+        sendRequests(nowNanos);
+        recoveryDriver.flush();
+        applier.dispatchEntries();
+        logTime = applier.getLogTime();
+        logTimeMonitor.update(logTime, applier.getDispatchedIndex(), nowNanos, raft::requestReadIndex);
+        sendRequests(nowNanos); // Dispatch makes room in the pipeline, and recovery appends entries.
+        raft.releaseEntries(applier.getDispatchedIndex());
+        lagMonitor.update(raft.getLeaderCommitIndex(), applier.getDispatchedIndex(), nowNanos);
+        requests.setRefusal(findRefusal(nowNanos));
+        recoveryDriver.reportFailedTransfer(isServing());
+        reads.dispatchConfirmed(state.getEngine(), applier.getDispatchedIndex());
+    }
+
+    private void sendRequests(long nowNanos) {
+        commands.flush(nowNanos);
+        proposals.flush(nowNanos);
+        reads.requestReadIndex(raft, nowNanos);
+        raftEffects.flush();
+    }
+
+    private @Nullable Refusal findRefusal(long nowNanos) {
+        if (recovery.getReadiness() == Readiness.RECOVERING
+                || applier.hasLargeBacklog()
+                || !raft.getVotingState().isVoting()) {
+            return Refusal.RECOVERING;
+        }
+        if (!leadership.hasRecentLeader(nowNanos)) {
+            return Refusal.NO_LEADER;
+        }
+        if (!isLogTimeCurrent()) {
+            return Refusal.RECOVERING;
+        }
+        if (drainListener != null) {
+            return Refusal.DRAINING;
+        }
+        return lagMonitor.isLagging() ? Refusal.OVERLOADED : null;
+    }
+
+    /** Clients derive deadlines from the log time, so serving starts only after an entry of the leader's term. */
+    private boolean isLogTimeCurrent() {
+        return RequestPath.canFinishRequests(requests.getRefusal())
+                || state.getEngine().getDispatchedPoint().term() == raft.getTerm();
+    }
+
+    private boolean isRecovering() {
+        return recovery.getReadiness() != Readiness.COMPLETE || applier.hasLargeBacklog();
+    }
+
+    /** Returns whether the log starts after the first entry, and neither a checkpoint nor a gap accounts for that. */
+    private boolean isCheckpointLost() {
+        return storage.checkpoints().getPoint().index() == 0
+                && !storage.hasOnlyOldCheckpoint()
+                && !raft.hasGap()
+                && storage.log().getFirstIndex() > 1;
+    }
+
+    /** An I/O error may end, and may have hit a majority, so the replica keeps its log and its vote. */
+    private void handleDamage(RuntimeException damage) {
+        if (damage instanceof UnreadableFileException) {
+            replaceUnreadableState(damage);
+        } else {
+            repairState(damage.toString());
+        }
+    }
+
+    private void replaceUnreadableState(RuntimeException cause) {
+        LOGGER.error("the state will be fetched from the peers, or read again: {}", cause.getMessage());
+        repairCount++;
+        recovery.replaceUnreadableState();
+    }
+
+    private void repairState(String cause) {
+        LOGGER.error("the state will be replaced by that of the peers: {}", cause);
+        repairCount++;
+        observer.onRepairStarted();
+        requests.setRefusal(Refusal.RECOVERING);
+        applier.discardState();
+        raft.markDamaged();
+        recovery.startRepair();
+    }
+
+    /** Core executor only; other threads use {@link #administer}. */
+    public ReplicaStatus getStatus() {
+        Engine engine = state.getEngine();
+        LogPoint applied = engine.isStarted() ? engine.getAppliedPoint() : LogPoint.ORIGIN;
+        boolean hasWholeState = raft.getVotingState().isVoting()
+                && !raft.isBehindLeaderTail()
+                && !isRecovering()
+                && state.getDetailsDamage() == null;
+        long highestCommitIndex = Math.max(raft.getLeaderCommitIndex(), peerCommits.getHighestCommitIndex());
+        return new ReplicaStatus(
+                environment.getReplicaId(),
+                switch (raft.getRole()) {
+                    case LEADER -> ReplicaStatus.Role.LEADER;
+                    case FOLLOWER -> ReplicaStatus.Role.FOLLOWER;
+                    default -> ReplicaStatus.Role.CANDIDATE;
+                },
+                raft.getTerm(),
+                raft.getLeaderId(),
+                isServing(),
+                recoveryDriver.isVoting() && raft.isMetadataDurable() && !health.isDiskStalled(),
+                raft.getLeaderCommitIndex(),
+                applied.index(),
+                applied.position(),
+                Math.max(0, highestCommitIndex - applied.index()),
+                logTime,
+                storage.checkpoints().getPoint().index(),
+                state.isCheckpointing(),
+                engine.getMemoryUsage().getStateBytes(),
+                engine.getSegmentCount(),
+                repairCount + maintenance.getDiskMonitor().getDamageCount(),
+                startMillis,
+                state.getDigestMonitor().getLocalDigests(),
+                recovery.getStatus(),
+                health.getHealth(hasWholeState));
+    }
+
+    private final class ApplierListener implements StateApplier.Listener {
+        @Override
+        public void dispatch(Engine engine, LogEntry entry) {
+            observer.onEntryDispatched(entry);
+            if (entry.type() == EntryType.COMMANDS) {
+                lastCommandLogTime = entry.logTime();
+                logRate.recordEntry(entry.payload().length);
+            }
+            engine.dispatch(entry, commands.claimEntry(entry, environment.nanoClock()));
+            raftEffects.getPayloadResolver().onDispatched(entry);
+            maintenance.onDispatched(entry);
+            if (entry.type() == EntryType.SNAPSHOT) {
+                recovery.onSnapshotMarker(entry);
+            }
+        }
+
+        @Override
+        public void onDamage(RuntimeException damage) {
+            handleDamage(damage);
+        }
+    }
+}

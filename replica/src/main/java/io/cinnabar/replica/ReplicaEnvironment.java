@@ -1,0 +1,40 @@
+package io.cinnabar.replica;
+
+import io.cinnabar.cluster.PeerTransport;
+import io.cinnabar.engine.StateMachine;
+import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.metadata.DirectoryIdentity;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Everything through which a {@link Replica} meets the world; the simulator supplies deterministic versions.
+ *
+ * @param nanoClock monotonic nanoseconds
+ * @param wallClock milliseconds since the epoch, which may jump
+ * @param uptimeMillis how long the process had run before the replica was created
+ * @param incarnation random for every start
+ */
+public record ReplicaEnvironment(
+        DirectoryIdentity identity,
+        Supplier<StateMachine> stateMachines,
+        FileSystem fileSystem,
+        PeerTransport transport,
+        ReplicaExecutors executors,
+        LongSupplier nanoClock,
+        LongSupplier wallClock,
+        long uptimeMillis,
+        long incarnation) {
+
+    public int getReplicaId() {
+        return identity.replicaId();
+    }
+
+    public int getReplicaCount() {
+        return identity.replicaCount();
+    }
+
+    public long getNanos() {
+        return nanoClock.getAsLong();
+    }
+}

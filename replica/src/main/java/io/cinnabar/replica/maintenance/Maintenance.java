@@ -1,0 +1,196 @@
+package io.cinnabar.replica.maintenance;
+
+import io.cinnabar.consensus.Raft;
+import io.cinnabar.consensus.Role;
+import io.cinnabar.consensus.VotingState;
+import io.cinnabar.engine.partition.MemoryUsage;
+import io.cinnabar.recovery.Recovery;
+import io.cinnabar.recovery.source.LeaseLimits;
+import io.cinnabar.replica.ReplicaEnvironment;
+import io.cinnabar.replica.ReplicaObserver;
+import io.cinnabar.replica.ReplicaSettings;
+import io.cinnabar.replica.request.ProposalRouter;
+import io.cinnabar.replica.state.StateApplier;
+import io.cinnabar.replica.state.StateHolder;
+import io.cinnabar.replica.storage.DiskBudget;
+import io.cinnabar.replica.storage.ReplicaStorage;
+import io.cinnabar.storage.EntryType;
+import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.checkpoint.Checkpoint;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a replica's disk and memory use within their bounds. Confined to the core thread unless stated. */
+public final class Maintenance {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Maintenance.class);
+
+    private final long minFreeBytes;
+    private final Executor background;
+    private final ReplicaStorage storage;
+    private final StateHolder state;
+    private final Consumer<String> damageListener;
+    private final ProposalRouter proposals;
+    private final MarkerScheduler markers;
+    private final DiskMonitor disk;
+    private final PurgeScheduler purges;
+    private final MemoryMonitor memory;
+
+    private volatile MemoryLimit memoryLimit = MemoryLimit.NONE;
+    private DiskBudget budget;
+    private long refusedWriteCount;
+
+    /** Whether the checkpoint store refused a write before {@link #budget} was measured, and nothing has responded. */
+    private boolean isWriteRefused;
+
+    public Maintenance(
+            ReplicaEnvironment environment,
+            ReplicaSettings settings,
+            ReplicaStorage storage,
+            StateHolder state,
+            ProposalRouter proposals,
+            Executor core,
+            ReplicaObserver observer,
+            Consumer<String> damageListener) {
+        minFreeBytes = settings.maintenance().minFreeBytes();
+        background = environment.executors().background();
+        this.storage = storage;
+        this.state = state;
+        this.proposals = proposals;
+        this.damageListener = damageListener;
+        markers = new MarkerScheduler(settings.maintenance(), settings.log().retentionBytes(), proposals::propose);
+        disk = new DiskMonitor(
+                environment,
+                settings,
+                storage,
+                core,
+                () -> proposals.propose(EntryType.CHECKPOINT, new byte[0]),
+                state::reportLostDetails,
+                this::applyDiskBudget);
+        purges = new PurgeScheduler(environment, settings.maintenance(), storage, core, observer);
+        budget = new DiskBudget(disk.getFreeBytes(), 0, 0, 0, 0, 0);
+        memory = new MemoryMonitor(environment.getReplicaId(), environment.getReplicaCount(), environment.transport());
+    }
+
+    public void onDispatched(LogEntry entry) {
+        markers.onDispatched(entry);
+        purges.onDispatched(entry);
+    }
+
+    public void tick(long nowNanos, long logTime, StateApplier applier, Recovery recovery, Raft raft) {
+        boolean isLeader = raft.getRole() == Role.LEADER;
+        MemoryUsage usage = state.getEngine().getMemoryUsage();
+        memory.updatePartitions(memoryLimit, usage, state.getEngine()::listImageSpace, nowNanos);
+        memory.update(memoryLimit.computeUtilization(usage), nowNanos);
+        long maxUndoBytes = memoryLimit.computeMaxUndoBytes(usage);
+        state.limitUndoBytes(usage, maxUndoBytes);
+        boolean isPurgeOverdue = purges.isOverdue(logTime);
+        recovery.setLeaseLimits(new LeaseLimits(
+                maxUndoBytes, isPurgeOverdue || budget.isNearlyFull() ? state.getBlockedCollectionIndex() : 0));
+        recovery.setMaxBytesAfterGap(budget.getMaxBytesAfterGap());
+        if (applier.isBasedOnCheckpoint()) {
+            long retainIndex = isPurgeOverdue ? Long.MAX_VALUE : recovery.getRetainIndex();
+            storage.log().discardBefore(storage.checkpoints().getPoint().index(), retainIndex);
+        }
+        if (applier.isMigrating()) {
+            // Also on a follower, since a leader with a gap may have no state to convert.
+            markers.proposeCurrentFormat(nowNanos);
+        }
+        disk.tick(nowNanos, applier.isCurrent());
+        if (isWriteRefused && !applier.isBasedOnCheckpoint()) {
+            makeRoomForTransfer(raft, recovery);
+        }
+        isWriteRefused = false;
+        if (applier.isCurrent()) {
+            purges.tick(logTime, state.getEngine());
+            if (isLeader) {
+                markers.proposeDueMarkers(recovery.isPeerRecovering() && !isDiskSpaceLow(), proposals.hasQueuedSweep());
+            } else if (recovery.isPeerRecovering() && isDiskSpaceLow()) {
+                markers.proposeCheckpointIfDue(false);
+            }
+            if (!isLeader) {
+                markers.proposeOverdueMarkers();
+            }
+        }
+    }
+
+    public boolean isDiskFull() {
+        return budget.isFull();
+    }
+
+    /** See {@link DiskBudget#isShort}. */
+    public boolean isDiskSpaceLow() {
+        return budget.isShort();
+    }
+
+    public DiskMonitor getDiskMonitor() {
+        return disk;
+    }
+
+    /** Thread-safe. */
+    public MemoryMonitor getMemoryMonitor() {
+        return memory;
+    }
+
+    public MemoryLimit getMemoryLimit() {
+        return memoryLimit;
+    }
+
+    /** Thread-safe. */
+    public void setMemoryLimit(MemoryLimit limit) {
+        memoryLimit = limit;
+    }
+
+    private void applyDiskBudget(long freeBytes, long logBytes) {
+        MemoryUsage usage = state.getEngine().getMemoryUsage();
+        budget = new DiskBudget(
+                freeBytes,
+                logBytes,
+                usage.getImageBytes(),
+                usage.getImageBytes() + usage.detailsBytes(),
+                minFreeBytes,
+                markers.getIntervalBytes());
+        storage.log().setSizeLimit(budget.getLogLimitBytes());
+        long checkpointIndex = storage.checkpoints().getPoint().index();
+        long newLogBytes =
+                storage.log().estimateBytes(checkpointIndex + 1, storage.log().getLastReadableIndex());
+        storage.checkpoints().setReserveAvailable(budget.canCheckpointUseReserve(newLogBytes));
+        state.setDiskBudget(budget);
+        long newCount = storage.checkpoints().getRefusedWriteCount();
+        isWriteRefused |= newCount > refusedWriteCount;
+        refusedWriteCount = newCount;
+    }
+
+    /** Deletes a checkpoint that is part of no complete copy, unless the disk is too small even without it. */
+    private void makeRoomForTransfer(Raft raft, Recovery recovery) {
+        CheckpointStore store = storage.checkpoints();
+        boolean isIncomplete = raft.getGapIndex() > store.getPoint().index() || recovery.isRepairing();
+        if (budget.isShortWithout(store.getDiskBytes())) {
+            return;
+        }
+        if (!isIncomplete) {
+            VotingState votingState = raft.getVotingState();
+            boolean mayBeCopy = votingState == VotingState.UNCONFIRMED_COPY || votingState == VotingState.STALE;
+            if (mayBeCopy && raft.isBehindLeaderTail() && raft.getLeaderId() != Raft.NO_REPLICA) {
+                // A copy may not skip, so it must durably stop counting before its checkpoint can go.
+                damageListener.accept("the transfer does not fit beside the checkpoint of a copied directory");
+            }
+            return;
+        }
+        if (!raft.isMetadataDurable()) {
+            return;
+        }
+        Checkpoint checkpoint = store.acquire();
+        background.execute(() -> {
+            try (checkpoint) {
+                if (store.discard(checkpoint)) {
+                    LOGGER.warn(
+                            "deleted the checkpoint at index={} to make room for a transfer",
+                            checkpoint.getPoint().index());
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,124 @@
+package io.cinnabar.replica.maintenance;
+
+import io.cinnabar.cluster.PeerMessageType;
+import io.cinnabar.cluster.PeerTransport;
+import io.cinnabar.engine.partition.ImageSpace;
+import io.cinnabar.engine.partition.MemoryUsage;
+import io.cinnabar.protocol.ByteWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Derives the {@link MemoryPressure} from the state's size. Every replica executes what any of them admits, so the
+ * highest pressure among the reachable replicas applies to all. Confined to the core thread, except for the two
+ * {@code getPressure} methods.
+ */
+public final class MemoryMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MemoryMonitor.class);
+
+    private static final long BROADCAST_NANOS = 250_000_000;
+    private static final long REPORT_LIFETIME_NANOS = 8 * BROADCAST_NANOS;
+
+    private record Report(MemoryPressure pressure, PartitionPressures partitions, long expiryNanos) {}
+
+    private final int replicaId;
+    private final PeerTransport transport;
+    private final Report[] reportsByReplicaIndex;
+    private final PressureHysteresis usedPressure = new PressureHysteresis();
+    private final PressureHysteresis footprintPressure = new PressureHysteresis();
+    private PartitionPressures localPartitions = PartitionPressures.NONE;
+    private boolean isBroadcastDue;
+    private long updateNanos;
+    private long broadcastNanos;
+    private volatile MemoryPressure pressure = MemoryPressure.NONE;
+    private volatile PartitionPressures partitions = PartitionPressures.NONE;
+
+    MemoryMonitor(int replicaId, int replicaCount, PeerTransport transport) {
+        this.replicaId = replicaId;
+        this.transport = transport;
+        reportsByReplicaIndex = new Report[replicaCount];
+        Arrays.fill(reportsByReplicaIndex, new Report(MemoryPressure.NONE, PartitionPressures.NONE, 0));
+    }
+
+    /** Returns the pressure on all partitions. */
+    public MemoryPressure getPressure() {
+        return pressure;
+    }
+
+    /** Returns the pressure on the valid command at {@code offset}. */
+    public MemoryPressure getPressure(byte[] array, int offset) {
+        return pressure.max(partitions.getPressure(array, offset));
+    }
+
+    /** Returns whether this replica's own state is at its limit. */
+    public boolean isLocallyFull() {
+        return usedPressure.getPressure() != MemoryPressure.NONE;
+    }
+
+    /** Returns the number of partitions that refuse to grow for lack of free blocks. */
+    public int countFullPartitions() {
+        return partitions.countFullPartitions();
+    }
+
+    public void recordPeerPressure(int peerId, MemoryPressure peerPressure, PartitionPressures peerPartitions) {
+        reportsByReplicaIndex[peerId - 1] =
+                new Report(peerPressure, peerPartitions, updateNanos + REPORT_LIFETIME_NANOS);
+    }
+
+    /** Finds the partitions that must not grow because free blocks take the memory. {@link #update} follows. */
+    void updatePartitions(MemoryLimit limit, MemoryUsage usage, Supplier<List<ImageSpace>> imageLister, long nowNanos) {
+        List<ImageSpace> images = limit.hasManyFreeBlocks(usage) ? imageLister.get() : List.of();
+        double footprint = images.isEmpty() ? 0 : limit.computeFootprint(usage, images);
+        if (footprintPressure.update(footprint, nowNanos)) {
+            LOGGER.warn(
+                    "memoryPressure={} on large partitions without free blocks, at footprint={}",
+                    footprintPressure.getPressure(),
+                    footprint);
+        }
+        PartitionPressures previous = localPartitions;
+        localPartitions =
+                PartitionPressures.compute(footprintPressure.getPressure(), images, limit.getGuaranteedImageBytes());
+        isBroadcastDue |= !localPartitions.equals(previous);
+    }
+
+    /** @param utilization see {@link MemoryLimit#computeUtilization} */
+    void update(double utilization, long nowNanos) {
+        updateNanos = nowNanos;
+        isBroadcastDue |= usedPressure.update(utilization, nowNanos);
+        MemoryPressure highest = usedPressure.getPressure();
+        PartitionPressures highestPartitions = localPartitions;
+        boolean hasPressure = highest != MemoryPressure.NONE || !localPartitions.equals(PartitionPressures.NONE);
+        if (isBroadcastDue || (hasPressure && nowNanos - broadcastNanos >= BROADCAST_NANOS)) {
+            broadcastPressure(nowNanos);
+        }
+        int highestId = replicaId;
+        for (int index = 0; index < reportsByReplicaIndex.length; index++) {
+            Report report = reportsByReplicaIndex[index];
+            if (nowNanos - report.expiryNanos() >= 0) {
+                continue;
+            }
+            highestPartitions = highestPartitions.merge(report.partitions());
+            if (report.pressure().compareTo(highest) > 0) {
+                highest = report.pressure();
+                highestId = index + 1;
+            }
+        }
+        partitions = highestPartitions;
+        if (highest != pressure) {
+            pressure = highest;
+            LOGGER.warn("memoryPressure={} as measured by replicaId={}", highest, highestId);
+        }
+    }
+
+    private void broadcastPressure(long nowNanos) {
+        broadcastNanos = nowNanos;
+        isBroadcastDue = false;
+        ByteWriter message =
+                new ByteWriter().writeEnum(PeerMessageType.MEMORY_PRESSURE).writeEnum(usedPressure.getPressure());
+        localPartitions.write(message);
+        transport.broadcastControl(replicaId, reportsByReplicaIndex.length, message.finish());
+    }
+}

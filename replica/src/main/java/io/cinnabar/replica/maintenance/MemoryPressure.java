@@ -1,0 +1,23 @@
+package io.cinnabar.replica.maintenance;
+
+import io.cinnabar.engine.StateMachine;
+
+/** Which commands the state's memory admits, from all to fewest. Ordinals are sent, so constants may only be appended. */
+public enum MemoryPressure {
+    NONE,
+    /** The state is at its limit, so commands that add to it are refused. */
+    FULL,
+    /** The stored results of the remaining commands have used up the margin, so they need the admin role. */
+    EXHAUSTED;
+
+    MemoryPressure max(MemoryPressure other) {
+        return compareTo(other) >= 0 ? this : other;
+    }
+
+    /** Returns whether the valid command at {@code offset} may enter the log. */
+    public boolean admitsCommand(StateMachine stateMachine, byte[] array, int offset) {
+        return this == NONE
+                || (!stateMachine.canGrowState(array, offset)
+                        && (this == FULL || stateMachine.isAdministrative(array, offset)));
+    }
+}

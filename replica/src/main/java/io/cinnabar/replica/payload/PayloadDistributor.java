@@ -1,0 +1,144 @@
+package io.cinnabar.replica.payload;
+
+import io.cinnabar.cluster.PeerTransport;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a proposal to many peers so that no path has to carry the whole log. A peer gets it directly while the window
+ * of that path is open, and otherwise from the direct recipient with the least backlog toward it, if that
+ * avoids the queue. Each peer still receives one copy, so a needless relay costs only a hop. Confined to the core thread.
+ */
+public final class PayloadDistributor {
+    private final int replicaCount;
+    private final PeerTransport transport;
+    private final LongSupplier nanoClock;
+
+    /** Sorted by peer id. */
+    private final List<PayloadPath> paths = new ArrayList<>();
+
+    /** What the next tick reports to each peer, without the loads. */
+    private final Map<Integer, PathReport> dueReportsByPeerId = new HashMap<>();
+
+    public PayloadDistributor(int replicaId, int replicaCount, PeerTransport transport, LongSupplier nanoClock) {
+        this.replicaCount = replicaCount;
+        this.transport = transport;
+        this.nanoClock = nanoClock;
+        IntStream.rangeClosed(1, replicaCount)
+                .filter(peerId -> peerId != replicaId)
+                .forEach(peerId -> paths.add(new PayloadPath(peerId, replicaCount)));
+    }
+
+    public void distribute(Proposal proposal, IntPredicate isRecipient) {
+        List<PayloadPath> direct = new ArrayList<>();
+        List<PayloadPath> closed = new ArrayList<>();
+        for (PayloadPath path : paths) {
+            if (isRecipient.test(path.peerId)) {
+                (path.isOpen() ? direct : closed).add(path);
+            }
+        }
+        // One copy must leave in any case, and takes the shortest queue.
+        closed.sort((first, second) -> Integer.compare(first.getBacklogBytes(), second.getBacklogBytes()));
+        int[] relayMasks = new int[replicaCount + 1];
+        for (PayloadPath target : closed) {
+            PayloadPath relay = chooseRelay(direct, target);
+            if (relay == null) {
+                direct.add(target);
+            } else {
+                relayMasks[relay.peerId] |= 1 << target.peerId;
+                relay.addRelayBacklog(target.peerId, proposal.payload().length);
+            }
+        }
+        direct.forEach(path -> send(path, proposal, relayMasks[path.peerId]));
+    }
+
+    /** Relays the proposal as its sender asks, and acknowledges it at the next tick. */
+    public void receive(int peerId, SharedProposal message, long arrivalNanos) {
+        long delayNanos = arrivalNanos - message.sendNanos();
+        PathReport due = dueReportsByPeerId.get(peerId);
+        long minDelayNanos = due == null ? delayNanos : Math.min(delayNanos, due.minDelayNanos());
+        dueReportsByPeerId.put(
+                peerId, new PathReport(message.endOffset(), message.sendNanos(), minDelayNanos, List.of()));
+        sendToRelayTargets(message);
+    }
+
+    public void recordReport(int peerId, PathReport report) {
+        getPath(peerId).recordReport(report, nanoClock.getAsLong());
+    }
+
+    void onPeerConnected(int peerId) {
+        getPath(peerId).resetWindow();
+    }
+
+    void onPeerDisconnected(int peerId) {
+        dueReportsByPeerId.remove(peerId);
+        bypassPeer(getPath(peerId));
+    }
+
+    void tick(long nowNanos) {
+        for (PayloadPath path : paths) {
+            if (path.tick(nowNanos)) {
+                bypassPeer(path);
+            }
+        }
+        if (!dueReportsByPeerId.isEmpty()) {
+            sendReports(nowNanos);
+        }
+    }
+
+    /**
+     * Returns null unless a candidate's path to {@code target} has a smaller backlog and a much shorter queue than the
+     * direct one. A busy receiver or a slow interface delays all paths to it alike, and a relay would only add a hop.
+     */
+    private @Nullable PayloadPath chooseRelay(List<PayloadPath> candidates, PayloadPath target) {
+        PayloadPath best = null;
+        long leastBacklogBytes = target.getBacklogBytes();
+        long maxQueueNanos = target.getLoad(nanoClock.getAsLong()).queueNanos() / 2 - PathWindow.TARGET_QUEUE_NANOS;
+        for (PayloadPath candidate : candidates) {
+            if (candidate.isResponsive()
+                    && candidate.getRelayQueueNanos(target.peerId) < maxQueueNanos
+                    && candidate.getRelayBacklogBytes(target.peerId) < leastBacklogBytes) {
+                best = candidate;
+                leastBacklogBytes = candidate.getRelayBacklogBytes(target.peerId);
+            }
+        }
+        return best;
+    }
+
+    /** Sends directly what a peer that no longer answers should have relayed. */
+    private void bypassPeer(PayloadPath path) {
+        path.abandonProposals(nanoClock.getAsLong()).forEach(this::sendToRelayTargets);
+    }
+
+    private void sendToRelayTargets(SharedProposal message) {
+        for (PayloadPath path : paths) {
+            if ((message.relayMask() & (1 << path.peerId)) != 0) {
+                send(path, message.proposal(), 0);
+            }
+        }
+    }
+
+    private void send(PayloadPath path, Proposal proposal, int relayMask) {
+        SharedProposal message = path.addProposal(proposal, relayMask, nanoClock.getAsLong());
+        transport.sendPayloadParts(path.peerId, message.encodeHeader(), proposal.payload());
+    }
+
+    private void sendReports(long nowNanos) {
+        List<PathLoad> loads = new ArrayList<>(Collections.nCopies(replicaCount, PathLoad.IDLE));
+        paths.forEach(path -> loads.set(path.peerId - 1, path.getLoad(nowNanos)));
+        dueReportsByPeerId.forEach((peerId, due) -> transport.sendControl(
+                peerId, new PathReport(due.endOffset(), due.sendNanos(), due.minDelayNanos(), loads).encode()));
+        dueReportsByPeerId.clear();
+    }
+
+    private PayloadPath getPath(int peerId) {
+        return paths.stream().filter(path -> path.peerId == peerId).findFirst().orElseThrow();
+    }
+}

@@ -1,0 +1,29 @@
+package io.cinnabar.replica.payload;
+
+import io.cinnabar.cluster.PeerMessageType;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+
+/**
+ * One hop of a proposal that every replica is sent.
+ *
+ * @param endOffset the payload bytes that the sender has put on this path, this proposal's included
+ * @param sendNanos by the sender's clock
+ * @param relayMask has bit N set if the receiver must pass the proposal on to replica N
+ */
+public record SharedProposal(long endOffset, long sendNanos, int relayMask, Proposal proposal) {
+    /** Returns the message without the bytes of the payload, which must follow. */
+    public byte[] encodeHeader() {
+        return proposal.encodeHeader(new ByteWriter()
+                        .writeEnum(PeerMessageType.SHARED_PROPOSAL)
+                        .writeLong(endOffset)
+                        .writeLong(sendNanos)
+                        .writeInt(relayMask))
+                .finish();
+    }
+
+    public static SharedProposal decode(ByteReader reader, int replicaCount) {
+        return new SharedProposal(
+                reader.readLong(), reader.readLong(), reader.readInt(), Proposal.decode(reader, replicaCount));
+    }
+}

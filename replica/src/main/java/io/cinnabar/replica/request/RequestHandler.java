@@ -1,0 +1,35 @@
+package io.cinnabar.replica.request;
+
+import io.cinnabar.protocol.admin.AdminRequest;
+import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.replica.maintenance.MemoryPressure;
+import java.util.function.Consumer;
+
+/** A replica as its front ends see it. Thread-safe and non-blocking. */
+public interface RequestHandler {
+    void submit(RequestBatch batch);
+
+    /** Starts the action and passes the replica's status to {@code callback}, on any thread. */
+    void administer(AdminRequest request, Consumer<ReplicaStatus> callback);
+
+    /** Returns whether requests are accepted now. */
+    boolean isServing();
+
+    /** Returns whether requests are accepted, and {@link #getLogTime} is recent enough for a client's deadlines. */
+    default boolean canAnnounceLogTime() {
+        return isServing();
+    }
+
+    /** Returns the pressure on the valid command at {@code offset}. Batches are refused whole, so a front end checks each. */
+    default MemoryPressure getMemoryPressure(byte[] array, int offset) {
+        return MemoryPressure.NONE;
+    }
+
+    boolean isLeader();
+
+    /** See {@link io.cinnabar.protocol.wire.ReplicaLoad#isLogRateHigh}. */
+    boolean isLogRateHigh();
+
+    /** Returns the latest log time that this replica knows. It is current only while {@link #canAnnounceLogTime}. */
+    long getLogTime();
+}

@@ -1,0 +1,2 @@
+/** Admits, batches and answers commands and reads. */
+package io.cinnabar.replica.request;

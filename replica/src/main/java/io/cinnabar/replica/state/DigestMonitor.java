@@ -1,0 +1,89 @@
+package io.cinnabar.replica.state;
+
+import io.cinnabar.cluster.PeerMessageType;
+import io.cinnabar.cluster.PeerTransport;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.admin.StateDigest;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Exchanges state digests with the peers, and reports when a majority agrees on another one. Core thread only. */
+public final class DigestMonitor {
+    private static final int HISTORY_LENGTH = 8;
+    private static final long BROADCAST_NANOS = 1_000_000_000;
+
+    private final int replicaId;
+    private final int replicaCount;
+    private final PeerTransport transport;
+    private final Consumer<String> divergenceListener;
+    private final List<StateDigest> digests = new ArrayList<>();
+    private final Map<Integer, List<StateDigest>> digestsByPeerId = new HashMap<>();
+    private long broadcastNanos;
+
+    DigestMonitor(int replicaId, int replicaCount, PeerTransport transport, Consumer<String> divergenceListener) {
+        this.replicaId = replicaId;
+        this.replicaCount = replicaCount;
+        this.transport = transport;
+        this.divergenceListener = divergenceListener;
+    }
+
+    void addLocalDigest(StateDigest digest) {
+        digests.add(digest);
+        digests.sort(Comparator.comparingLong(StateDigest::index));
+        if (digests.size() > HISTORY_LENGTH) {
+            digests.removeFirst();
+        }
+        broadcastDigests();
+        compareDigests();
+    }
+
+    public void setPeerDigests(int peerId, List<StateDigest> peerDigests) {
+        digestsByPeerId.put(peerId, peerDigests);
+        compareDigests();
+    }
+
+    /** Forgets the digests of a state that has been discarded. */
+    void clearLocalDigests() {
+        digests.clear();
+    }
+
+    public List<StateDigest> getLocalDigests() {
+        return List.copyOf(digests);
+    }
+
+    void tick(long nowNanos) {
+        if (Math.abs(nowNanos - broadcastNanos) >= BROADCAST_NANOS) {
+            broadcastNanos = nowNanos;
+            broadcastDigests();
+        }
+    }
+
+    private void broadcastDigests() {
+        byte[] message = new ByteWriter()
+                .writeEnum(PeerMessageType.DIGESTS)
+                .writeList(digests, StateDigest::encode)
+                .finish();
+        transport.broadcastControl(replicaId, replicaCount, message);
+    }
+
+    private void compareDigests() {
+        for (StateDigest local : digests) {
+            Map<StateDigest, Integer> peerCounts = new HashMap<>();
+            for (List<StateDigest> peerDigests : digestsByPeerId.values()) {
+                for (StateDigest other : peerDigests) {
+                    if (other.index() == local.index()
+                            && !other.equals(local)
+                            && peerCounts.merge(other, 1, Integer::sum) > replicaCount / 2) {
+                        divergenceListener.accept("digest=%016x at index=%d differs from the majority's digest=%016x"
+                                .formatted(local.digest(), local.index(), other.digest()));
+                        return;
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,305 @@
+package io.cinnabar.replica.state;
+
+import io.cinnabar.consensus.Raft;
+import io.cinnabar.engine.Engine;
+import io.cinnabar.engine.PartitionSource;
+import io.cinnabar.engine.PayloadCodec;
+import io.cinnabar.engine.checkpoint.CheckpointLoader;
+import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.partition.PartitionInstaller;
+import io.cinnabar.recovery.RecoveryEffect.LoadSnapshot;
+import io.cinnabar.recovery.StateView;
+import io.cinnabar.recovery.StateView.Origin;
+import io.cinnabar.replica.ReplicaEnvironment;
+import io.cinnabar.replica.ReplicaSettings;
+import io.cinnabar.replica.storage.ReplicaStorage;
+import io.cinnabar.storage.EntryType;
+import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.checkpoint.Checkpoint;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the state follow the committed log: starts the engine, feeds it entries and acts on the checkpoint and digest
+ * markers. A rejoin only tells it where to start. Confined to the core thread.
+ */
+public final class StateApplier implements AutoCloseable {
+    /** Lets the core thread handle messages between runs of a long backlog. */
+    private static final int MAX_DISPATCH_BYTES = 512 << 10;
+
+    private final ReplicaEnvironment environment;
+    private final ReplicaSettings settings;
+    private final ReplicaStorage storage;
+    private final Raft raft;
+    private final StateHolder state;
+    private final Executor core;
+    private final Listener listener;
+    private Origin origin = Origin.NONE;
+    private @Nullable EntryFeed feed;
+    private @Nullable CheckpointLoader loader;
+
+    /** Takes the entries in place of the engine, which may not have started, while the state has an old format. */
+    private @Nullable MigrationRunner migration;
+
+    private boolean isFlushScheduled;
+
+    public interface Listener {
+        /** Passes the entry to the engine, and to whoever else follows the log. */
+        void dispatch(Engine engine, LogEntry entry);
+
+        /** Reports that the local log or checkpoint is damaged. */
+        void onDamage(RuntimeException damage);
+    }
+
+    public StateApplier(
+            ReplicaEnvironment environment,
+            ReplicaSettings settings,
+            ReplicaStorage storage,
+            Raft raft,
+            StateHolder state,
+            Executor core,
+            Listener listener) {
+        this.environment = environment;
+        this.settings = settings;
+        this.storage = storage;
+        this.raft = raft;
+        this.state = state;
+        this.core = core;
+        this.listener = listener;
+    }
+
+    public FileDetailsStore getDetails() {
+        return state.getDetails();
+    }
+
+    public Engine getEngine() {
+        return state.getEngine();
+    }
+
+    /** Returns the last entry passed to the engine, or 0 before the first engine has started. */
+    public long getDispatchedIndex() {
+        return feed == null ? 0 : feed.getLastPolledIndex();
+    }
+
+    /** Returns the time of the last dispatched entry, or of the checkpoint or snapshot that the state started from. */
+    public long getLogTime() {
+        return isEngineFed() ? state.getEngine().getDispatchedPoint().logTime() : 0;
+    }
+
+    /** Returns whether the state waits for the first entry of the current format version, or is being converted. */
+    public boolean isMigrating() {
+        return migration != null;
+    }
+
+    /** A migration counts as a backlog, so that its state is neither served, nor stored, nor compared. */
+    public boolean hasLargeBacklog() {
+        return isMigrating()
+                || raft.getLeaderCommitIndex() - getDispatchedIndex()
+                        > settings.recovery().maxBacklogEntries();
+    }
+
+    /** Returns whether the state continues the stored checkpoint, so that the log before that is not needed here. */
+    public boolean isBasedOnCheckpoint() {
+        return origin == Origin.CHECKPOINT;
+    }
+
+    /** Returns whether the entry that was last dispatched is recent, so that a digest or checkpoint there is useful. */
+    public boolean isCurrent() {
+        return canStoreCheckpoint() && !hasLargeBacklog();
+    }
+
+    public StateView getView() {
+        Engine engine = state.getEngine();
+        return new StateView(
+                origin,
+                feed == null ? 1 : feed.getNextIndex(),
+                feed == null ? 0 : feed.getQueuedBytes(),
+                isEngineFed() ? engine.getAppliedPoint().index() : 0,
+                isMigrating()
+                        || raft.getCommitIndex() - getDispatchedIndex()
+                                > settings.recovery().maxBacklogEntries(),
+                engine.getPendingPartitionCount(),
+                state.getDetailsDamage() != null);
+    }
+
+    public void loadCheckpoint() {
+        if (storage.hasOnlyOldCheckpoint()) {
+            startMigration(replaceFeed(Origin.CHECKPOINT, storage.migration().getPoint()));
+            return;
+        }
+        try (Checkpoint checkpoint = storage.checkpoints().acquire()) {
+            CheckpointLoader newLoader = new CheckpointLoader(
+                    checkpoint,
+                    settings.checkpoint(),
+                    core,
+                    environment.executors().background(),
+                    listener::onDamage);
+            newLoader.start(startEngine(Origin.CHECKPOINT, checkpoint.getPoint(), checkpoint, newLoader::demand));
+            loader = newLoader;
+        }
+    }
+
+    public void loadSnapshot(LoadSnapshot snapshot) {
+        PartitionInstaller installer = startEngine(
+                Origin.TRANSFER,
+                snapshot.point(),
+                snapshot.base(),
+                (number, _) -> snapshot.demandListener().accept(number));
+        snapshot.startListener().accept(installer, state.getDetails());
+    }
+
+    /** Reports that the snapshot from which the state started is now the stored checkpoint. */
+    public void onSnapshotStored() {
+        origin = Origin.CHECKPOINT;
+        environment.executors().background().execute(storage.migration()::deleteFiles);
+    }
+
+    /** Stops feeding and storing the state. The loader stays open for the requests that the engine still runs. */
+    public void discardState() {
+        origin = Origin.NONE;
+        state.abandonWork();
+        if (migration != null) {
+            migration.cancel();
+        }
+        if (feed != null) {
+            feed.closeReader();
+        }
+    }
+
+    public void addEntries(List<LogEntry> entries) {
+        if (feed == null) {
+            throw new IllegalStateException(
+                    "no engine has started before index=" + entries.getFirst().index());
+        }
+        feed.addEntries(entries);
+    }
+
+    public void storeCheckpointNow() {
+        if (isEngineFed()) {
+            state.storeCheckpointNow();
+        }
+    }
+
+    /** Dispatches the available entries while the engine has room. */
+    public void dispatchEntries() {
+        if (feed == null || origin == Origin.NONE) {
+            return;
+        }
+        if (migration != null) {
+            migration.poll(raft.getCommitIndex());
+            return;
+        }
+        Engine engine = state.getEngine();
+        for (int byteCount = 0; byteCount < MAX_DISPATCH_BYTES; ) {
+            LogEntry entry = engine.hasCapacity() ? feed.peekEntry() : null;
+            if (entry == null) {
+                return;
+            }
+            if (MigrationRunner.hasOldFormat(entry)) {
+                // Versions never decrease along a log, so this is its first entry that changes the state.
+                startMigration(feed);
+                return;
+            }
+            feed.pollEntry();
+            LogEntry unpacked = PayloadCodec.unpack(entry);
+            listener.dispatch(engine, unpacked);
+            handleMarker(entry);
+            byteCount += unpacked.getEncodedLength();
+        }
+        if (!isFlushScheduled) {
+            // The replica flushes, and so dispatches, after each task.
+            isFlushScheduled = true;
+            core.execute(() -> isFlushScheduled = false);
+        }
+    }
+
+    /** Call it after the executors have stopped, and before the checkpoint store is closed. */
+    @Override
+    public void close() {
+        closeLoader();
+        if (migration != null) {
+            migration.close();
+        }
+        state.close();
+    }
+
+    private void handleMarker(LogEntry entry) {
+        if (entry.type() == EntryType.CHECKPOINT && (isCurrent() || isCheckpointOverdue())) {
+            state.startCheckpoint();
+        } else if (entry.type() == EntryType.DIGEST && isCurrent()) {
+            state.startDigest();
+        }
+    }
+
+    /** After a transfer the state can be ahead of the log, and a checkpoint there would reset the log at a restart. */
+    private boolean canStoreCheckpoint() {
+        return isBasedOnCheckpoint() && getDispatchedIndex() <= raft.getCommitIndex();
+    }
+
+    /** A replica that is behind skips checkpoints, but not so many that it could never discard its log. */
+    private boolean isCheckpointOverdue() {
+        long checkpointIndex = storage.checkpoints().getPoint().index();
+        return canStoreCheckpoint()
+                && storage.log().estimateBytes(checkpointIndex + 1, getDispatchedIndex())
+                        > settings.log().retentionBytes();
+    }
+
+    private PartitionInstaller startEngine(Origin newOrigin, LogPoint point, Checkpoint base, PartitionSource source) {
+        replaceFeed(newOrigin, point);
+        return state.restartEngine(point, base, source);
+    }
+
+    private EntryFeed replaceFeed(Origin newOrigin, LogPoint point) {
+        if (feed != null) {
+            feed.closeReader();
+        }
+        closeLoader();
+        if (migration != null) {
+            migration.cancel();
+            migration = null;
+        }
+        origin = newOrigin;
+        feed = new EntryFeed(raft, storage.log(), this::createLogReader, point.index());
+        return feed;
+    }
+
+    private boolean isEngineFed() {
+        return feed != null && migration == null;
+    }
+
+    private void startMigration(EntryFeed migrationFeed) {
+        migration = new MigrationRunner(
+                storage,
+                migrationFeed,
+                core,
+                environment.executors().background(),
+                () -> finishMigration(migrationFeed),
+                listener::onDamage);
+    }
+
+    /** Keeps the entries that a rejoin has queued after the converted checkpoint. */
+    private void finishMigration(EntryFeed migrationFeed) {
+        loadCheckpoint();
+        if (getDispatchedIndex() == migrationFeed.getLastPolledIndex()) {
+            feed = migrationFeed;
+        }
+    }
+
+    private void closeLoader() {
+        if (loader != null) {
+            loader.close();
+            loader = null;
+        }
+    }
+
+    private LocalLogReader createLogReader() {
+        return new LocalLogReader(
+                storage.log(),
+                settings.recovery().chunkBytes(),
+                core,
+                environment.executors().background(),
+                listener::onDamage);
+    }
+}

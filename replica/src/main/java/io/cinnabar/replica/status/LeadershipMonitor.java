@@ -1,0 +1,77 @@
+package io.cinnabar.replica.status;
+
+import io.cinnabar.consensus.FollowerStatus;
+import io.cinnabar.consensus.Raft;
+import io.cinnabar.consensus.VotingState;
+import io.cinnabar.replica.ReplicaObserver;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Follows and logs changes of leader and voting state, and chooses a successor. Confined to the core thread. */
+public final class LeadershipMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipMonitor.class);
+
+    private final Raft raft;
+    private final ReplicaObserver observer;
+    private final long leaderlessNanos;
+    private long leaderTerm;
+    private long leaderSeenNanos;
+    private int leaderChangeCount;
+    private @Nullable VotingState votingState;
+
+    public LeadershipMonitor(Raft raft, ReplicaObserver observer, long leaderlessNanos) {
+        this.observer = observer;
+        this.raft = raft;
+        this.leaderlessNanos = leaderlessNanos;
+    }
+
+    /** Returns whether a leader is known that was not at the previous call. */
+    public boolean pollNewLeader(long nowNanos) {
+        if (votingState != raft.getVotingState()) {
+            votingState = raft.getVotingState();
+            observer.onVotingStateChanged(votingState);
+            LOGGER.info("votingState={} term={} lastIndex={}", votingState, raft.getTerm(), raft.getLastIndex());
+        }
+        if (raft.getLeaderId() == Raft.NO_REPLICA) {
+            if (leaderTerm != 0) {
+                LOGGER.info("the leader of term={} is lost: lastIndex={}", leaderTerm, raft.getLastIndex());
+            }
+            leaderTerm = 0;
+            return false;
+        }
+        leaderSeenNanos = nowNanos;
+        if (leaderTerm == raft.getTerm()) {
+            return false;
+        }
+        leaderTerm = raft.getTerm();
+        leaderChangeCount++;
+        observer.onLeaderKnown(leaderTerm, raft.getLeaderId());
+        LOGGER.info("leaderId={} term={} commitIndex={}", raft.getLeaderId(), leaderTerm, raft.getCommitIndex());
+        return true;
+    }
+
+    /** Returns whether there is a leader, or was one so recently that an election may be about to end. */
+    public boolean hasRecentLeader(long nowNanos) {
+        return leaderChangeCount > 0 && nowNanos - leaderSeenNanos <= leaderlessNanos;
+    }
+
+    public int getLeaderChangeCount() {
+        return leaderChangeCount;
+    }
+
+    /**
+     * Starts a transfer to {@code targetId}, or if that is 0 to the most recent voter, preferring one without a gap. Returns
+     * whether it started.
+     */
+    public boolean transferLeadership(int targetId) {
+        return raft.getFollowerStatuses().stream()
+                .filter(follower -> follower.isActive() && follower.isVoting() && follower.isReplicating())
+                .filter(follower -> targetId == Raft.NO_REPLICA || follower.replicaId() == targetId)
+                .max(Comparator.comparing((FollowerStatus follower) -> !follower.hasGap())
+                        .thenComparingLong(FollowerStatus::matchIndex))
+                .map(follower -> raft.transferLeadership(follower.replicaId()))
+                .orElse(false);
+    }
+}

@@ -1,0 +1,91 @@
+package io.cinnabar.replica.storage;
+
+/**
+ * Divides the disk among the two things that a replica stores only to save work: the log before its checkpoint, and
+ * garbage in the details files. On a small disk it gives up first most of that log, then the garbage, and then the rest
+ * of the log. See docs/checkpoints.md.
+ *
+ * @param minFreeBytes see {@code MaintenanceSettings}
+ * @param intervalBytes see {@code MarkerScheduler.getIntervalBytes}
+ */
+public record DiskBudget(
+        long freeBytes, long logBytes, long imageBytes, long stateBytes, long minFreeBytes, long intervalBytes) {
+    /** The log, details and lines of the interval that is running, and of the one whose garbage is being collected. */
+    private static final int HEADROOM_INTERVAL_COUNT = 4;
+
+    /** A transfer holds up collection for a time that grows with the state. */
+    private static final int HEADROOM_STATE_DIVISOR = 4;
+
+    /** This much log lets a peer replay a short outage. */
+    private static final int KEPT_INTERVAL_COUNT = 2;
+
+    /** Keeps the sums from overflowing on a disk without a limit. */
+    private static final long MAX_BYTES = 1L << 58;
+
+    public DiskBudget {
+        freeBytes = Math.min(freeBytes, MAX_BYTES);
+        intervalBytes = Math.min(intervalBytes, MAX_BYTES);
+    }
+
+    /** Returns whether commands must be refused, because a checkpoint of all images might not fit. */
+    public boolean isFull() {
+        return getUsableBytes() < 0;
+    }
+
+    /** Returns whether only the room is left that fills until the next checkpoint has collected its garbage. */
+    public boolean isNearlyFull() {
+        return getUsableBytes() < HEADROOM_INTERVAL_COUNT / 2 * intervalBytes;
+    }
+
+    /** Returns whether half of the headroom is gone, so that work which frees space must no longer wait. */
+    public boolean isShort() {
+        return getUsableBytes() < getHeadroomBytes() / 2;
+    }
+
+    /** Returns whether the disk would be short even without the log and {@code checkpointBytes}. */
+    public boolean isShortWithout(long checkpointBytes) {
+        return getUsableBytes() + logBytes + checkpointBytes < getHeadroomBytes() / 2;
+    }
+
+    /** Returns the bytes that must be freed until the disk is not short. */
+    long getShortageBytes() {
+        return Math.max(0, getHeadroomBytes() / 2 - getUsableBytes());
+    }
+
+    /** Returns by how much the garbage may grow, or if negative, by how much it must shrink. */
+    public long getSpareGarbageBytes() {
+        return getSpareBytes() + Math.max(0, logBytes - KEPT_INTERVAL_COUNT * intervalBytes);
+    }
+
+    /** Returns the size above which the log drops entries that are before the checkpoint. */
+    public long getLogLimitBytes() {
+        long keptBytes = Math.min(KEPT_INTERVAL_COUNT * intervalBytes, logBytes + getUsableBytes() - intervalBytes);
+        return Math.max(0, Math.max(keptBytes, logBytes + getSpareBytes()));
+    }
+
+    /** Returns the log that may follow a gap. It is never 0, since each skip delays the closing of the gap. */
+    public long getMaxBytesAfterGap() {
+        return isFull() ? minFreeBytes / 2 : Long.MAX_VALUE;
+    }
+
+    /**
+     * Returns whether a checkpoint may use the space reserved for the log, because it fits and frees more than it writes.
+     *
+     * @param newLogBytes the log after the stored checkpoint
+     */
+    public boolean canCheckpointUseReserve(long newLogBytes) {
+        return imageBytes < Math.min(newLogBytes, freeBytes / 2);
+    }
+
+    private long getUsableBytes() {
+        return freeBytes - minFreeBytes - imageBytes;
+    }
+
+    private long getHeadroomBytes() {
+        return HEADROOM_INTERVAL_COUNT * intervalBytes + stateBytes / HEADROOM_STATE_DIVISOR;
+    }
+
+    private long getSpareBytes() {
+        return getUsableBytes() - getHeadroomBytes();
+    }
+}

@@ -1,0 +1,2 @@
+/** Opens a replica's data directory. */
+package io.cinnabar.replica.storage;

@@ -1,0 +1,57 @@
+package io.cinnabar.replica.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DiskBudgetTests {
+    @ParameterizedTest
+    @CsvSource({"3000, 2000, true", "3000, 900, false", "1500, 2000, false"})
+    void checkpointMayUseTheReserveIfItFitsAndFreesMoreThanItWrites(
+            long freeBytes, long newLogBytes, boolean expected) {
+        DiskBudget budget = new DiskBudget(freeBytes, newLogBytes, /* imageBytes= */ 1000, 1000, 5000, 100);
+
+        assertThat(budget.canCheckpointUseReserve(newLogBytes)).isEqualTo(expected);
+    }
+
+    /** Commands are refused below 1,250 free bytes, and the headroom is 3,200. */
+    @ParameterizedTest
+    @CsvSource({
+        "9000, 4000, 8550, 7950, false, false",
+        "3450, 4000, 3000, 2400, false, false",
+        "3450, 600, 600, -1000, false, false",
+        "2000, 600, 600, -2450, true, false",
+        "1000, 600, 50, -3450, true, true",
+        "0, 600, 0, -4450, true, true"
+    })
+    void shrinkingDiskGivesUpOldLogThenGarbageThenRecentLog(
+            long freeBytes,
+            long logBytes,
+            long logLimitBytes,
+            long spareGarbageBytes,
+            boolean isShort,
+            boolean isFull) {
+        DiskBudget budget = new DiskBudget(
+                freeBytes,
+                logBytes,
+                /* imageBytes= */ 1000,
+                /* stateBytes= */ 8000,
+                /* minFreeBytes= */ 250,
+                /* intervalBytes= */ 300);
+
+        assertThat(budget.getLogLimitBytes()).isEqualTo(logLimitBytes);
+        assertThat(budget.getSpareGarbageBytes()).isEqualTo(spareGarbageBytes);
+        assertThat(budget.isShort()).isEqualTo(isShort);
+        assertThat(budget.isFull()).isEqualTo(isFull);
+    }
+
+    @Test
+    void unlimitedDiskLimitsNothing() {
+        DiskBudget budget = new DiskBudget(Long.MAX_VALUE, 1L << 40, 1L << 40, 1L << 40, 250, 300);
+
+        assertThat(budget.getLogLimitBytes()).isGreaterThan(1L << 50);
+        assertThat(budget.getSpareGarbageBytes()).isGreaterThan(1L << 50);
+    }
+}

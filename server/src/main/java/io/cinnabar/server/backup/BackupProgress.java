@@ -1,7 +1,0 @@
-package io.cinnabar.server.backup;
-
-/** Follows one pass over the state of a backup. */
-@FunctionalInterface
-public interface BackupProgress {
-    void onProgress(long doneBytes, long totalBytes);
-}

@@ -1,0 +1,90 @@
+package io.cinnabar.replica;
+
+import static io.cinnabar.server.fuzz.Fuzzer.fuzzParser;
+import static io.cinnabar.server.fuzz.Samples.encodeValue;
+
+import io.cinnabar.cluster.PeerMessageType;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.admin.StateDigest;
+import io.cinnabar.replica.payload.PathLoad;
+import io.cinnabar.replica.payload.PathReport;
+import io.cinnabar.replica.payload.Proposal;
+import io.cinnabar.replica.request.LatencyMonitor;
+import io.cinnabar.replica.request.ProposalRouter;
+import io.cinnabar.replica.request.RequestSettings;
+import io.cinnabar.server.fuzz.Samples;
+import io.cinnabar.storage.EntryType;
+import io.cinnabar.storage.metadata.DirectoryIdentity;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class PeerMessageFuzzTests {
+    private static final ReplicaEnvironment ENVIRONMENT = new ReplicaEnvironment(
+            new DirectoryIdentity(new UUID(1, 2), 1, 3), null, null, null, null, () -> 0, () -> 0, 0, 1);
+
+    // Decoding uses none of the components, and the tasks for them are only counted.
+    private int decodedCount;
+    private final PeerMessageRouter router = new PeerMessageRouter(
+            task -> decodedCount++,
+            null,
+            null,
+            new ProposalRouter(ENVIRONMENT, RequestSettings.DEFAULT, null, null, new LatencyMonitor()),
+            null,
+            null,
+            null,
+            peerId -> {},
+            (peerId, reader) -> {});
+
+    @Test
+    void mutatedProposalIsDecodedOrDropped() {
+        Proposal proposal = new Proposal(2, 1, 2, 3, EntryType.COMMANDS, Samples.encodeCommandBatch());
+        Consumer<ByteWriter> encoder = writer -> proposal.encodeHeader(writer).writeBytes(proposal.payload());
+        fuzzMessage(PeerMessageType.PROPOSAL, encoder);
+        fuzzMessage(
+                PeerMessageType.SHARED_PROPOSAL,
+                writer -> encoder.accept(writer.writeLong(1).writeLong(2).writeInt(8)));
+    }
+
+    @Test
+    void mutatedPathReportIsDecodedOrDropped() {
+        byte[] report =
+                new PathReport(1, 2, 3, List.of(new PathLoad(4, 6), PathLoad.IDLE, new PathLoad(5, 7))).encode();
+        fuzzMessage(PeerMessageType.PATH_REPORT, writer -> writer.writeBytes(report, 1, report.length - 1));
+    }
+
+    @Test
+    void mutatedPayloadIsDecodedOrDropped() {
+        fuzzMessage(PeerMessageType.PAYLOAD, writer -> writer.writeBytes(Samples.encodeCommandBatch()));
+        fuzzMessage(PeerMessageType.PAYLOAD_REQUEST, writer -> writer.writeLong(1));
+    }
+
+    @Test
+    void mutatedDigestsAreDecodedOrDropped() {
+        fuzzMessage(PeerMessageType.DIGESTS, writer -> writer.writeList(List.of(Samples.DIGEST), StateDigest::encode));
+    }
+
+    @Test
+    void mutatedCommitIndexIsDecodedOrDropped() {
+        fuzzMessage(PeerMessageType.COMMIT_INDEX, writer -> writer.writeLong(1));
+    }
+
+    private void fuzzMessage(PeerMessageType type, Consumer<ByteWriter> encoder) {
+        fuzzParser(
+                encodeValue(encoder),
+                body -> {
+                    int previousCount = decodedCount;
+                    router.onControlMessage(
+                            2, new ByteWriter().writeEnum(type).writeBytes(body).finish());
+                    if (decodedCount == previousCount) {
+                        throw new DroppedException();
+                    }
+                },
+                DroppedException.class);
+    }
+
+    private static final class DroppedException extends Exception {
+        private static final long serialVersionUID = 1;
+    }
+}

@@ -1,0 +1,356 @@
+package io.cinnabar.transport;
+
+import io.cinnabar.cluster.ClaimKind;
+import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.protocol.wire.ConnectionError.Code;
+import io.cinnabar.protocol.wire.ConnectionException;
+import io.cinnabar.protocol.wire.Member;
+import io.cinnabar.protocol.wire.PeerHello;
+import io.cinnabar.protocol.wire.ProcessClaim;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The latest machine of each replica id, which fences replaced machines. Replicas exchange their tables ahead of any
+ * message and keep the highest generation, and send no message until that is durable. A successor votes only after a
+ * majority of the others has acknowledged an entry from a leader that knows it, so by then every quorum has a replica
+ * that refuses the predecessor; see journal/fencing.md. A {@link ProcessClaim} fences the earlier processes of one
+ * generation in the same way, such as the original of a copied directory. Thread-safe.
+ */
+public final class MemberTable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MemberTable.class);
+
+    private final ClusterConfiguration configuration;
+    private final int replicaId;
+    private final long generation;
+    private final Consumer<byte[]> store;
+    private final Executor background;
+    private final long processId;
+    private final LongSupplier wallClock;
+    private final Object storeLock = new Object();
+    private volatile List<Member> members;
+    private volatile boolean isDurable = true;
+    private volatile Runnable changeListener = () -> {};
+    private volatile Runnable supersessionListener = () -> {};
+
+    // Guarded by this.
+    /** The last claim that was made with this directory. It enters {@link #members} only once it is durable. */
+    private ProcessClaim ownClaim;
+
+    private boolean isClaimHeld;
+    private boolean isStoreQueued;
+    private long changeCount;
+    private long refusedProcessId;
+    private String conflictingAddress = "unknown";
+
+    public MemberTable(
+            ClusterConfiguration configuration,
+            int replicaId,
+            long generation,
+            byte[] stored,
+            Consumer<byte[]> store,
+            Executor background) {
+        this(
+                configuration,
+                replicaId,
+                generation,
+                stored,
+                store,
+                background,
+                ThreadLocalRandom.current().nextLong(),
+                System::currentTimeMillis);
+    }
+
+    /**
+     * @param generation that of this machine
+     * @param stored the last content that {@code store} received, or empty
+     * @param store writes durably, with blocking I/O
+     * @param background runs {@code store}, and stops the replica if a task throws, as it does for a replaced machine
+     * @param processId random for each start
+     * @throws IllegalStateException if {@code stored} records that this machine was replaced
+     */
+    public MemberTable(
+            ClusterConfiguration configuration,
+            int replicaId,
+            long generation,
+            byte[] stored,
+            Consumer<byte[]> store,
+            Executor background,
+            long processId,
+            LongSupplier wallClock) {
+        this.processId = processId;
+        this.wallClock = wallClock;
+        this.configuration = configuration;
+        this.replicaId = replicaId;
+        this.generation = generation;
+        this.store = store;
+        this.background = background;
+        StoredMembers decoded = StoredMembers.decode(stored, configuration);
+        ownClaim = decoded.ownClaim();
+        List<Member> initial = new ArrayList<>(decoded.members());
+        Member own = initial.get(replicaId - 1);
+        if (own.generation() <= generation) {
+            boolean isSuperseded = own.generation() == generation && own.claim().isAbove(ownClaim);
+            initial.set(
+                    replicaId - 1,
+                    new Member(
+                            generation,
+                            configuration.getAddress(replicaId).toString(),
+                            isSuperseded ? own.claim() : ownClaim));
+        }
+        members = List.copyOf(initial);
+        requireNotReplaced();
+    }
+
+    /** Returns the address of each replica's latest machine. Element 0 is replica 1. */
+    public List<ReplicaAddress> getAddresses() {
+        return members.stream()
+                .map(member -> ReplicaAddress.parse(member.address()))
+                .toList();
+    }
+
+    /** Returns the same list until a member changes. */
+    List<Member> getMembers() {
+        return members;
+    }
+
+    public PeerHello createHello(int peerId, int laneIndex) {
+        return new PeerHello(configuration.clusterId(), replicaId, peerId, laneIndex, processId, members);
+    }
+
+    /** Returns whether the table's generations and epochs, and the own claim, would survive a restart. */
+    public boolean isDurable() {
+        return isDurable;
+    }
+
+    /** Returns whether this machine has a successor, or another process runs in the place of this one. */
+    public boolean isReplaced() {
+        ProcessClaim highest = getClaim(replicaId);
+        return isReplaced(replicaId, generation)
+                || (highest.predecessorId() == processId && highest.processId() != processId);
+    }
+
+    /** Returns whether no message may pass between this process and the one whose last hello this is. */
+    public boolean isFenced(PeerHello hello) {
+        return isReplaced() || isReplaced(hello.senderId(), hello.getSenderGeneration()) || isSuperseded(hello);
+    }
+
+    private boolean isSuperseded(PeerHello hello) {
+        Member known = members.get(hello.senderId() - 1);
+        return hello.hasClaim()
+                && known.generation() == hello.getSenderGeneration()
+                && known.claim().processId() != hello.processId()
+                && known.claim().isAbove(hello.getSender().claim());
+    }
+
+    /**
+     * Keeps a duplicate, which counts in no quorum, from displacing the connections of the process that does.
+     *
+     * @throws ConnectionException if the hello has no claim, and {@code connectedProcessId} holds the highest
+     */
+    void refuseIfDuplicate(PeerHello hello, long connectedProcessId) {
+        Member known = members.get(hello.senderId() - 1);
+        if (!hello.hasClaim()
+                && hello.processId() != connectedProcessId
+                && known.claim().processId() == connectedProcessId
+                && known.generation() == hello.getSenderGeneration()) {
+            throw new ConnectionException(
+                    Code.REPLACED,
+                    "another process, at address=%s, runs as replicaId=%d; run only one of the two"
+                            .formatted(known.address(), hello.senderId()));
+        }
+    }
+
+    private ProcessClaim getClaim(int memberId) {
+        return members.get(memberId - 1).claim();
+    }
+
+    private boolean isReplaced(int memberId, long memberGeneration) {
+        return members.get(memberId - 1).generation() > memberGeneration;
+    }
+
+    /**
+     * The listeners run on any thread, and must not block.
+     *
+     * @param onChange runs when a member changes, and again when that is durable
+     * @param onSuperseded runs when this process has lost its claim, or cannot resume the stored one
+     */
+    public void setListeners(Runnable onChange, Runnable onSuperseded) {
+        changeListener = onChange;
+        supersessionListener = onSuperseded;
+    }
+
+    /** Holds back messages until the claim is durable. Announced earlier, it could supersede the next start. */
+    public synchronized void claimReplicaId(ClaimKind kind) {
+        if (isReplaced()) {
+            return;
+        }
+        ProcessClaim known = getClaim(replicaId);
+        boolean isSuperseded = known.isAbove(ownClaim);
+        if (kind == ClaimKind.RESUME && isSuperseded) {
+            supersessionListener.run();
+            return;
+        }
+        ownClaim = kind == ClaimKind.RESUME
+                ? ownClaim.resume(processId)
+                : (isSuperseded ? known : ownClaim).takeOver(processId, wallClock.getAsLong());
+        isClaimHeld = true;
+        markNotDurable();
+        queueStore();
+    }
+
+    /**
+     * Is {@link #mergeMembers} for a peer whose claim, if it has one, is the highest.
+     *
+     * @throws ConnectionException if the process or machine at either end has a successor
+     */
+    public synchronized void acceptHello(PeerHello hello) {
+        validateMembers(hello.members());
+        if (isSuperseded(hello)) {
+            String message = "replicaId=%d at address=%s was superseded by a later process, at address=%s"
+                    .formatted(
+                            hello.senderId(),
+                            hello.getSender().address(),
+                            members.get(hello.senderId() - 1).address());
+            if (refusedProcessId != hello.processId()) {
+                refusedProcessId = hello.processId();
+                LOGGER.warn("refused a connection: {}", message);
+            }
+            throw new ConnectionException(Code.REPLACED, message);
+        }
+        mergeMembers(hello.senderId(), hello.members());
+    }
+
+    /**
+     * Adopts the later generations and claims in the table of an authenticated peer, and the peer's own address.
+     *
+     * @throws ConnectionException if the peer or this machine has a successor
+     */
+    synchronized void mergeMembers(int senderId, List<Member> announced) {
+        validateMembers(announced);
+        refuseIfReplaced(senderId, announced.get(senderId - 1).generation());
+        List<Member> merged = new ArrayList<>(members);
+        boolean hasChanged = false;
+        boolean needsStore = false;
+        boolean hasNewAddress = false;
+        for (int index = 0; index < merged.size(); index++) {
+            Member known = merged.get(index);
+            Member member = announced.get(index);
+            if (member.generation() > known.generation()
+                    || (index == senderId - 1 && !member.address().equals(known.address()))) {
+                merged.set(index, member.generation() > known.generation() ? member : member.withClaim(known.claim()));
+                // Two processes without a claim alternate their addresses, which must not hold messages for ever.
+                needsStore |= member.generation() > known.generation();
+                hasNewAddress = true;
+                LOGGER.info(
+                        "replicaId={} now has address={} generation={}",
+                        index + 1,
+                        member.address(),
+                        member.generation());
+            }
+            if (member.generation() == known.generation() && member.claim().isAbove(known.claim())) {
+                merged.set(index, merged.get(index).withClaim(member.claim()));
+                hasChanged = true;
+                // An ordinary restart of a peer costs no write: its counter reveals an older disk of the same epoch.
+                needsStore |= index == replicaId - 1 || !member.claim().hasSameEpoch(known.claim());
+                conflictingAddress = index == replicaId - 1 ? member.address() : conflictingAddress;
+            }
+        }
+        if (isClaimHeld && merged.get(replicaId - 1).claim().isAbove(ownClaim)) {
+            isClaimHeld = false;
+            supersessionListener.run();
+        }
+        if (needsStore) {
+            markNotDurable();
+        }
+        if (hasChanged || hasNewAddress) {
+            members = List.copyOf(merged);
+            changeListener.run();
+        }
+        if (needsStore || hasNewAddress) {
+            queueStore();
+        }
+        refuseIfReplaced(replicaId, generation);
+    }
+
+    private void validateMembers(List<Member> announced) {
+        if (announced.size() != configuration.getReplicaCount()) {
+            throw new MalformedMessageException("expected replicaCount=%d, but replicaCount=%d"
+                    .formatted(configuration.getReplicaCount(), announced.size()));
+        }
+        try {
+            announced.forEach(member -> ReplicaAddress.parse(member.address()));
+        } catch (IllegalArgumentException invalid) {
+            throw new MalformedMessageException(String.valueOf(invalid.getMessage()));
+        }
+    }
+
+    private synchronized void markNotDurable() {
+        changeCount++;
+        isDurable = false;
+    }
+
+    private synchronized void queueStore() {
+        if (!isStoreQueued) {
+            isStoreQueued = true;
+            background.execute(this::storeMembers);
+        }
+    }
+
+    private void storeMembers() {
+        synchronized (storeLock) {
+            StoredMembers snapshot;
+            long storedChangeCount;
+            synchronized (this) {
+                isStoreQueued = false;
+                snapshot = new StoredMembers(members, ownClaim);
+                storedChangeCount = changeCount;
+            }
+            store.accept(snapshot.encode(configuration));
+            synchronized (this) {
+                Member own = members.get(replicaId - 1);
+                if (own.generation() == generation && snapshot.ownClaim().isAbove(own.claim())) {
+                    List<Member> updated = new ArrayList<>(members);
+                    updated.set(replicaId - 1, own.withClaim(snapshot.ownClaim()));
+                    members = List.copyOf(updated);
+                }
+                isDurable = storedChangeCount == changeCount;
+            }
+        }
+        changeListener.run();
+        requireNotReplaced();
+    }
+
+    private void refuseIfReplaced(int memberId, long memberGeneration) {
+        if (isReplaced(memberId, memberGeneration)) {
+            throw new ConnectionException(Code.REPLACED, describeReplacement(memberId, memberGeneration));
+        }
+    }
+
+    private synchronized void requireNotReplaced() {
+        if (isReplaced(replicaId, generation)) {
+            throw new IllegalStateException(describeReplacement(replicaId, generation)
+                    + "; this directory cannot run again, so delete it, or run `cinnabar replace` for a new one");
+        }
+        if (isReplaced()) {
+            throw new IllegalStateException(
+                    ("another process, at address=%s, has started as replicaId=%d, perhaps from a"
+                                    + " copy of this directory; run only one of the two")
+                            .formatted(conflictingAddress, replicaId));
+        }
+    }
+
+    private String describeReplacement(int memberId, long memberGeneration) {
+        Member successor = members.get(memberId - 1);
+        return "replicaId=%d with generation=%d was replaced by the machine at address=%s with generation=%d"
+                .formatted(memberId, memberGeneration, successor.address(), successor.generation());
+    }
+}

@@ -1,0 +1,199 @@
+package io.cinnabar.transport;
+
+import io.cinnabar.client.transport.Transport;
+import io.cinnabar.cluster.ClaimKind;
+import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.PeerListener;
+import io.cinnabar.cluster.PeerTransport;
+import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.protocol.wire.ConnectionError.Code;
+import io.cinnabar.protocol.wire.ConnectionException;
+import io.cinnabar.protocol.wire.PeerHello;
+import io.cinnabar.transport.security.ServerSecurity;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connects a replica to each peer by a control lane, a payload lane and {@link #BULK_LANE_COUNT} bulk lanes. The first
+ * two have a thread each, so that neither the bytes nor the encryption of a state transfer delays a commit.
+ */
+public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
+    /** Part of the protocol: both sides must have the same lanes. */
+    public static final int BULK_LANE_COUNT = 4;
+
+    private final ClusterConfiguration configuration;
+    private final int replicaId;
+    private final ServerSecurity security;
+    private final PeerSettings settings;
+    private final EventLoop controlLoop;
+    private final EventLoop payloadLoop;
+    private final EventLoopGroup bulkLoops;
+    private final Map<Integer, Peer> peers = new HashMap<>();
+    private final HandshakeLimiter handshakes = new HandshakeLimiter();
+    private volatile @Nullable PeerListener listener;
+    private volatile @Nullable MemberTable memberTable;
+    private volatile @Nullable Channel serverChannel;
+    private volatile boolean isClosed;
+
+    /** The claim that was requested before {@link #start}. Guarded by this. */
+    private @Nullable ClaimKind earlyClaim;
+
+    /** Creates a transport that drops every message until {@link #start}. */
+    public NettyPeerTransport(
+            ClusterConfiguration configuration, int replicaId, ServerSecurity security, PeerSettings settings) {
+        for (InetSocketAddress address : settings.dialAddresses().values()) {
+            if (!security.isTlsEnabled() && !ServerSecurity.isLoopback(address.getHostString())) {
+                throw new IllegalArgumentException(
+                        "dialAddress=%s is not on loopback, so it needs TLS".formatted(address));
+            }
+        }
+        this.configuration = configuration;
+        this.replicaId = replicaId;
+        this.security = security;
+        this.settings = settings;
+        this.controlLoop = Transport.createSharedEventLoop("core");
+        this.payloadLoop = Transport.createSharedEventLoop("peer-payload");
+        this.bulkLoops = Transport.createEventLoops("peer-bulk", settings.bulkThreadCount());
+        for (int peerId = 1; peerId <= configuration.getReplicaCount(); peerId++) {
+            if (peerId != replicaId) {
+                peers.put(peerId, new Peer(this, peerId, controlLoop, payloadLoop, bulkLoops));
+            }
+        }
+    }
+
+    /** Listens on the peer port of {@code listenAddress}, and dials every peer. */
+    public void start(PeerListener peerListener, MemberTable members, ReplicaAddress listenAddress) throws IOException {
+        members.setListeners(() -> peers.values().forEach(Peer::handleMemberChange), peerListener::onSuperseded);
+        listener = peerListener;
+        synchronized (this) {
+            memberTable = members;
+            if (earlyClaim != null) {
+                members.claimReplicaId(earlyClaim);
+            }
+        }
+        serverChannel = Transport.listen(listenAddress.resolvePeerAddress(), bulkLoops, new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                PeerConnection.attach(channel, NettyPeerTransport.this, null);
+            }
+        });
+        serverChannel.pipeline().addFirst(handshakes);
+        peers.values().forEach(Peer::start);
+    }
+
+    /**
+     * Returns the thread of the control lanes. Running the replica's core on it saves two wake-ups for each message.
+     * Tasks that arrive after {@link #close} are dropped.
+     */
+    public Executor getControlExecutor() {
+        return task -> Transport.tryExecute(controlLoop, task);
+    }
+
+    @Override
+    public synchronized void claimReplicaId(ClaimKind kind) {
+        if (memberTable == null) {
+            earlyClaim = kind;
+        } else {
+            memberTable.claimReplicaId(kind);
+        }
+    }
+
+    @Override
+    public void sendControl(int peerId, byte[] message) {
+        sendControlParts(peerId, message);
+    }
+
+    @Override
+    public void sendControlParts(int peerId, byte[]... parts) {
+        getPeer(peerId).getLane(Lane.CONTROL_INDEX).send(parts);
+    }
+
+    @Override
+    public void sendPayloadParts(int peerId, byte[]... parts) {
+        getPeer(peerId).getLane(Lane.PAYLOAD_INDEX).send(parts);
+    }
+
+    @Override
+    public void sendBulk(int peerId, int streamIndex, byte[] message) {
+        getPeer(peerId).getLane(1 + Math.floorMod(streamIndex, BULK_LANE_COUNT)).send(message);
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        Transport.stopListening(serverChannel);
+        Transport.shutDown(bulkLoops);
+        Transport.shutDown(payloadLoop);
+        Transport.shutDown(controlLoop);
+        peers.values().forEach(peer -> peer.updateExitNotifier(false));
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    PeerListener getListener() {
+        return Objects.requireNonNull(listener, "the transport is not started");
+    }
+
+    MemberTable getMemberTable() {
+        return Objects.requireNonNull(memberTable, "the transport is not started");
+    }
+
+    HandshakeLimiter getHandshakes() {
+        return handshakes;
+    }
+
+    PeerSettings getSettings() {
+        return settings;
+    }
+
+    ServerSecurity getSecurity() {
+        return security;
+    }
+
+    PeerHello createHello(int peerId, int laneIndex) {
+        return getMemberTable().createHello(peerId, laneIndex);
+    }
+
+    /** Returns the lane that {@code hello} opens, after checking that it comes from that peer and is meant for us. */
+    Lane checkHello(PeerHello hello, Channel channel) {
+        if (!hello.clusterId().equals(configuration.clusterId())) {
+            throw new ConnectionException(
+                    Code.WRONG_CLUSTER,
+                    "a replica of clusterId=%s reached one of clusterId=%s"
+                            .formatted(hello.clusterId(), configuration.clusterId()));
+        }
+        Peer peer = peers.get(hello.senderId());
+        if (peer == null || hello.receiverId() != replicaId || hello.laneIndex() > Lane.EXIT_INDEX) {
+            throw new ConnectionException(
+                    Code.MALFORMED,
+                    "replicaId=%d cannot accept senderId=%d, receiverId=%d, laneIndex=%d"
+                            .formatted(replicaId, hello.senderId(), hello.receiverId(), hello.laneIndex()));
+        }
+        long generation = hello.getSenderGeneration();
+        if (!security.isReplica(channel, peer.id, generation)) {
+            throw new ConnectionException(
+                    Code.UNAUTHENTICATED,
+                    "the certificate is not that of replicaId=%d, generation=%d".formatted(peer.id, generation));
+        }
+        return peer.getLane(hello.laneIndex() == Lane.EXIT_INDEX ? Lane.CONTROL_INDEX : hello.laneIndex());
+    }
+
+    private Peer getPeer(int peerId) {
+        Peer peer = peers.get(peerId);
+        if (peer == null) {
+            throw new IllegalArgumentException("peerId=%d is not in peers=%s".formatted(peerId, peers.keySet()));
+        }
+        return peer;
+    }
+}

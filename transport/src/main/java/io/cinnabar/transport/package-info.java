@@ -1,0 +1,2 @@
+/** The Netty connections between replicas. */
+package io.cinnabar.transport;

@@ -1,0 +1,85 @@
+package io.cinnabar.transport.security;
+
+import io.cinnabar.protocol.wire.Role;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A token as replicas store it: one line of the tokens file.
+ *
+ * @param name identifies the token to operators
+ * @param hash the token's SHA-256 in hexadecimal; a token is 256 random bits, so a slow or salted hash adds nothing
+ */
+public record TokenEntry(String name, Role role, String hash) {
+    private static final String FILE_HEADER = "cinnabar-tokens 1";
+    private static final String NAME_PATTERN = "[A-Za-z0-9][A-Za-z0-9._-]{0,63}";
+    private static final String HASH_PATTERN = "[0-9a-f]{64}";
+    private static final Pattern LINE = Pattern.compile("(" + NAME_PATTERN + ")\\s+(\\w+)\\s+(" + HASH_PATTERN + ")");
+
+    public TokenEntry {
+        if (!name.matches(NAME_PATTERN)) {
+            throw new IllegalArgumentException(
+                    "expected 1 to 64 letters, digits, '.', '_' or '-', but name='%s'".formatted(name));
+        }
+        if (!hash.matches(HASH_PATTERN)) {
+            throw new IllegalArgumentException(
+                    "expected 64 hexadecimal digits as the hash of name='%s'".formatted(name));
+        }
+    }
+
+    public static String hashToken(String token) {
+        try {
+            byte[] digest = MessageDigest.getInstance("SHA-256").digest(token.getBytes(StandardCharsets.UTF_8));
+            return HexFormat.of().formatHex(digest);
+        } catch (NoSuchAlgorithmException impossible) {
+            throw new IllegalStateException("every JDK provides SHA-256", impossible);
+        }
+    }
+
+    public static List<TokenEntry> parseFile(String content) {
+        List<String> lines = content.lines().map(String::strip).toList();
+        if (lines.isEmpty() || !lines.getFirst().equals(FILE_HEADER)) {
+            throw new IllegalArgumentException("expected '%s' as line 1 of the tokens file".formatted(FILE_HEADER));
+        }
+        List<TokenEntry> entries = new ArrayList<>();
+        for (int index = 1; index < lines.size(); index++) {
+            if (lines.get(index).isEmpty()) {
+                continue;
+            }
+            Matcher fields = LINE.matcher(lines.get(index));
+            Role role = fields.matches() ? findRole(fields.group(2)) : null;
+            if (role == null) {
+                // The line is not quoted, because it may hold a token where its hash belongs.
+                throw new IllegalArgumentException(
+                        "expected 'NAME ROLE HASH' as line %d of the tokens file".formatted(index + 1));
+            }
+            entries.add(new TokenEntry(fields.group(1), role, fields.group(3)));
+        }
+        return entries;
+    }
+
+    public static String formatFile(List<TokenEntry> entries) {
+        StringBuilder content = new StringBuilder(FILE_HEADER).append('\n');
+        for (TokenEntry entry : entries) {
+            content.append("%s %s %s\n".formatted(entry.name, entry.role.name().toLowerCase(Locale.ROOT), entry.hash));
+        }
+        return content.toString();
+    }
+
+    private static @Nullable Role findRole(String name) {
+        for (Role role : Role.values()) {
+            if (role.name().equalsIgnoreCase(name)) {
+                return role;
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,2 @@
+/** Loads and checks TLS certificates and client tokens. */
+package io.cinnabar.transport.security;
