@@ -50,12 +50,14 @@ public final class LimitedDisk implements AutoCloseable {
                     .redirectErrorStream(true)
                     .start();
             List<String> messages = new ArrayList<>();
-            for (String line; !READY_LINE.equals(line = mountGuard.inputReader().readLine()); messages.add(line)) {
+            while (!messages.contains(READY_LINE)) {
+                String line = mountGuard.inputReader().readLine();
                 if (line == null) {
                     throw new IllegalStateException(
                             "a limited disk needs root, loop devices and mkfs.ext4; mounting directory=%s failed: %s"
                                     .formatted(directory, String.join(" ", messages)));
                 }
+                messages.add(line);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
