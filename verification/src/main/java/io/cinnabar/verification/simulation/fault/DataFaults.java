@@ -143,16 +143,6 @@ final class DataFaults {
         }
     }
 
-    /** A read error loses no data, so any replica may have one. */
-    void failRead(SimulatedMachine machine, boolean isRepeated) {
-        if (context.random().nextBoolean()) {
-            machine.kill();
-        }
-        context.trace("replica %d: fail a read, isRepeated=%b", machine.getId(), isRepeated);
-        context.counters().increment(Counter.READ_ERRORS);
-        machine.getDisk().failReadAfter(context.drawLogUniform(1, 64) - 1, isRepeated);
-    }
-
     void corruptState(SimulatedMachine machine) {
         getVictim(machine).mayStoreWrongState = true;
         Divergence.inject(cluster, machine);
