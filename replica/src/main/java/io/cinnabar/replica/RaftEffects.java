@@ -2,11 +2,13 @@ package io.cinnabar.replica;
 
 import io.cinnabar.cluster.ClaimKind;
 import io.cinnabar.cluster.PeerMessageType;
+import io.cinnabar.consensus.CommittedLog;
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.consensus.RaftMessage;
 import io.cinnabar.consensus.RaftMessage.AppendRequest;
 import io.cinnabar.consensus.RaftMessageCodec;
 import io.cinnabar.consensus.RaftOutput;
+import io.cinnabar.consensus.ReadIndexSource;
 import io.cinnabar.consensus.VotingState;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.replica.payload.PayloadDistributor;
@@ -19,9 +21,10 @@ import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.SkipPoint;
 import java.util.List;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Creates a replica's {@link Raft} and carries out its effects on the network and the disk. Core thread only. */
-public final class RaftEffects implements RaftOutput {
+public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSource {
     private final ReplicaEnvironment environment;
     private final ReplicaStorage storage;
     private final ReadPipeline reads;
@@ -71,11 +74,20 @@ public final class RaftEffects implements RaftOutput {
         return payloads;
     }
 
-    void sendPayload(int peerId, long index) {
-        payloads.sendPayload(peerId, raft.getEntry(index));
+    void register(ReplicaRegistry registry) {
+        PeerMessageRouter router = registry.getPeerRouter();
+        router.registerDecoder(PeerMessageType.RAFT, (peerId, body) -> {
+            RaftMessage message = RaftMessageCodec.decode(body);
+            return () -> receive(peerId, message);
+        });
+        payloads.register(router, this);
+        router.addConnectionListener(raft::onPeerConnected);
+        router.addDisconnectionListener(raft::onPeerDisconnected);
+        router.setSupersessionListener(raft::onSuperseded);
+        registry.addEntryListener(payloads::onDispatched);
     }
 
-    void receive(int peerId, RaftMessage message) {
+    private void receive(int peerId, RaftMessage message) {
         if (message instanceof AppendRequest request) {
             payloads.receive(peerId, request);
         } else {
@@ -192,5 +204,35 @@ public final class RaftEffects implements RaftOutput {
         } else {
             reads.onReadIndexFailed(id);
         }
+    }
+
+    @Override
+    public long getCommitIndex() {
+        return raft.getCommitIndex();
+    }
+
+    @Override
+    public long getLeaderCommitIndex() {
+        return raft.getLeaderCommitIndex();
+    }
+
+    @Override
+    public long getGapIndex() {
+        return raft.getGapIndex();
+    }
+
+    @Override
+    public boolean isAwaitingRepair() {
+        return raft.isAwaitingRepair();
+    }
+
+    @Override
+    public @Nullable LogEntry getEntry(long index) {
+        return raft.getEntry(index);
+    }
+
+    @Override
+    public void requestReadIndex(long id) {
+        raft.requestReadIndex(id);
     }
 }

@@ -76,6 +76,21 @@ final class RecoveryDriver implements RecoveryHost {
                 new AtomicLong(environment.incarnation())::getAndIncrement));
     }
 
+    void register(ReplicaRegistry registry) {
+        PeerMessageRouter router = registry.getPeerRouter();
+        router.registerReceiver(
+                PeerMessageType.RECOVERY,
+                (peerId, body) -> recovery.receive(peerId, body.readBytes(body.getRemaining())));
+        router.setBulkReceiver(recovery::receive);
+        router.addConnectionListener(peerId -> recovery.onPeerConnected());
+        router.addDisconnectionListener(recovery::onPeerDisconnected);
+        registry.addEntryListener(entry -> {
+            if (entry.type() == EntryType.SNAPSHOT) {
+                recovery.onSnapshotMarker(entry);
+            }
+        });
+    }
+
     Recovery getRecovery() {
         return recovery;
     }

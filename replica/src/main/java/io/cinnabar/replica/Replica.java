@@ -1,14 +1,12 @@
 package io.cinnabar.replica;
 
-import io.cinnabar.cluster.PeerListener;
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.consensus.Role;
 import io.cinnabar.engine.Engine;
-import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.admin.AdminRequest;
+import io.cinnabar.protocol.admin.AdminRequest.Action;
 import io.cinnabar.protocol.admin.ReplicaStatus;
-import io.cinnabar.recovery.Readiness;
 import io.cinnabar.recovery.Recovery;
 import io.cinnabar.replica.maintenance.Maintenance;
 import io.cinnabar.replica.maintenance.MemoryLimit;
@@ -29,6 +27,7 @@ import io.cinnabar.replica.status.LogRateMonitor;
 import io.cinnabar.replica.status.LogTimeMonitor;
 import io.cinnabar.replica.status.PeerCommitMonitor;
 import io.cinnabar.replica.status.ReadFailureMonitor;
+import io.cinnabar.replica.status.ReplicaCondition;
 import io.cinnabar.replica.status.ReplicaDiagnostics;
 import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.storage.EntryType;
@@ -38,7 +37,6 @@ import io.cinnabar.storage.SkipPoint;
 import io.cinnabar.storage.file.UnreadableFileException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +57,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private final ReplicaStorage storage;
     private final ReplicaObserver observer;
     private final Executor core;
+    private final ReplicaRegistry registry;
     private final RaftEffects raftEffects;
     private final Raft raft;
     private final LeadershipMonitor leadership;
@@ -118,20 +117,26 @@ public final class Replica implements RequestHandler, AutoCloseable {
         readFailures = new ReadFailureMonitor(environment, storage.checkpoints(), core, this::replaceUnreadableState);
         health = new HealthMonitor(
                 settings.raft(), raftEffects, requests, maintenance.getMemoryMonitor(), environment.wallClock());
-        applier = new StateApplier(environment, settings, storage, raft, state, core, new ApplierListener());
+        applier = new StateApplier(environment, settings, storage, raftEffects, state, core, new ApplierListener());
         recoveryDriver =
                 new RecoveryDriver(environment, settings.recovery(), storage, raft, applier, proposals, core, observer);
         recovery = recoveryDriver.getRecovery();
         repairCount = storage.hasFoundDamage() && !storage.isStaleAndEmpty(environment.getReplicaCount()) ? 1 : 0;
+        registry = new ReplicaRegistry(core);
     }
 
-    /** Takes ownership of {@code storage}. The caller then calls {@link #tick} and connects the peers. */
+    /**
+     * Takes ownership of {@code storage}. The caller then calls {@link #tick} and connects the peers.
+     *
+     * @param observer may register further components
+     */
     public static Replica start(
             ReplicaEnvironment environment,
             ReplicaSettings settings,
             ReplicaStorage storage,
             ReplicaObserver observer) {
         Replica replica = new Replica(environment, settings, storage, observer);
+        replica.registerComponents();
         replica.state.preloadCheckpoint();
         replica.core.execute(() -> {
             replica.tickRaft(environment.getNanos());
@@ -148,27 +153,9 @@ public final class Replica implements RequestHandler, AutoCloseable {
         return replica;
     }
 
-    public PeerListener getPeerListener() {
-        return getPeerListener((peerId, message) -> {});
-    }
-
-    /** Passes each {@code PeerMessageType.MONITORING} message to {@code monitor}, on the network's thread. */
-    public PeerListener getPeerListener(BiConsumer<Integer, ByteReader> monitor) {
-        return new PeerMessageRouter(
-                core,
-                raftEffects,
-                recovery,
-                proposals,
-                state.getDigestMonitor(),
-                maintenance.getMemoryMonitor(),
-                peerCommits,
-                peerId -> {
-                    readFailures.onPeerConnected(environment.getNanos());
-                    if (peerId == raft.getLeaderId()) {
-                        commands.resendAll(environment.getNanos());
-                    }
-                },
-                monitor);
+    /** Returns the listener for the transport. */
+    public PeerMessageRouter getPeerListener() {
+        return registry.getPeerRouter();
     }
 
     /** Advances timeouts and pacing; call it every few milliseconds. */
@@ -191,12 +178,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     @Override
     public void administer(AdminRequest request, Consumer<ReplicaStatus> callback) {
         core.execute(() -> {
-            switch (request.action()) {
-                case GET_STATUS -> {}
-                case COMPUTE_DIGEST -> proposals.propose(EntryType.DIGEST, NO_PAYLOAD);
-                case CHECKPOINT -> proposals.propose(EntryType.CHECKPOINT, NO_PAYLOAD);
-                case TRANSFER_LEADERSHIP -> leadership.transferLeadership(request.argument());
-            }
+            registry.startAdminAction(request);
             callback.accept(getStatus());
         });
     }
@@ -308,6 +290,27 @@ public final class Replica implements RequestHandler, AutoCloseable {
         storage.close();
     }
 
+    private void registerComponents() {
+        PeerMessageRouter router = registry.getPeerRouter();
+        raftEffects.register(registry);
+        registry.addEntryListener(maintenance::onDispatched);
+        recoveryDriver.register(registry);
+        proposals.register(router);
+        state.getDigestMonitor().register(router);
+        maintenance.getMemoryMonitor().register(router);
+        peerCommits.register(router);
+        router.addConnectionListener(peerId -> {
+            readFailures.onPeerConnected(environment.getNanos());
+            if (peerId == raft.getLeaderId()) {
+                commands.resendAll(environment.getNanos());
+            }
+        });
+        registry.registerAdminAction(Action.COMPUTE_DIGEST, _ -> proposals.propose(EntryType.DIGEST, NO_PAYLOAD));
+        registry.registerAdminAction(Action.CHECKPOINT, _ -> proposals.propose(EntryType.CHECKPOINT, NO_PAYLOAD));
+        registry.registerAdminAction(Action.TRANSFER_LEADERSHIP, leadership::transferLeadership);
+        observer.registerComponents(registry);
+    }
+
     /**
      * After a pause, requests can precede the next tick, and would run at the log time before the pause. Only the wall
      * clock shows a suspension of the machine. After either, a follower must not report its former reading.
@@ -395,14 +398,12 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private void sendRequests(long nowNanos) {
         commands.flush(nowNanos);
         proposals.flush(nowNanos);
-        reads.requestReadIndex(raft, nowNanos);
+        reads.requestReadIndex(raftEffects, nowNanos);
         raftEffects.flush();
     }
 
     private @Nullable Refusal findRefusal(long nowNanos) {
-        if (recovery.getReadiness() == Readiness.RECOVERING
-                || applier.hasLargeBacklog()
-                || !raft.getVotingState().isVoting()) {
+        if (!getCondition().canServe()) {
             return Refusal.RECOVERING;
         }
         if (!leadership.hasRecentLeader(nowNanos)) {
@@ -423,8 +424,14 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 || state.getEngine().getDispatchedPoint().term() == raft.getTerm();
     }
 
-    private boolean isRecovering() {
-        return recovery.getReadiness() != Readiness.COMPLETE || applier.hasLargeBacklog();
+    private ReplicaCondition getCondition() {
+        return new ReplicaCondition(
+                raft.getVotingState().isVoting(),
+                !raft.isBehindLeaderTail(),
+                recoveryDriver.isVoting() && raft.isMetadataDurable() && !health.isDiskStalled(),
+                recovery.getReadiness(),
+                applier.hasLargeBacklog(),
+                state.getDetailsDamage() != null);
     }
 
     /** Returns whether the log starts after the first entry, and neither a checkpoint nor a gap accounts for that. */
@@ -464,10 +471,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     public ReplicaStatus getStatus() {
         Engine engine = state.getEngine();
         LogPoint applied = engine.isStarted() ? engine.getAppliedPoint() : LogPoint.ORIGIN;
-        boolean hasWholeState = raft.getVotingState().isVoting()
-                && !raft.isBehindLeaderTail()
-                && !isRecovering()
-                && state.getDetailsDamage() == null;
+        ReplicaCondition condition = getCondition();
         long highestCommitIndex = Math.max(raft.getLeaderCommitIndex(), peerCommits.getHighestCommitIndex());
         return new ReplicaStatus(
                 environment.getReplicaId(),
@@ -479,7 +483,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 raft.getTerm(),
                 raft.getLeaderId(),
                 isServing(),
-                recoveryDriver.isVoting() && raft.isMetadataDurable() && !health.isDiskStalled(),
+                condition.canVote(),
                 raft.getLeaderCommitIndex(),
                 applied.index(),
                 applied.position(),
@@ -493,7 +497,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 startMillis,
                 state.getDigestMonitor().getLocalDigests(),
                 recovery.getStatus(),
-                health.getHealth(hasWholeState));
+                health.getHealth(condition.isComplete(), registry.listStatusWarnings()));
     }
 
     private final class ApplierListener implements StateApplier.Listener {
@@ -505,11 +509,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 logRate.recordEntry(entry.payload().length);
             }
             engine.dispatch(entry, commands.claimEntry(entry, environment.nanoClock()));
-            raftEffects.getPayloadResolver().onDispatched(entry);
-            maintenance.onDispatched(entry);
-            if (entry.type() == EntryType.SNAPSHOT) {
-                recovery.onSnapshotMarker(entry);
-            }
+            registry.publishEntry(entry);
         }
 
         @Override

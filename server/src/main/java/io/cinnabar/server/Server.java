@@ -7,6 +7,7 @@ import io.cinnabar.api.http.HttpSettings;
 import io.cinnabar.api.metrics.ReplicaMonitor;
 import io.cinnabar.backup.BackupLinkPurger;
 import io.cinnabar.client.transport.Transport;
+import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.migration.InventoryMigration;
@@ -160,7 +161,8 @@ public final class Server implements AutoCloseable {
             background.execute(prefaulter::start);
             monitor = new ReplicaMonitor(
                     replica, transport, replicaId, configuration.cluster().getReplicaCount());
-            transport.start(replica.getPeerListener(monitor::receiveMessage), members, listenAddress);
+            replica.getPeerListener().registerReceiver(PeerMessageType.MONITORING, monitor::receiveMessage);
+            transport.start(replica.getPeerListener(), members, listenAddress);
             replica.setCertificateExpiry(security::getCertificateExpiryMillis);
             replica.setResidentBytes(() -> ResidentMemory.readBytes(runtime.getPid()));
             replica.setMemoryLimit(memoryLimit.join());

@@ -8,16 +8,20 @@ import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.admin.StateDigest;
 import io.cinnabar.replica.payload.PathLoad;
 import io.cinnabar.replica.payload.PathReport;
+import io.cinnabar.replica.payload.PayloadResolver;
 import io.cinnabar.replica.payload.Proposal;
 import io.cinnabar.replica.request.LatencyMonitor;
 import io.cinnabar.replica.request.ProposalRouter;
 import io.cinnabar.replica.request.RequestSettings;
+import io.cinnabar.replica.state.DigestMonitor;
+import io.cinnabar.replica.status.PeerCommitMonitor;
 import io.cinnabar.server.fuzz.Samples;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class PeerMessageFuzzTests {
@@ -26,16 +30,15 @@ class PeerMessageFuzzTests {
 
     // Decoding uses none of the components, and the tasks for them are only counted.
     private int decodedCount;
-    private final PeerMessageRouter router = new PeerMessageRouter(
-            task -> decodedCount++,
-            null,
-            null,
-            new ProposalRouter(ENVIRONMENT, RequestSettings.DEFAULT, null, null, new LatencyMonitor()),
-            null,
-            null,
-            null,
-            peerId -> {},
-            (peerId, reader) -> {});
+    private final PeerMessageRouter router = new PeerMessageRouter(task -> decodedCount++);
+
+    @BeforeEach
+    void registerDecoders() {
+        new ProposalRouter(ENVIRONMENT, RequestSettings.DEFAULT, null, null, new LatencyMonitor()).register(router);
+        new PayloadResolver(1, null, null, null).register(router, null);
+        new DigestMonitor(1, 3, null, null).register(router);
+        new PeerCommitMonitor(1, 3, null).register(router);
+    }
 
     @Test
     void mutatedProposalIsDecodedOrDropped() {

@@ -117,6 +117,7 @@ public record ClusterHealth(
             warnings.add(
                     "The disk of replica %d is almost full, so it refuses commands.".formatted(status.replicaId()));
         }
+        health.warnings().forEach(warning -> warnings.add("Replica %d: %s".formatted(status.replicaId(), warning)));
         Instant expiryTime = Instant.ofEpochMilli(health.certificateExpiryMillis());
         if (ReplicaHealth.isCertificateExpiring(expiryTime, now)) {
             warnings.add("A certificate of replica %d %s at %s."

@@ -4,6 +4,7 @@ import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param isStale whether it may not vote because its disk was empty, damaged, copied or rolled back
  * @param isAtMemoryLimit whether its own limit is reached. {@link SalesState#MEMORY_FULL} also follows from a peer's.
  * @param fullPartitionCount the partitions that refuse to grow because free blocks take the memory, here or on a peer
+ * @param warnings sentences of its components on what needs an operator
  */
 public record ReplicaHealth(
         SalesState sales,
@@ -27,7 +29,8 @@ public record ReplicaHealth(
         long residentBytes,
         boolean isStale,
         boolean isAtMemoryLimit,
-        int fullPartitionCount) {
+        int fullPartitionCount,
+        List<String> warnings) {
     public static final long NO_CERTIFICATE = Long.MAX_VALUE;
 
     private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
@@ -48,7 +51,8 @@ public record ReplicaHealth(
                 0,
                 false,
                 false,
-                0);
+                0,
+                List.of());
     }
 
     /** Returns null without TLS. */
@@ -64,15 +68,17 @@ public record ReplicaHealth(
                 reader.readLong(),
                 reader.readString(),
                 reader.readLong(),
-                // The status of a replica of an earlier build ends here.
-                reader.getRemaining() > 0 && reader.readBoolean(),
-                reader.getRemaining() > 0 && reader.readBoolean(),
-                reader.getRemaining() > 0 ? reader.readInt() : 0);
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readInt(),
+                // The status of release 0.2.0 ends here.
+                reader.getRemaining() > 0 ? reader.readList(ByteReader::readString) : List.of());
     }
 
     void encode(ByteWriter writer) {
         writer.writeEnum(sales).writeBoolean(isComplete).writeBoolean(isDiskStalled);
         writer.writeLong(certificateExpiryMillis).writeString(version).writeLong(residentBytes);
         writer.writeBoolean(isStale).writeBoolean(isAtMemoryLimit).writeInt(fullPartitionCount);
+        writer.writeList(warnings, (warning, output) -> output.writeString(warning));
     }
 }

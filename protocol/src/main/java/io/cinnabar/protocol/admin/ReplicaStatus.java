@@ -74,10 +74,7 @@ public record ReplicaStatus(
                 reader.readLong(),
                 reader.readList(StateDigest::decode),
                 RecoveryStatus.decode(reader),
-                // During an upgrade, the status shows which replicas still run the old version.
-                reader.getRemaining() == 0
-                        ? ReplicaHealth.fromFlags(isServing, isVoting, "0.1.x")
-                        : ReplicaHealth.decode(reader));
+                ReplicaHealth.decode(reader));
     }
 
     public void encode(ByteWriter writer) {
@@ -94,7 +91,7 @@ public record ReplicaStatus(
                 .writeLong(startMillis);
         writer.writeList(digests, StateDigest::encode);
         recovery.encode(writer);
-        // Clients of 0.1.x ignore trailing bytes, so new fields go last.
+        // Clients ignore trailing bytes, so new fields go last.
         health.encode(writer);
     }
 

@@ -9,8 +9,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class HealthTests {
     private static final Instant NOW = Instant.parse("2040-01-01T00:00:00Z");
@@ -34,6 +32,9 @@ class HealthTests {
                 .writeLong(13);
         earlier.writeList(List.<StateDigest>of(), StateDigest::encode);
         RecoveryStatus.NONE.encode(earlier);
+        earlier.writeEnum(SalesState.MEMORY_FULL).writeBoolean(true).writeBoolean(false);
+        earlier.writeLong(NOW.toEpochMilli()).writeString("1.0.0").writeLong(1L << 32);
+        earlier.writeBoolean(false).writeBoolean(false).writeInt(0);
         byte[] earlierBytes = earlier.finish();
         ReplicaStatus status = createStatus(SalesState.MEMORY_FULL, true, NOW);
         ByteWriter current = new ByteWriter();
@@ -42,9 +43,28 @@ class HealthTests {
 
         assertThat(currentBytes).startsWith(earlierBytes);
         assertThat(ReplicaStatus.decode(new ByteReader(currentBytes))).isEqualTo(status);
-        ReplicaStatus earlierStatus = ReplicaStatus.decode(new ByteReader(earlierBytes));
-        assertThat(earlierStatus.health().version()).isEqualTo("0.1.x");
-        assertThat(earlierStatus.isReady()).isTrue();
+        assertThat(ReplicaStatus.decode(new ByteReader(earlierBytes))).isEqualTo(status);
+    }
+
+    @Test
+    void warningOfAComponentNamesItsReplica() {
+        ReplicaHealth health = new ReplicaHealth(
+                SalesState.RUNNING,
+                true,
+                false,
+                ReplicaHealth.NO_CERTIFICATE,
+                "1.0.0",
+                0,
+                false,
+                false,
+                0,
+                List.of("The link is slow."));
+        ByteWriter writer = new ByteWriter();
+        createStatus(1, health, List.of()).encode(writer);
+        ReplicaStatus decoded = ReplicaStatus.decode(new ByteReader(writer.finish()));
+
+        assertThat(ClusterHealth.evaluate(List.of(decoded), 1, NOW).warnings())
+                .containsExactly("Replica 1: The link is slow.");
     }
 
     @Test
@@ -97,17 +117,6 @@ class HealthTests {
         assertThat(listWarnings(Duration.ofDays(-1))).singleElement().asString().contains("expired at");
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Integer.BYTES, Integer.BYTES + 2})
-    void statusWithoutTheLatestFlagsIsDecoded(int missingBytes) {
-        ReplicaStatus status = createStatus(SalesState.RUNNING, true, NOW);
-        ByteWriter writer = new ByteWriter();
-        status.encode(writer);
-
-        assertThat(ReplicaStatus.decode(new ByteReader(writer.getArray(), 0, writer.getLength() - missingBytes)))
-                .isEqualTo(status);
-    }
-
     @Test
     void replicaThatAnswersButDoesNotVoteIsNamed() {
         ReplicaStatus running = createStatus(1, createHealth(SalesState.RUNNING, false), List.of());
@@ -146,7 +155,7 @@ class HealthTests {
 
     private static ReplicaHealth createHealth(SalesState sales, boolean isAtMemoryLimit) {
         return new ReplicaHealth(
-                sales, true, false, ReplicaHealth.NO_CERTIFICATE, "1.0.0", 0, false, isAtMemoryLimit, 0);
+                sales, true, false, ReplicaHealth.NO_CERTIFICATE, "1.0.0", 0, false, isAtMemoryLimit, 0, List.of());
     }
 
     private static List<String> listWarnings(Duration validity) {
@@ -163,7 +172,16 @@ class HealthTests {
         return createStatus(
                 1,
                 new ReplicaHealth(
-                        sales, isComplete, false, expiryTime.toEpochMilli(), "1.0.0", 1L << 32, false, false, 0),
+                        sales,
+                        isComplete,
+                        false,
+                        expiryTime.toEpochMilli(),
+                        "1.0.0",
+                        1L << 32,
+                        false,
+                        false,
+                        0,
+                        List.of()),
                 List.of());
     }
 

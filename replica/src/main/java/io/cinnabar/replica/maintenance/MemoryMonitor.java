@@ -5,6 +5,7 @@ import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.engine.partition.ImageSpace;
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.replica.PeerMessageRouter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -41,6 +42,14 @@ public final class MemoryMonitor {
         this.transport = transport;
         reportsByReplicaIndex = new Report[replicaCount];
         Arrays.fill(reportsByReplicaIndex, new Report(MemoryPressure.NONE, PartitionPressures.NONE, 0));
+    }
+
+    public void register(PeerMessageRouter router) {
+        router.registerDecoder(PeerMessageType.MEMORY_PRESSURE, (peerId, body) -> {
+            MemoryPressure peerPressure = body.readEnum(MemoryPressure.values());
+            PartitionPressures peerPartitions = PartitionPressures.read(body);
+            return () -> recordPeerPressure(peerId, peerPressure, peerPartitions);
+        });
     }
 
     /** Returns the pressure on all partitions. */

@@ -2,8 +2,11 @@ package io.cinnabar.replica.payload;
 
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.PeerTransport;
+import io.cinnabar.consensus.CommittedLog;
 import io.cinnabar.consensus.RaftMessage.AppendRequest;
+import io.cinnabar.engine.PayloadCodec;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.replica.PeerMessageRouter;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import java.util.ArrayDeque;
@@ -66,6 +69,20 @@ public final class PayloadResolver {
         this.transport = transport;
         this.distributor = distributor;
         this.receiver = receiver;
+    }
+
+    public void register(PeerMessageRouter router, CommittedLog log) {
+        router.registerDecoder(PeerMessageType.PAYLOAD_REQUEST, (peerId, body) -> {
+            long index = body.readLong();
+            return () -> sendPayload(peerId, log.getEntry(index));
+        });
+        router.registerDecoder(PeerMessageType.PAYLOAD, (peerId, body) -> {
+            byte[] payload = body.readBytes(body.getRemaining());
+            PayloadCodec.validate(payload);
+            return () -> addPayload(payload);
+        });
+        router.addConnectionListener(this::onPeerConnected);
+        router.addDisconnectionListener(this::onPeerDisconnected);
     }
 
     public PayloadRecipients getRecipients() {

@@ -7,6 +7,7 @@ import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.replica.PeerMessageRouter;
 import io.cinnabar.replica.ReplicaEnvironment;
 import io.cinnabar.replica.payload.PathReport;
 import io.cinnabar.replica.payload.PayloadId;
@@ -91,6 +92,12 @@ public final class ProposalRouter {
         this.raft = raft;
         this.payloads = payloads;
         this.pacer = new BatchPacer(settings.maxBatchIntervalNanos(), latencyMonitor);
+    }
+
+    public void register(PeerMessageRouter router) {
+        router.registerDecoder(PeerMessageType.PROPOSAL, (peerId, body) -> decodeProposal(body));
+        router.registerDecoder(PeerMessageType.SHARED_PROPOSAL, this::decodeSharedProposal);
+        router.registerDecoder(PeerMessageType.PATH_REPORT, this::decodePathReport);
     }
 
     /** Sends the entry to the current leader, which may lose it. Returns false if there is none. */

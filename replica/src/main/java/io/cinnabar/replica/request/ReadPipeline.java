@@ -1,6 +1,6 @@
 package io.cinnabar.replica.request;
 
-import io.cinnabar.consensus.Raft;
+import io.cinnabar.consensus.ReadIndexSource;
 import io.cinnabar.engine.BatchResults;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.protocol.Refusal;
@@ -47,11 +47,11 @@ public final class ReadPipeline {
         unanswered.add(group);
     }
 
-    public void requestReadIndex(Raft raft, long nowNanos) {
+    public void requestReadIndex(ReadIndexSource source, long nowNanos) {
         if (!unrequested.isEmpty() && pacer.tryStartBatch(!unconfirmedByRoundId.isEmpty(), nowNanos)) {
             unconfirmedByRoundId.put(++lastRoundId, unrequested);
             unrequested = new ArrayList<>();
-            raft.requestReadIndex(lastRoundId);
+            source.requestReadIndex(lastRoundId);
         }
     }
 

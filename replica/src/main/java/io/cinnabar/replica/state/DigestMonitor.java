@@ -4,6 +4,7 @@ import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.admin.StateDigest;
+import io.cinnabar.replica.PeerMessageRouter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,11 +25,19 @@ public final class DigestMonitor {
     private final Map<Integer, List<StateDigest>> digestsByPeerId = new HashMap<>();
     private long broadcastNanos;
 
-    DigestMonitor(int replicaId, int replicaCount, PeerTransport transport, Consumer<String> divergenceListener) {
+    public DigestMonitor(
+            int replicaId, int replicaCount, PeerTransport transport, Consumer<String> divergenceListener) {
         this.replicaId = replicaId;
         this.replicaCount = replicaCount;
         this.transport = transport;
         this.divergenceListener = divergenceListener;
+    }
+
+    public void register(PeerMessageRouter router) {
+        router.registerDecoder(PeerMessageType.DIGESTS, (peerId, body) -> {
+            List<StateDigest> peerDigests = body.readList(StateDigest::decode);
+            return () -> setPeerDigests(peerId, peerDigests);
+        });
     }
 
     void addLocalDigest(StateDigest digest) {
@@ -41,7 +50,7 @@ public final class DigestMonitor {
         compareDigests();
     }
 
-    public void setPeerDigests(int peerId, List<StateDigest> peerDigests) {
+    private void setPeerDigests(int peerId, List<StateDigest> peerDigests) {
         digestsByPeerId.put(peerId, peerDigests);
         compareDigests();
     }

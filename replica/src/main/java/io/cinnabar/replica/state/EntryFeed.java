@@ -1,6 +1,6 @@
 package io.cinnabar.replica.state;
 
-import io.cinnabar.consensus.Raft;
+import io.cinnabar.consensus.CommittedLog;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.log.Log;
 import java.util.ArrayDeque;
@@ -9,11 +9,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The committed entries after one point, in order: those that a rejoin has queued, else from Raft's cache, else from
+ * The committed entries after one point, in order: those that a rejoin has queued, else from the log's cache, else from
  * the local log. Confined to the core thread.
  */
 final class EntryFeed {
-    private final Raft raft;
+    private final CommittedLog committedLog;
     private final Log log;
     private final Supplier<LocalLogReader> readerFactory;
     private final ArrayDeque<LogEntry> queuedEntries = new ArrayDeque<>();
@@ -21,8 +21,8 @@ final class EntryFeed {
     private long queuedBytes;
     private long lastPolledIndex;
 
-    EntryFeed(Raft raft, Log log, Supplier<LocalLogReader> readerFactory, long startIndex) {
-        this.raft = raft;
+    EntryFeed(CommittedLog committedLog, Log log, Supplier<LocalLogReader> readerFactory, long startIndex) {
+        this.committedLog = committedLog;
         this.log = log;
         this.readerFactory = readerFactory;
         lastPolledIndex = startIndex;
@@ -82,15 +82,15 @@ final class EntryFeed {
 
     private @Nullable LogEntry findLocalEntry(long index) {
         // During a repair the log may be damaged, and the repair ends by discarding it.
-        if (index > raft.getCommitIndex() || raft.isAwaitingRepair()) {
+        if (index > committedLog.getCommitIndex() || committedLog.isAwaitingRepair()) {
             return null;
         }
-        LogEntry cached = raft.getEntry(index);
+        LogEntry cached = committedLog.getEntry(index);
         if (cached != null) {
             closeReader();
             return cached;
         }
-        boolean isBeforeLog = index <= raft.getGapIndex() || index < log.getFirstIndex();
+        boolean isBeforeLog = index <= committedLog.getGapIndex() || index < log.getFirstIndex();
         long lastIndex = isBeforeLog ? log.findLastReadableIndex(index) : log.getLastReadableIndex();
         if (isBeforeLog && lastIndex < index) {
             closeReader();

@@ -1,6 +1,6 @@
 package io.cinnabar.replica.state;
 
-import io.cinnabar.consensus.Raft;
+import io.cinnabar.consensus.CommittedLog;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.PartitionSource;
 import io.cinnabar.engine.PayloadCodec;
@@ -32,7 +32,7 @@ public final class StateApplier implements AutoCloseable {
     private final ReplicaEnvironment environment;
     private final ReplicaSettings settings;
     private final ReplicaStorage storage;
-    private final Raft raft;
+    private final CommittedLog committedLog;
     private final StateHolder state;
     private final Executor core;
     private final Listener listener;
@@ -57,14 +57,14 @@ public final class StateApplier implements AutoCloseable {
             ReplicaEnvironment environment,
             ReplicaSettings settings,
             ReplicaStorage storage,
-            Raft raft,
+            CommittedLog committedLog,
             StateHolder state,
             Executor core,
             Listener listener) {
         this.environment = environment;
         this.settings = settings;
         this.storage = storage;
-        this.raft = raft;
+        this.committedLog = committedLog;
         this.state = state;
         this.core = core;
         this.listener = listener;
@@ -96,7 +96,7 @@ public final class StateApplier implements AutoCloseable {
     /** A migration counts as a backlog, so that its state is neither served, nor stored, nor compared. */
     public boolean hasLargeBacklog() {
         return isMigrating()
-                || raft.getLeaderCommitIndex() - getDispatchedIndex()
+                || committedLog.getLeaderCommitIndex() - getDispatchedIndex()
                         > settings.recovery().maxBacklogEntries();
     }
 
@@ -118,7 +118,7 @@ public final class StateApplier implements AutoCloseable {
                 feed == null ? 0 : feed.getQueuedBytes(),
                 isEngineFed() ? engine.getAppliedPoint().index() : 0,
                 isMigrating()
-                        || raft.getCommitIndex() - getDispatchedIndex()
+                        || committedLog.getCommitIndex() - getDispatchedIndex()
                                 > settings.recovery().maxBacklogEntries(),
                 engine.getPendingPartitionCount(),
                 state.getDetailsDamage() != null);
@@ -188,7 +188,7 @@ public final class StateApplier implements AutoCloseable {
             return;
         }
         if (migration != null) {
-            migration.poll(raft.getCommitIndex());
+            migration.poll(committedLog.getCommitIndex());
             return;
         }
         Engine engine = state.getEngine();
@@ -235,7 +235,7 @@ public final class StateApplier implements AutoCloseable {
 
     /** After a transfer the state can be ahead of the log, and a checkpoint there would reset the log at a restart. */
     private boolean canStoreCheckpoint() {
-        return isBasedOnCheckpoint() && getDispatchedIndex() <= raft.getCommitIndex();
+        return isBasedOnCheckpoint() && getDispatchedIndex() <= committedLog.getCommitIndex();
     }
 
     /** A replica that is behind skips checkpoints, but not so many that it could never discard its log. */
@@ -261,7 +261,7 @@ public final class StateApplier implements AutoCloseable {
             migration = null;
         }
         origin = newOrigin;
-        feed = new EntryFeed(raft, storage.log(), this::createLogReader, point.index());
+        feed = new EntryFeed(committedLog, storage.log(), this::createLogReader, point.index());
         return feed;
     }
 

@@ -12,6 +12,7 @@ import io.cinnabar.replica.RaftEffects;
 import io.cinnabar.replica.maintenance.MemoryMonitor;
 import io.cinnabar.replica.maintenance.MemoryPressure;
 import io.cinnabar.replica.request.RequestPath;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -97,7 +98,7 @@ public final class HealthMonitor {
      *
      * @param hasWholeState whether the replica lacks no part of the state, and has no gap in its log
      */
-    public ReplicaHealth getHealth(boolean hasWholeState) {
+    public ReplicaHealth getHealth(boolean hasWholeState, List<String> warnings) {
         return new ReplicaHealth(
                 computeSalesState(),
                 hasWholeState && !isDiskStalled,
@@ -107,7 +108,8 @@ public final class HealthMonitor {
                 residentBytes.getAsLong(),
                 raftEffects.getRaft().getVotingState() == VotingState.STALE,
                 memory.isLocallyFull(),
-                memory.countFullPartitions());
+                memory.countFullPartitions(),
+                warnings);
     }
 
     private SalesState computeSalesState() {

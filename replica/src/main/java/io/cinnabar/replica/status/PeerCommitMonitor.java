@@ -3,6 +3,7 @@ package io.cinnabar.replica.status;
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.replica.PeerMessageRouter;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -32,8 +33,11 @@ public final class PeerCommitMonitor {
         this.transport = transport;
     }
 
-    public void recordCommitIndex(int peerId, long commitIndex) {
-        reportsByPeerId.put(peerId, new Report(commitIndex, nowNanos));
+    public void register(PeerMessageRouter router) {
+        router.registerDecoder(PeerMessageType.COMMIT_INDEX, (peerId, body) -> {
+            long commitIndex = body.readLong();
+            return () -> reportsByPeerId.put(peerId, new Report(commitIndex, nowNanos));
+        });
     }
 
     public void tick(long newNowNanos, long commitIndex) {

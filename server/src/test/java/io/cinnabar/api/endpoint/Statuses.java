@@ -12,7 +12,7 @@ final class Statuses {
 
     static ReplicaHealth createHealth(SalesState sales, boolean isComplete, boolean isDiskStalled) {
         return new ReplicaHealth(
-                sales, isComplete, isDiskStalled, ReplicaHealth.NO_CERTIFICATE, "1.0.0", 0, false, false, 0);
+                sales, isComplete, isDiskStalled, ReplicaHealth.NO_CERTIFICATE, "1.0.0", 0, false, false, 0, List.of());
     }
 
     static ReplicaStatus createStatus(int replicaId, boolean isVoting, ReplicaHealth health) {

@@ -48,7 +48,7 @@ public final class Samples {
             12,
             List.of(DIGEST),
             new RecoveryStatus("replay", 1, List.of(2L, 3L), 4, List.of(new RecoveryStatus.Event("started", 5))),
-            new ReplicaHealth(SalesState.RUNNING, true, false, 13, "1.0.0", 14, true, true, 15));
+            new ReplicaHealth(SalesState.RUNNING, true, false, 13, "1.0.0", 14, true, true, 15, List.of("A warning.")));
 
     public static final DepartureDefinition DEFINITION = new DepartureDefinition(
             new DepartureId("T1", LocalDate.of(2030, 1, 1)),
