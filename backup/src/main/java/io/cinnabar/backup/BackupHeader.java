@@ -1,5 +1,6 @@
 package io.cinnabar.backup;
 
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
@@ -35,7 +36,7 @@ public record BackupHeader(
     private static final long MAGIC = 0x50554B4341424E43L;
 
     /** From version 3, the upper half of its four bytes holds flags. */
-    private static final int VERSION = 6;
+    private static final int VERSION = FormatVersion.CURRENT;
 
     private static final int FIRST_IMAGE_VERSION = 3;
     private static final int FIRST_VERSION_WITH_COMPLETE_TIME = 4;

@@ -8,6 +8,7 @@ import io.cinnabar.backup.OnlineBackup;
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.admin.ClusterAdministrator;
 import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.localcluster.Directories;
 import io.cinnabar.localcluster.EmbeddedCluster;
@@ -31,10 +32,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Every release must open what each earlier one stored. A fixture is never changed: a release that changes a format
- * adds one with {@code -Dfixture.output=src/test/fixtures/VERSION.zip}.
+ * Every release must open what each earlier one stored. A released fixture is never changed.
+ * {@code bin/record-fixtures} records that of the current {@link FormatVersion}.
  */
 class StoredFormatTests {
+    private static final Path FIXTURE_DIRECTORY = Path.of("src/test/fixtures");
     private static final BackupProgress NO_PROGRESS = (doneBytes, totalBytes) -> {};
     private static final int CHECKPOINTED_COUNT = 20;
     private static final int LOGGED_COUNT = 30;
@@ -43,7 +45,7 @@ class StoredFormatTests {
     Path root;
 
     static List<Path> listFixtures() throws IOException {
-        try (Stream<Path> files = Files.list(Path.of("src/test/fixtures"))) {
+        try (Stream<Path> files = Files.list(FIXTURE_DIRECTORY)) {
             return files.sorted().toList();
         }
     }
@@ -56,8 +58,9 @@ class StoredFormatTests {
 
     @Test
     void currentDataDirectoryAndBackupOpen() throws IOException, InterruptedException {
-        Path fixture = Path.of(
-                System.getProperty("fixture.output", root.resolve("current.zip").toString()));
+        Path fixture = (Boolean.getBoolean("fixture.record") ? FIXTURE_DIRECTORY : root)
+                .resolve("format-%d.zip".formatted(FormatVersion.CURRENT));
+        Files.deleteIfExists(fixture);
         writeFixture(fixture);
         assertOpens(fixture);
     }

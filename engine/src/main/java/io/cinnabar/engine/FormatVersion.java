@@ -14,19 +14,21 @@ public final class FormatVersion {
     /** Releases 0.1.1 and 0.1.2, whose stored bytes differ from those of {@link #V1}, but not their replies. */
     public static final int V2 = 2;
 
-    /** Commit 8a3e90a: the state is images and details, and remembers the bookings that ended or moved. */
+    /** The state is images and details, and remembers the bookings that ended or moved. */
     public static final int V3 = 3;
 
-    /** Commit e23d75b8. Like each later version, it opens the state of {@link #V3} as it is, and has other rules. */
+    /** Like each later version, it opens the state of {@link #V3} as it is, and has other rules. */
     public static final int V4 = 4;
 
-    /** Commit 18c5dd31. */
     public static final int V5 = 5;
 
     /** Release 0.2.0. */
     public static final int V6 = 6;
 
-    public static final int CURRENT = V6;
+    /** Release 0.3.0. */
+    public static final int V7 = 7;
+
+    public static final int CURRENT = V7;
 
     private static final int VALUE_BITS = 16;
 

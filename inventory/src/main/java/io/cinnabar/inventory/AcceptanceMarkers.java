@@ -1,10 +1,10 @@
 package io.cinnabar.inventory;
 
 import io.cinnabar.engine.ExecutionContext;
-import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.deduplication.ResultStore;
 import io.cinnabar.engine.deduplication.StoredResult;
 import io.cinnabar.engine.partition.Segment;
+import io.cinnabar.inventory.state.Rules;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.inventory.KeyedCommand;
@@ -31,7 +31,7 @@ public final class AcceptanceMarkers {
      * definition.
      */
     boolean hasMarker(Request command, int keyedOffset, ExecutionContext context) {
-        return context.getFormatVersion() >= FormatVersion.V6
+        return Rules.forEntry(context).hasAcceptanceMarkers()
                 && (Envelope.getDeadline(command.array, command.offset) & KeyedCommand.UNIQUE_LOW_HALF_FLAG) != 0
                 && usesDefinition(command.opcode)
                 && (containsMarker(command, 0, context)

@@ -52,10 +52,7 @@ final class DefinitionReplacement {
         newStops = workspace.request.opcode == Opcode.REPLACE_DEPARTURE
                 ? Arrays.copyOf(
                         workspace.request.newStopIndexes, oldDefinition.stops().size())
-                : StopMatcher.matchStops(
-                        oldDefinition.stops(),
-                        newDefinition.stops(),
-                        workspace.departures.getContext().getFormatVersion());
+                : StopMatcher.matchStops(oldDefinition.stops(), newDefinition.stops(), workspace.departures.getRules());
         matchSeats();
     }
 

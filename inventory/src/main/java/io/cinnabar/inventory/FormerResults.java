@@ -1,10 +1,10 @@
 package io.cinnabar.inventory;
 
 import io.cinnabar.engine.ExecutionContext;
-import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.deduplication.ResultPolicy;
 import io.cinnabar.engine.deduplication.ResultStore;
 import io.cinnabar.engine.deduplication.StoredResult;
+import io.cinnabar.inventory.state.Rules;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.inventory.KeyedCommand;
@@ -39,7 +39,7 @@ final class FormerResults {
 
     /** Returns whether the command is that of a probe, and carries the fingerprint that it has with its details. */
     static boolean carriesFingerprint(byte[] array, int offset, ExecutionContext context) {
-        return context.getFormatVersion() >= FormatVersion.V6
+        return Rules.forEntry(context).hasAcceptanceMarkers()
                 && (Envelope.getDeadline(array, offset) & KeyedCommand.FORMER_FINGERPRINT_FLAG) != 0;
     }
 

@@ -8,6 +8,7 @@ import io.cinnabar.engine.details.DetailsConsumer;
 import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.inventory.state.BookingHistory;
+import io.cinnabar.inventory.state.Rules;
 import io.cinnabar.inventory.state.StoredDeparture;
 import io.cinnabar.inventory.state.StoredImportFence;
 import io.cinnabar.protocol.ByteReader;
@@ -98,13 +99,13 @@ public final class InventoryStateMachine implements StateMachine {
             case CANCEL, EXCHANGE -> workspace.readBookingForUpdate(BookingStatus.PURCHASED);
             // The used id of an erasure may be on a departure that only the current reference names.
             case ERASE_DETAILS ->
-                context.getFormatVersion() >= FormatVersion.V5
+                Rules.forEntry(context).recordsUnguardedRequests()
                                 && workspace.readBookingForUpdate(BookingStatus.PURCHASED) == Cause.STALE_REFERENCE
                         ? Cause.STALE_REFERENCE
                         : null;
             default -> null;
         };
-        if (cause == null || (context.getFormatVersion() >= FormatVersion.V4 && canCease(cause))) {
+        if (cause == null || (Rules.forEntry(context).omitsTransientRejections() && canCease(cause))) {
             return false;
         }
         encoder.writeRejection(result, cause);

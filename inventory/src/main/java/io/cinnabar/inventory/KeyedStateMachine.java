@@ -1,7 +1,6 @@
 package io.cinnabar.inventory;
 
 import io.cinnabar.engine.ExecutionContext;
-import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.ForwardingStateMachine;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.deduplication.DeduplicatingStateMachine;
@@ -11,6 +10,7 @@ import io.cinnabar.engine.deduplication.StoredResult;
 import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.inventory.state.AppliedRequests;
+import io.cinnabar.inventory.state.Rules;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
@@ -161,7 +161,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
             shouldStoreResult = true;
             retention = KeyRetention.REJECTED;
         }
-        if (context.getFormatVersion() < FormatVersion.V4) {
+        if (!Rules.forEntry(context).hasRetentionClasses()) {
             retention = KeyRetention.GUARDED;
         }
     }
@@ -174,19 +174,19 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         if (!hasCommand(array, offset)) {
             return false;
         }
-        if (isSharedIdLookup(array, offset, context.getFormatVersion())) {
+        if (isSharedIdLookup(array, offset, context)) {
             return answerSharedIdLookup(array, offset, context, result);
         }
         CommandContext commandContext = new CommandContext(context);
-        return (context.getFormatVersion() >= FormatVersion.V5
+        return (Rules.forEntry(context).hasSharedIdLookups()
                         && answerFromFormerResult(array, offset, commandContext, result))
                 || delegate.answerWithoutGrowth(
                         array, getContentOffset(array, offset), commandContext, result.writeString(""));
     }
 
     @Override
-    public boolean isSharedIdLookup(byte[] array, int offset, int formatVersion) {
-        return formatVersion >= FormatVersion.V5
+    public boolean isSharedIdLookup(byte[] array, int offset, ExecutionContext context) {
+        return Rules.forEntry(context).hasSharedIdLookups()
                 && isKeyed(array, offset)
                 && array[Envelope.getCommandBodyOffset(array, offset) + KeyedCommand.LONG_LIVED_OFFSET]
                         == KeyedCommand.SHARED_ID_LOOKUP;
@@ -364,7 +364,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     }
 
     private boolean leavesUsedId(byte[] array, int keyedOffset, ExecutionContext context) {
-        return context.getFormatVersion() >= FormatVersion.V5
+        return Rules.forEntry(context).recordsUnguardedRequests()
                 && getFlag(array, keyedOffset, KeyedCommand.LONG_LIVED_OFFSET)
                 && KeyRetention.select(describer.getRequest(), true).isUnguarded();
     }
@@ -401,22 +401,22 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         boolean isAccepted = reader.readBoolean();
         int resultOffset = result.getLength();
         result.writeString("");
-        boolean isFourthVersion = context.getFormatVersion() >= FormatVersion.V4;
+        Rules rules = Rules.forEntry(context);
         retention = KeyRetention.select(describer.getRequest(), isAccepted);
         if (isAccepted && hasReceipt) {
             DescribedReceipt receipt = describer.describeReceipt(reader, context);
-            if (isFormerResult && context.getFormatVersion() >= FormatVersion.V6) {
+            if (isFormerResult && rules.hasAcceptanceMarkers()) {
                 receipt = describer.addCommandReference(receipt);
             }
             receipt.write(result.writeBoolean(true));
-            if (isFourthVersion && !delegate.isAdministrative(array, offset)) {
+            if (rules.marksUnprivilegedReceipts() && !delegate.isAdministrative(array, offset)) {
                 result.writeByte(UNPRIVILEGED_MARKER);
             }
         } else {
             result.writeBytes(commandResult.getArray(), 0, commandResult.getLength());
         }
         shouldStoreResult = (isAccepted || !reader.readEnum(CAUSES).isResolvedByCaller())
-                && (isFourthVersion
+                && (rules.storesLongResults()
                         || result.getLength() - resultOffset <= DeduplicatingStateMachine.MAX_RESULT_LENGTH);
     }
 

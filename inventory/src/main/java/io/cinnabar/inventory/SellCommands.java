@@ -51,7 +51,9 @@ final class SellCommands {
         booking.reset(request.idHigh, request.idLow);
         if (allocator.readDuplicate()) {
             boolean isExpired = booking.isHeld() && departures.getLogTime() >= booking.getExpiryTime();
-            return isExpired && departures.hasCurrentRules() ? Cause.BOOKING_ENDED : Cause.DUPLICATE_BOOKING;
+            return isExpired && departures.getRules().hasBookingHistory()
+                    ? Cause.BOOKING_ENDED
+                    : Cause.DUPLICATE_BOOKING;
         }
         return switch (workspace.findOutcome()) {
             case UNKNOWN -> null;

@@ -1,6 +1,6 @@
 package io.cinnabar.inventory;
 
-import io.cinnabar.engine.FormatVersion;
+import io.cinnabar.inventory.state.Rules;
 import io.cinnabar.protocol.inventory.Stop;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,12 +20,12 @@ final class StopMatcher {
     private StopMatcher() {}
 
     /**
-     * Returns the new index of each old stop, or {@link #DROPPED}. From {@link FormatVersion#V6}, calls with a repeated
+     * Returns the new index of each old stop, or {@link #DROPPED}. With {@link Rules#matchesCallsByPosition}, calls with a repeated
      * code match only after the same stops, and only if their count there is unchanged: otherwise an added or removed call
      * would move a booking to another one, and free a part of its range.
      */
-    static int[] matchStops(List<Stop> oldStops, List<Stop> newStops, int formatVersion) {
-        boolean comparesPositions = formatVersion >= FormatVersion.V6;
+    static int[] matchStops(List<Stop> oldStops, List<Stop> newStops, Rules rules) {
+        boolean comparesPositions = rules.matchesCallsByPosition();
         Map<String, Integer> uniqueStops = comparesPositions ? findUniqueStops(oldStops, newStops) : Map.of();
         Map<CallKey, List<Integer>> newCalls = groupCalls(newStops, uniqueStops);
         int[] result = new int[oldStops.size()];

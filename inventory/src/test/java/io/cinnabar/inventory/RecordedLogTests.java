@@ -23,10 +23,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * A stored log must replay to the replies and digests of the release that wrote it. A fixture is never changed: a release
- * with a new {@link FormatVersion} adds one with {@code -Dfixture.output=src/test/fixtures/VERSION.log.gz}.
+ * A stored log must replay to the replies and digests of the release that wrote it. A released fixture is never changed.
+ * {@code bin/record-fixtures} records that of the current {@link FormatVersion}.
  */
 class RecordedLogTests {
+    private static final Path FIXTURE_DIRECTORY = Path.of("src/test/fixtures");
     private static final int COMMAND_COUNT = 8000;
     private static final int SWEEP_INTERVAL = 100;
     private static final int RESTART_INTERVAL = 1900;
@@ -37,7 +38,7 @@ class RecordedLogTests {
             List.of(Duration.ofDays(31), Duration.ofDays(91), Duration.ofDays(6 * 365));
 
     static List<Path> listFixtures() throws IOException {
-        try (Stream<Path> files = Files.list(Path.of("src/test/fixtures"))) {
+        try (Stream<Path> files = Files.list(FIXTURE_DIRECTORY)) {
             return files.sorted().toList();
         }
     }
@@ -50,8 +51,8 @@ class RecordedLogTests {
 
     @Test
     void currentLogReplays(@TempDir Path directory) throws IOException {
-        Path fixture = Path.of(System.getProperty(
-                "fixture.output", directory.resolve("current.log.gz").toString()));
+        Path fixture = (Boolean.getBoolean("fixture.record") ? FIXTURE_DIRECTORY : directory)
+                .resolve("format-%d.log.gz".formatted(FormatVersion.CURRENT));
         try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(fixture))) {
             output.write(recordLog());
         }

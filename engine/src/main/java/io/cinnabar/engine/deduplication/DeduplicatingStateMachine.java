@@ -1,7 +1,7 @@
 package io.cinnabar.engine.deduplication;
 
+import io.cinnabar.engine.EngineRules;
 import io.cinnabar.engine.ExecutionContext;
-import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.ForwardingStateMachine;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.image.Image;
@@ -71,7 +71,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     public void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
         long logTime = context.getLogTime();
         long field = Envelope.getDeadline(array, offset);
-        long deadline = context.getFormatVersion() < FormatVersion.V4 ? field : Deadlines.getDeadline(field);
+        long deadline = EngineRules.forEntry(context).hasPackedDeadlines() ? Deadlines.getDeadline(field) : field;
         if (deadline > logTime + ResultCode.MAX_DEADLINE_MILLIS
                 || Deadlines.getExtraRetentionMillis(field) > Deadlines.MAX_EXTRA_RETENTION_MILLIS) {
             result.writeEnum(ResultCode.DEADLINE_TOO_FAR);
@@ -108,7 +108,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
         Segment shared = context.getSharedSegment();
         convertResults(context);
         results.sweep(shared, context.getLogTime());
-        shared.getImage().mergeFreeBlocksIfExhausted(context.getFormatVersion(), /* isSweep= */ true);
+        shared.getImage().mergeFreeBlocksIfExhausted(EngineRules.forEntry(context), /* isSweep= */ true);
     }
 
     @Override
@@ -119,24 +119,24 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     }
 
     private void convertResults(ExecutionContext context) {
-        if (context.getFormatVersion() >= FormatVersion.V5) {
+        if (EngineRules.forEntry(context).convertsResults()) {
             results.convertResults(context.getSharedSegment(), context.getLogTime(), policy);
         }
     }
 
     private boolean isIgnoredByLookup(byte[] array, int offset, int record, ExecutionContext context) {
         return Deadlines.isLookup(Envelope.getDeadline(array, offset))
-                && policy.isSharedIdLookup(array, offset, context.getFormatVersion())
+                && policy.isSharedIdLookup(array, offset, context)
                 && ResultRecords.getFingerprint(context.getSharedSegment().getImage(), record)
                         != policy.getFingerprint(array, offset);
     }
 
     /** Keeps a share of the capacity for administrative commands, so that no load can prevent closing sales. */
     private boolean hasCapacity(byte[] array, int offset, ExecutionContext context) {
+        EngineRules rules = EngineRules.forEntry(context);
         for (int keyIndex = 0; keyIndex < Envelope.getKeyCount(array, offset); keyIndex++) {
             Image image = context.getSegment(keyIndex).getImage();
-            if (image.isExhausted(context.getFormatVersion())
-                    && !findRoomInExhaustedImage(image, array, offset, context.getFormatVersion())) {
+            if (image.isExhausted(rules) && !findRoomInExhaustedImage(image, array, offset, rules)) {
                 return false;
             }
         }
@@ -144,7 +144,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
         int chunkBytes = ResultStore.getChunkBytes(shared);
         int reserveBytes = capacityBytes / RESERVE_DIVISOR;
         // A full image still has room for what cancels and expires its content, but not for the whole capacity.
-        int limitBytes = shared.getImage().isFullFor(MAX_RESULT_LENGTH, context.getFormatVersion())
+        int limitBytes = shared.getImage().isFullFor(MAX_RESULT_LENGTH, rules)
                 ? Math.min(capacityBytes, FULL_IMAGE_CAPACITY_BYTES)
                 : capacityBytes;
         return chunkBytes < limitBytes - reserveBytes
@@ -152,10 +152,10 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     }
 
     /** Merges free blocks if that is due, and returns whether the command may then execute on {@code image}. */
-    private boolean findRoomInExhaustedImage(Image image, byte[] array, int offset, int formatVersion) {
-        image.mergeFreeBlocksIfExhausted(formatVersion, /* isSweep= */ false);
-        return !image.isExhausted(formatVersion)
-                || (image.hasCapacityForRetirement(formatVersion)
+    private boolean findRoomInExhaustedImage(Image image, byte[] array, int offset, EngineRules rules) {
+        image.mergeFreeBlocksIfExhausted(rules, /* isSweep= */ false);
+        return !image.isExhausted(rules)
+                || (image.hasCapacityForRetirement(rules)
                         && delegate.isAdministrative(array, offset)
                         && !delegate.canGrowState(array, offset));
     }
@@ -192,7 +192,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
             results.append(shared, encodedRecord.writeBytes(result.getArray(), resultOffset, length), logTime);
             resultOffset += length;
         } while (resultOffset < result.getLength());
-        if (context.getFormatVersion() >= FormatVersion.V5) {
+        if (EngineRules.forEntry(context).convertsResults()) {
             results.markConverted(shared); // This result may have created the store.
         }
     }
@@ -213,7 +213,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
             record = isRecordFull ? findRecord(array, offset, part, context) : Image.NULL;
         }
         ByteReader stored = new ByteReader(result.getArray(), resultOffset, result.getLength() - resultOffset);
-        if (context.getFormatVersion() >= FormatVersion.V4 && !policy.canAnswer(array, offset, stored)) {
+        if (EngineRules.forEntry(context).checksStoredResults() && !policy.canAnswer(array, offset, stored)) {
             result.truncate(codeOffset);
             result.writeEnum(ResultCode.REQUEST_ID_REUSED);
         }

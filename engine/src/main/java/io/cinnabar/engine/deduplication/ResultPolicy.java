@@ -1,5 +1,6 @@
 package io.cinnabar.engine.deduplication;
 
+import io.cinnabar.engine.ExecutionContext;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.CommandFingerprints;
 import io.cinnabar.protocol.Deadlines;
@@ -24,7 +25,7 @@ public interface ResultPolicy {
     }
 
     /** Returns whether a lookup ignores a result with another fingerprint, instead of getting {@code REQUEST_ID_REUSED}. */
-    default boolean isSharedIdLookup(byte[] array, int offset, int formatVersion) {
+    default boolean isSharedIdLookup(byte[] array, int offset, ExecutionContext context) {
         return false;
     }
 

@@ -1,5 +1,6 @@
 package io.cinnabar.engine.image;
 
+import io.cinnabar.engine.EngineRules;
 import io.cinnabar.engine.FormatVersion;
 import java.util.Objects;
 import org.agrona.BufferUtil;
@@ -93,34 +94,34 @@ public final class Image {
     }
 
     /** Is {@link #isFull} for a block of {@code byteCount} bytes. Smaller free blocks are no room. */
-    public boolean isFullFor(int byteCount, int formatVersion) {
-        return isFull() || (length >= FULL_LENGTH && formatVersion >= FormatVersion.V4 && !hasFreeBlock(byteCount));
+    public boolean isFullFor(int byteCount, EngineRules rules) {
+        return isFull() || (length >= FULL_LENGTH && rules.hasImageReserve() && !hasFreeBlock(byteCount));
     }
 
     /**
      * Returns whether the reserve of a full image is used up, so that commands must be refused. The length never
      * decreases, so from {@link FormatVersion#V5} free blocks restore the reserve.
      */
-    public boolean isExhausted(int formatVersion) {
-        if (length <= (formatVersion >= FormatVersion.V4 ? EXHAUSTED_LENGTH : THIRD_MAX_LENGTH)) {
+    public boolean isExhausted(EngineRules rules) {
+        if (length <= (rules.hasImageReserve() ? EXHAUSTED_LENGTH : THIRD_MAX_LENGTH)) {
             return false;
         }
-        return formatVersion < FormatVersion.V5
+        return !rules.restoresImageReserve()
                 || !hasFreeBlock(length <= MAX_REUSE_LENGTH ? RESULT_CHUNK_BYTES : MARGIN_BYTES);
     }
 
     /** Returns whether an {@link #isExhausted exhausted} image still admits administrative commands that add no content. */
-    public boolean hasCapacityForRetirement(int formatVersion) {
-        return formatVersion >= FormatVersion.V5 && length <= MAX_RETIREMENT_LENGTH;
+    public boolean hasCapacityForRetirement(EngineRules rules) {
+        return rules.restoresImageReserve() && length <= MAX_RETIREMENT_LENGTH;
     }
 
     /**
      * Merges the adjacent free blocks of an {@link #isExhausted exhausted} image. That visits every free block, so only a
      * sweep repeats it after a small change.
      */
-    public void mergeFreeBlocksIfExhausted(int formatVersion, boolean isSweep) {
-        if (isExhausted(formatVersion)
-                && formatVersion >= FormatVersion.V5
+    public void mergeFreeBlocksIfExhausted(EngineRules rules, boolean isSweep) {
+        if (isExhausted(rules)
+                && rules.restoresImageReserve()
                 && BlockAllocator.countBytesChangedSinceMerge(this) >= (isSweep ? LINE_BYTES : MARGIN_BYTES)) {
             BlockAllocator.mergeFreeBlocks(this);
             recordFragments.clear();

@@ -1,7 +1,6 @@
 package io.cinnabar.inventory.state;
 
 import io.cinnabar.engine.ExecutionContext;
-import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Varints;
@@ -112,7 +111,8 @@ public final class BookingDraft {
     void releaseDetails(ExecutionContext context) {
         if (detailsLength > 0) {
             // An old entry leaves a retired departure's share until the next sweep, whatever the reference lists.
-            boolean isLastReference = !hasRetiredDeparture() && context.getFormatVersion() >= FormatVersion.V3;
+            boolean isLastReference =
+                    !hasRetiredDeparture() && Rules.forEntry(context).hasDepartureStates();
             context.releaseDetails(
                     detailsId, detailsLength * Integer.bitCount(shareMask) / referenceKeyCount, isLastReference);
         }

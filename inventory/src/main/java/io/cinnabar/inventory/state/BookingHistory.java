@@ -30,7 +30,7 @@ public final class BookingHistory {
 
     /** Searches the first {@code keyCount} declared departures for the draft's id. */
     public Outcome findOutcome(BookingDraft booking, int keyCount) {
-        if (!departures.hasCurrentRules()) {
+        if (!departures.getRules().hasBookingHistory()) {
             return Outcome.UNKNOWN;
         }
         int maxOtherKeyCount = UsedIds.NOT_FOUND;
@@ -81,7 +81,7 @@ public final class BookingHistory {
     /** Records the change of a booking that now has the departures in {@code keyMask}, and its next reference. */
     void recordChange(BookingDraft booking, int keyMask) {
         int oldKeyMask = booking.shareMask;
-        if (keyMask == oldKeyMask || !departures.hasCurrentRules()) {
+        if (keyMask == oldKeyMask || !departures.getRules().hasBookingHistory()) {
             return;
         }
         int allKeysMask = keyMask | oldKeyMask;

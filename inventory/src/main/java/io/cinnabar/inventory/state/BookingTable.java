@@ -109,7 +109,8 @@ public final class BookingTable {
     boolean hasCapacityForShare() {
         int usedCount = SlotPool.getUsedCount(departure.image, getPool());
         return !departure.isImageFullFor(PageList.PAGE_BYTES)
-                && (usedCount < Limits.MAX_BOOKING_BYTES / SlotPool.SLOT_BYTES || !departure.hasCurrentRules);
+                && (usedCount < Limits.MAX_BOOKING_BYTES / SlotPool.SLOT_BYTES
+                        || !departure.rules.limitsBookingBytes());
     }
 
     /** Returns whether the draft's booking part has room for {@code newLength} bytes in place of {@code oldLength}. */
@@ -149,7 +150,7 @@ public final class BookingTable {
         if (booking.expiryTime == oldExpiryTime) {
             return;
         }
-        if (booking.isHeld() && booking.expiryTime > oldExpiryTime && departure.hasFifthRules()) {
+        if (booking.isHeld() && booking.expiryTime > oldExpiryTime && departure.rules.postponesExpiryInPlace()) {
             // An extension is admitted at the memory limit, so it must not grow the queue.
             expiryQueue.postpone(booking.expiryTime);
         } else {

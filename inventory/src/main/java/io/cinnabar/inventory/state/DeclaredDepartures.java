@@ -51,9 +51,8 @@ public final class DeclaredDepartures {
         return departures[0].logTime;
     }
 
-    /** Returns false for an entry from before {@link FormatVersion#V3}, which keeps its old rules. */
-    public boolean hasCurrentRules() {
-        return departures[0].hasCurrentRules;
+    public Rules getRules() {
+        return departures[0].rules;
     }
 
     public void setOccupied(Line line, boolean isOccupied) {

@@ -118,7 +118,7 @@ public final class DepartureHeader {
         matrixOffset = getMatrixOffset(departure.root, counts);
         exists = getStopCount() > 0
                 && departure.logTime
-                        < (departure.hasCurrentRules
+                        < (departure.rules.hasStopTimes()
                                 ? getLong(RETIRE_TIME_OFFSET)
                                 : DefinitionBlock.getScheduledRetireTime(departure.image, getDefinitionBlock()));
     }
@@ -187,7 +187,7 @@ public final class DepartureHeader {
     /** Returns whether {@code definition} would be retired already, or has a stop time after its retire time. */
     public boolean hasInvalidRetireTime(DepartureDefinition definition, int delayMinutes) {
         long scheduledTime = DefinitionBlock.toLogTime(definition.retireTime());
-        if (!departure.hasCurrentRules) {
+        if (!departure.rules.hasStopTimes()) {
             return departure.logTime >= scheduledTime;
         }
         StopTimes times = new StopTimes(definition.id(), definition.stops(), delayMinutes);
@@ -218,7 +218,7 @@ public final class DepartureHeader {
         // The status of a withdrawn departure is CLOSED if an operator has closed it too.
         return getStatus() == Status.WITHDRAWN
                 || (getStatus() == Status.CLOSED
-                        && departure.hasFourthRules()
+                        && departure.rules.keepsWithdrawalWhenClosed()
                         && decodeState().removedFromTimetable());
     }
 
@@ -228,7 +228,7 @@ public final class DepartureHeader {
 
     public boolean isPastCloseTime() {
         return departure.logTime
-                >= (departure.hasCurrentRules
+                >= (departure.rules.hasStopTimes()
                         ? getLong(CLOSE_TIME_OFFSET)
                         : DefinitionBlock.getScheduledCloseTime(departure.image, getDefinitionBlock()));
     }
@@ -240,14 +240,14 @@ public final class DepartureHeader {
 
     public boolean hasLeft(int stopIndex) {
         return departure.logTime >= getLong(FIRST_LEAVE_TIME_OFFSET)
-                && departure.hasCurrentRules
+                && departure.rules.hasStopTimes()
                 && stopIndex < getStopCount()
                 && departure.logTime >= DefinitionBlock.getLeaveTime(departure.image, getDefinitionBlock(), stopIndex);
     }
 
     /** Returns whether the train has yet to arrive at its last stop. Old entries ignore this. */
     public boolean isBeforeArrival() {
-        return departure.hasCurrentRules && departure.logTime < getArrivalTime();
+        return departure.rules.hasStopTimes() && departure.logTime < getArrivalTime();
     }
 
     public long getArrivalTime() {
@@ -356,7 +356,9 @@ public final class DepartureHeader {
     }
 
     private DepartureState getStoredState(DepartureState state) {
-        return departure.hasCurrentRules ? state : new DepartureState(state.status(), state.definitionHash());
+        return departure.rules.hasDepartureStates()
+                ? state
+                : new DepartureState(state.status(), state.definitionHash());
     }
 
     private int getDefinitionBlock() {

@@ -91,7 +91,7 @@ final class ForwardCodec {
     /** Stores the draft's id, version and reference in {@code pool}, and returns the forward. */
     int write(int pool, BookingDraft booking, boolean isByCommand, long discardTime) {
         Image image = departure.image;
-        long coaches = isByCommand || !departure.hasFourthRules() ? NOT_PACKABLE : packCoaches(booking);
+        long coaches = isByCommand || !departure.rules.packsForwards() ? NOT_PACKABLE : packCoaches(booking);
         int forward = SlotPool.allocateHead(image, pool, booking.idHigh, booking.idLow);
         long state;
         if (coaches != NOT_PACKABLE
@@ -138,7 +138,7 @@ final class ForwardCodec {
 
     /** Returns the coach index of each departure, or {@link #NOT_PACKABLE}. */
     private long packCoaches(BookingDraft booking) {
-        if ((booking.referenceKeyCount > FIRST_WORD_KEY_COUNT && !departure.hasFifthRules())
+        if ((booking.referenceKeyCount > FIRST_WORD_KEY_COUNT && !departure.rules.packsLongForwards())
                 || booking.referenceSegmentKeys[0] != departure.key) {
             return NOT_PACKABLE;
         }

@@ -47,7 +47,7 @@ final class ForwardTable {
 
     /** Returns whether a used id without a forward may belong to a booking that has moved. */
     boolean mayLackForward() {
-        return hasEvicted() || (departure.hasFourthRules() && isScanDue());
+        return hasEvicted() || (departure.rules.hasPurchaseRing() && isScanDue());
     }
 
     /** Returns the forward of the draft's id, or {@link #NOT_FOUND}. */
@@ -66,7 +66,7 @@ final class ForwardTable {
         Image image = departure.image;
         long discardTime = departure.logTime + Limits.FORWARD_RETENTION_MILLIS;
         int replacedForward = findStored(booking);
-        boolean evictsIfFull = !isEmpty() && !departure.hasFourthRules();
+        boolean evictsIfFull = !isEmpty() && !departure.rules.hasPurchaseRing();
         createBlock();
         if (image.getLong(getBlock() + SCAN_TIME_OFFSET) == NO_SCAN_TIME) {
             image.putLong(getBlock() + SCAN_TIME_OFFSET, discardTime);
@@ -76,7 +76,7 @@ final class ForwardTable {
         } else if (getSlotCount() >= Limits.MAX_FORWARD_BYTES / SlotPool.SLOT_BYTES
                 || (evictsIfFull && image.isFull())) {
             evictForward();
-        } else if (image.isExhausted(departure.formatVersion) && departure.hasFourthRules()) {
+        } else if (image.isExhausted(departure.rules.engine()) && departure.rules.hasPurchaseRing()) {
             // Only a retirement gets here, which cannot be refused, and which has recorded the id.
             markEvicted();
             return;
@@ -94,7 +94,7 @@ final class ForwardTable {
 
     void sweep() {
         if (isScanDue()) {
-            if (departure.hasFourthRules()) {
+            if (departure.rules.hasPurchaseRing()) {
                 markEvicted();
             }
             departure.image.putLong(getBlock() + SCAN_TIME_OFFSET, departure.logTime + MIN_SCAN_INTERVAL_MILLIS);
@@ -154,7 +154,7 @@ final class ForwardTable {
         long idHigh = SlotPool.getIdHigh(image, slot);
         long idLow = SlotPool.getIdLow(image, slot);
         remove(slot);
-        if (departure.hasFourthRules()) {
+        if (departure.rules.hasPurchaseRing()) {
             // The forward may have been the only record of a Buy.
             departure.usedIds.addPurchase(idHigh, idLow, Limits.MAX_DEPARTURES_PER_BOOKING - 1);
         }
@@ -167,7 +167,7 @@ final class ForwardTable {
                 remove(forward);
             }
         });
-        if (getSlotCount() == 0 && (departure.usedIds.getCount() == 0 || !departure.hasFourthRules())) {
+        if (getSlotCount() == 0 && (departure.usedIds.getCount() == 0 || !departure.rules.hasPurchaseRing())) {
             image.free(getBlock(), Image.LINE_BYTES);
             image.putInt(departure.root + RootLayout.FORWARDS_OFFSET, Image.NULL);
         }

@@ -29,10 +29,7 @@ public final class StoredDeparture {
     int root;
     long key;
     long logTime;
-    int formatVersion;
-
-    /** False for an entry from before {@link FormatVersion#V3}, which knows no stop times, states or history. */
-    boolean hasCurrentRules;
+    Rules rules = Rules.forVersion(FormatVersion.CURRENT);
 
     private final DepartureHeader header = new DepartureHeader(this);
     private final HistoryIndex historyIndex = new HistoryIndex(this);
@@ -69,8 +66,10 @@ public final class StoredDeparture {
         image = newImage;
         root = newRoot;
         logTime = newLogTime;
-        formatVersion = newFormatVersion;
-        hasCurrentRules = formatVersion >= FormatVersion.V3;
+        Rules newRules = Rules.forVersion(newFormatVersion);
+        if (rules != newRules) { // The test avoids a garbage collector barrier.
+            rules = newRules;
+        }
         header.refresh();
         seats.restoreIgnoredSeats();
         return this;
@@ -97,15 +96,7 @@ public final class StoredDeparture {
     }
 
     boolean isImageFullFor(int byteCount) {
-        return image.isFullFor(byteCount, formatVersion);
-    }
-
-    boolean hasFourthRules() {
-        return formatVersion >= FormatVersion.V4;
-    }
-
-    boolean hasFifthRules() {
-        return formatVersion >= FormatVersion.V5;
+        return image.isFullFor(byteCount, rules.engine());
     }
 
     /**
@@ -153,7 +144,7 @@ public final class StoredDeparture {
         DepartureState state = header.decodeState().withStatus(Status.RETIRED).withDelay(0);
         ByteWriter content = header.encodeWithState(state);
         clear(context);
-        if (hasCurrentRules && logTime < discardTime) {
+        if (rules.hasDepartureStates() && logTime < discardTime) {
             replaceRoot(RootLayout.MIN_ROOT_BYTES);
             header.writeRetired(content, state, discardTime);
         }
@@ -181,7 +172,7 @@ public final class StoredDeparture {
     void advanceTime(ExecutionContext context) {
         if (exists()) {
             bookings.expireHolds();
-        } else if (hasCurrentRules && !header.isListed()) {
+        } else if (rules.hasDepartureStates() && !header.isListed()) {
             clear(context);
         }
     }
@@ -229,7 +220,7 @@ public final class StoredDeparture {
         BookingDraft booking = retiredShare;
         bookings.read(share, booking);
         booking.releaseDetails(context);
-        if (hasCurrentRules) {
+        if (rules.hasBookingHistory()) {
             usedIds.addPurchase(booking.idHigh, booking.idLow, booking.referenceKeyCount - 1);
             if (booking.referenceKeyCount > 1 && forwards.find(booking) == ForwardTable.NOT_FOUND) {
                 forwards.write(booking, false);

@@ -296,7 +296,9 @@ final class TimeQueue {
     private long getDueTime(long entry) {
         long entryTime = getTime(entry);
         long dueTime = dueTimeFunction.getDueTime(getSlot(entry), entryTime);
-        return dueTime == entryTime || (dueTime > entryTime && departure.hasFifthRules()) ? dueTime : NOT_QUEUED;
+        return dueTime == entryTime || (dueTime > entryTime && departure.rules.postponesExpiryInPlace())
+                ? dueTime
+                : NOT_QUEUED;
     }
 
     private long getTime(long entry) {

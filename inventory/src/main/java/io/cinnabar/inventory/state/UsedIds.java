@@ -77,7 +77,7 @@ final class UsedIds {
 
     /** Adds the id of a hold. */
     void add(long idHigh, long idLow, int otherKeyCount) {
-        if (departure.hasFifthRules() && getFlags(departure.root) == 0) {
+        if (departure.rules.freezesMixedRing() && getFlags(departure.root) == 0) {
             separateHolds();
         }
         addToRing(departure.root, idHigh, idLow, otherKeyCount);
@@ -85,7 +85,7 @@ final class UsedIds {
 
     /** Adds the id of a purchased booking that the departure no longer has. */
     void addPurchase(long idHigh, long idLow, int otherKeyCount) {
-        if (departure.hasFourthRules()) {
+        if (departure.rules.hasPurchaseRing()) {
             departure.forwards.createBlock();
             addToRing(getPurchaseRing(), idHigh, idLow, otherKeyCount);
         } else if (getStoredCount(departure.root) >= CAPACITY / 2 || findOtherKeyCount(idHigh, idLow) < otherKeyCount) {

@@ -18,7 +18,7 @@ public final class Frame {
     public static final int VERSION = 1;
 
     /** Of the protocol between replicas. Those of different versions cannot execute each other's entries. */
-    public static final int PEER_VERSION = 6;
+    public static final int PEER_VERSION = 7;
 
     public static final int HEADER_BYTES = 9;
     public static final int TYPE_OFFSET = 4;

@@ -37,7 +37,7 @@ public final class DataDirectory implements AutoCloseable {
     private static final ChecksummedContent MEMBERS_FORMAT = new ChecksummedContent(0x424d_454d, 2);
 
     /** Its version is that of the whole directory. It equals the latest state format that may be stored. */
-    private static final ChecksummedContent FORMAT = new ChecksummedContent(0x4e4e_4943, 6);
+    private static final ChecksummedContent FORMAT = new ChecksummedContent(0x4e4e_4943, 7);
 
     private static final int FIRST_IMAGE_VERSION = 3;
 

@@ -228,16 +228,16 @@ class DataDirectoryTests {
 
     @Test
     void unknownVersionIsRefusedUnmodified() {
-        ChecksummedContent futureFormat = new ChecksummedContent(0x4e4e_4943, 7);
+        ChecksummedContent futureFormat = new ChecksummedContent(0x4e4e_4943, 8);
         fileSystem.replaceFile("identity", futureFormat.finish(futureFormat.begin()));
 
         assertThatThrownBy(() -> DataDirectory.open(fileSystem, IDENTITY))
-                .hasMessageContainingAll("/data/identity", "expected version=6", "actual version=7");
+                .hasMessageContainingAll("/data/identity", "expected version=7", "actual version=8");
         assertThat(fileSystem.listFiles()).containsExactly("identity");
     }
 
     @ParameterizedTest
-    @CsvSource({"2, true", "3, false", "4, false", "5, false"})
+    @CsvSource({"2, true", "3, false", "4, false", "5, false", "6, false"})
     void raisingTheVersionMakesAnEarlierReleaseRefuseTheDirectory(int version, boolean needsConversion) {
         DataDirectory.format(fileSystem, IDENTITY);
         ChecksummedContent oldFormat = new ChecksummedContent(0x4e4e_4943, version);
@@ -254,7 +254,7 @@ class DataDirectoryTests {
         }
         fileSystem.losePower();
         assertThat(readCondition(fileSystem)).isEqualTo(Condition.INTACT);
-        assertThatThrownBy(() -> oldFormat.read(fileSystem, "identity")).hasMessageContaining("actual version=6");
+        assertThatThrownBy(() -> oldFormat.read(fileSystem, "identity")).hasMessageContaining("actual version=7");
     }
 
     @Test

@@ -1,0 +1,40 @@
+package io.cinnabar.engine;
+
+import java.util.stream.IntStream;
+
+/**
+ * The behavior of images and stored results that depends on an entry's {@link FormatVersion}.
+ *
+ * @param hasPackedDeadlines a deadline field also has an extra retention and a lookup flag
+ * @param checksStoredResults the result policy can refuse a stored result with an equal fingerprint
+ * @param hasImageReserve a full image keeps a reserve, and counts only the free blocks that fit an allocation
+ * @param restoresImageReserve an exhausted image merges and reuses its free blocks, and admits retirements
+ * @param convertsResults long-lived results of earlier versions get the retention that the result policy states
+ */
+public record EngineRules(
+        boolean hasPackedDeadlines,
+        boolean checksStoredResults,
+        boolean hasImageReserve,
+        boolean restoresImageReserve,
+        boolean convertsResults) {
+    private static final EngineRules[] BY_VERSION = IntStream.rangeClosed(FormatVersion.V1, FormatVersion.CURRENT)
+            .mapToObj(EngineRules::resolveRules)
+            .toArray(EngineRules[]::new);
+
+    public static EngineRules forVersion(int formatVersion) {
+        return BY_VERSION[formatVersion - FormatVersion.V1];
+    }
+
+    public static EngineRules forEntry(ExecutionContext context) {
+        return forVersion(context.getFormatVersion());
+    }
+
+    private static EngineRules resolveRules(int version) {
+        return new EngineRules(
+                /* hasPackedDeadlines= */ version >= FormatVersion.V4,
+                /* checksStoredResults= */ version >= FormatVersion.V4,
+                /* hasImageReserve= */ version >= FormatVersion.V4,
+                /* restoresImageReserve= */ version >= FormatVersion.V5,
+                /* convertsResults= */ version >= FormatVersion.V5);
+    }
+}
