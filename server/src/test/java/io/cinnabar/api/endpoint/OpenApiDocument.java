@@ -19,7 +19,7 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** Checks real exchanges against {@code openapi.yaml}. */
 public final class OpenApiDocument {
-    private static final String LOCATION = "classpath:io/cinnabar/server/http/api/openapi.yaml";
+    private static final String LOCATION = "classpath:io/cinnabar/api/endpoint/openapi.yaml";
     private static final JsonNode ROOT = new YAMLMapper().readTree(HttpApi.class.getResourceAsStream("openapi.yaml"));
     private static final SchemaRegistry SCHEMAS = SchemaRegistry.withDialect(Dialects.getOpenApi31());
 
