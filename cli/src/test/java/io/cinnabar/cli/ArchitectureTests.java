@@ -5,6 +5,7 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.cinnabar.consensus.Raft;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -23,12 +24,18 @@ class ArchitectureTests {
             "localcluster",
             "timetable",
             "server",
+            "api",
+            "backup",
+            "migration",
+            "replica",
+            "transport",
             "client",
             "inventory",
             "recovery",
             "engine",
             "consensus",
             "storage",
+            "cluster",
             "protocol");
 
     @Test
@@ -49,10 +56,34 @@ class ArchitectureTests {
     void replicationKnowsNothingOfTrains() {
         noClasses()
                 .that()
-                .resideInAnyPackage(toPackages("server.replica", "recovery", "engine", "consensus", "storage"))
+                .resideInAnyPackage(toPackages("replica", "recovery", "engine", "consensus", "storage"))
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage(toPackages("inventory", "protocol.inventory"))
+                .check(CLASSES);
+    }
+
+    @Test
+    void transportKnowsNothingOfWhatItCarries() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(toPackages("transport"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(toPackages("inventory", "recovery", "engine", "consensus"))
+                .check(CLASSES);
+    }
+
+    @Test
+    void stateAndReadsDoNotNeedRaft() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(toPackages("replica.state"))
+                .or()
+                .haveSimpleName("ReadPipeline")
+                .should()
+                .dependOnClassesThat()
+                .belongToAnyOf(Raft.class)
                 .check(CLASSES);
     }
 
@@ -71,7 +102,7 @@ class ArchitectureTests {
     void simulatedCodeUsesNoClockThreadOrSocket() {
         noClasses()
                 .that()
-                .resideInAnyPackage(toPackages("server.replica", "inventory", "recovery", "engine", "consensus"))
+                .resideInAnyPackage(toPackages("replica", "inventory", "recovery", "engine", "consensus"))
                 .should()
                 .callMethod(System.class, "nanoTime")
                 .orShould()

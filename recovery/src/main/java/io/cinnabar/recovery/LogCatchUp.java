@@ -2,6 +2,7 @@ package io.cinnabar.recovery;
 
 import static io.cinnabar.recovery.RecoverySettings.RESPONSE_TIMEOUT_NANOS;
 
+import io.cinnabar.cluster.Quorum;
 import io.cinnabar.recovery.RecoveryEffect.AppendCommitted;
 import io.cinnabar.recovery.RecoveryEffect.SetCatchingUp;
 import io.cinnabar.recovery.RecoveryEffect.Skip;
@@ -172,7 +173,7 @@ final class LogCatchUp {
         return maxBytesAfterGap != Long.MAX_VALUE
                 && log.hasGap()
                 && log.hasLeader()
-                && sources.countCompleteCopiesAfter(earlierCommitIndex) > context.replicaCount() / 2
+                && Quorum.of(context.replicaCount()).isMajority(sources.countCompleteCopiesAfter(earlierCommitIndex))
                 && context.log().estimateBytes(log.gapIndex() + 1, log.lastIndex()) > maxBytesAfterGap;
     }
 

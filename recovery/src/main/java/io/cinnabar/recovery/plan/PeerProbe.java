@@ -3,6 +3,7 @@ package io.cinnabar.recovery.plan;
 import static io.cinnabar.recovery.RecoverySettings.PROBE_INTERVAL_NANOS;
 import static io.cinnabar.recovery.RecoverySettings.RESPONSE_TIMEOUT_NANOS;
 
+import io.cinnabar.cluster.Quorum;
 import io.cinnabar.recovery.RecoveryContext;
 import io.cinnabar.recovery.fetch.Source;
 import io.cinnabar.recovery.fetch.SourceSet;
@@ -76,7 +77,7 @@ public final class PeerProbe {
     }
 
     private boolean hasMajority() {
-        return countStatuses() >= context.replicaCount() / 2;
+        return Quorum.of(context.replicaCount()).isMajority(countStatuses() + 1L);
     }
 
     private int countStatuses() {

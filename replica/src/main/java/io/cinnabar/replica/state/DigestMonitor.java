@@ -2,6 +2,7 @@ package io.cinnabar.replica.state;
 
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.PeerTransport;
+import io.cinnabar.cluster.Quorum;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.admin.StateDigest;
 import io.cinnabar.replica.PeerMessageRouter;
@@ -86,7 +87,7 @@ public final class DigestMonitor {
                 for (StateDigest other : peerDigests) {
                     if (other.index() == local.index()
                             && !other.equals(local)
-                            && peerCounts.merge(other, 1, Integer::sum) > replicaCount / 2) {
+                            && Quorum.of(replicaCount).isMajority(peerCounts.merge(other, 1, Integer::sum))) {
                         divergenceListener.accept("digest=%016x at index=%d differs from the majority's digest=%016x"
                                 .formatted(local.digest(), local.index(), other.digest()));
                         return;
