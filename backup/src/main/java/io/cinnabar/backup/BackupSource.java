@@ -4,13 +4,12 @@ import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.SweepEntry;
 import io.cinnabar.engine.SynchronousEngine;
-import io.cinnabar.engine.checkpoint.CheckpointLoader;
-import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.details.MemoryDetailsStore;
 import io.cinnabar.engine.image.ImageVersion;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
@@ -31,7 +30,7 @@ final class BackupSource implements AutoCloseable {
     private static final int READ_BYTES = 4 << 20;
 
     private final Checkpoint checkpoint;
-    private final FileDetailsStore storedDetails;
+    private final StoredState stored;
     private final MemoryDetailsStore replayedDetails = new MemoryDetailsStore();
     private final ByteWriter buffer = new ByteWriter();
     private @Nullable SynchronousEngine engine;
@@ -39,8 +38,12 @@ final class BackupSource implements AutoCloseable {
     private long completeLogTime;
 
     BackupSource(CheckpointStore store, Checkpoint checkpoint) {
-        this.checkpoint = checkpoint;
-        storedDetails = new FileDetailsStore(store, checkpoint, Runnable::run, _ -> {});
+        this(new SingleCheckpoint(store, checkpoint));
+    }
+
+    BackupSource(StoredState stored) {
+        this.stored = stored;
+        checkpoint = stored.getCheckpoint();
         point = checkpoint.getPoint();
         completeLogTime = point.logTime();
     }
@@ -81,8 +84,7 @@ final class BackupSource implements AutoCloseable {
                 break;
             }
             for (LogEntry entry : entries) {
-                replayEntry(entry);
-                completeLogTime = entry.index() <= opened.committedIndex() ? entry.logTime() : completeLogTime;
+                replayEntry(entry, entry.index() <= opened.committedIndex());
             }
         } while (!entries.isEmpty());
         if (damage != null || point.index() < opened.getLastIndex()) {
@@ -105,7 +107,7 @@ final class BackupSource implements AutoCloseable {
     /** Replaces the content of {@code target}. */
     void loadPartition(int partitionNumber, Partition target) {
         if (engine == null) {
-            CheckpointLoader.loadPartition(checkpoint.getImage(partitionNumber), target, buffer);
+            stored.loadPartition(partitionNumber, target);
             return;
         }
         try (ImageVersion version =
@@ -114,10 +116,10 @@ final class BackupSource implements AutoCloseable {
         }
     }
 
-    /** As {@link FileDetailsStore#readRecords}, up to the end of {@code ids}. */
+    /** As {@link StoredState#readRecords}. */
     int readRecords(long[] ids, int fromIndex, int maxBytes, ByteWriter target) {
         if (ids[fromIndex] <= checkpoint.getPoint().position()) {
-            return storedDetails.readRecords(ids, fromIndex, ids.length, maxBytes, target);
+            return stored.readRecords(ids, fromIndex, maxBytes, target);
         }
         int index = fromIndex;
         while (index < ids.length && target.getLength() < maxBytes && replayedDetails.readRecord(ids[index], target)) {
@@ -128,13 +130,24 @@ final class BackupSource implements AutoCloseable {
 
     @Override
     public void close() {
-        storedDetails.close();
+        stored.close();
         if (engine != null) {
             engine.close();
         }
     }
 
-    private void replayEntry(LogEntry entry) {
+    /** Executes a command that is in no log, after the last entry. */
+    void executeCommand(Command<?> command) {
+        SynchronousEngine target = prepareEngine(FormatVersion.CURRENT);
+        ByteWriter request = new ByteWriter();
+        command.encode(request, point.logTime(), point.position(), point.logTime());
+        buffer.truncate(0);
+        target.executeCommand(request.getArray(), 0, point.logTime(), buffer);
+        point = new LogPoint(point.index(), point.term(), point.logTime(), target.getPosition());
+    }
+
+    void replayEntry(LogEntry entry, boolean isCommitted) {
+        completeLogTime = isCommitted ? entry.logTime() : completeLogTime;
         byte[] payload = entry.payload();
         long position = point.position();
         if (entry.type() == EntryType.COMMANDS) {
@@ -168,8 +181,7 @@ final class BackupSource implements AutoCloseable {
             engine = new SynchronousEngine(InventoryStateMachine.create(), replayedDetails);
             engine.setPosition(point.position());
             for (int partitionNumber = 0; partitionNumber < Partition.COUNT; partitionNumber++) {
-                CheckpointLoader.loadPartition(
-                        checkpoint.getImage(partitionNumber), engine.getState().getPartition(partitionNumber), buffer);
+                stored.loadPartition(partitionNumber, engine.getState().getPartition(partitionNumber));
             }
         }
         return engine;

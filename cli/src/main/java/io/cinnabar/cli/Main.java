@@ -22,6 +22,7 @@ import io.cinnabar.cli.server.ForceVoteCommand;
 import io.cinnabar.cli.server.FormatCommand;
 import io.cinnabar.cli.server.ReplaceCommand;
 import io.cinnabar.cli.server.RestoreCommand;
+import io.cinnabar.cli.server.SalvageCommand;
 import io.cinnabar.cli.server.StartArguments;
 import io.cinnabar.cli.server.StartCommand;
 import io.cinnabar.cli.timetable.ImportCommand;
@@ -134,6 +135,7 @@ public final class Main {
         subcommands.put("checkpoint", () -> new CheckpointCommand());
         subcommands.put("backup", () -> new BackupCommand());
         subcommands.put("restore", () -> new RestoreCommand());
+        subcommands.put("salvage", () -> new SalvageCommand());
         subcommands.put("replace", () -> new ReplaceCommand());
         subcommands.put("force-vote", () -> new ForceVoteCommand());
         subcommands.put("token", () -> new TokenCommand());

@@ -116,18 +116,6 @@ class UpgradeTests {
     }
 
     @Test
-    void discardGapKeepsAForcedLogThatContinuesAnOldCheckpoint() throws IOException, InterruptedException {
-        forceFirstReplica();
-
-        Invocation invocation = Invocation.run(
-                "force-vote", directory.resolve("replica-1").toString(), "--accept-data-loss", "--discard-gap");
-
-        invocation.assertExitCode(0);
-        assertThat(invocation.out()).contains("is unchanged");
-        assertUpgrades();
-    }
-
-    @Test
     void forcedLogContinuesTheStateOfAPeerThatIsStillConverting() throws IOException {
         Files.delete(directory.resolve("replica-1/data/checkpoint.manifest"));
         forceFirstReplica();

@@ -5,13 +5,8 @@ import io.cinnabar.backup.OnlineBackup;
 import io.cinnabar.cli.support.ClientCommand;
 import io.cinnabar.client.admin.ClusterAdministrator;
 import io.cinnabar.cluster.ClusterConfiguration;
-import io.cinnabar.cluster.ReplicaAddress;
-import io.cinnabar.server.security.TlsMarker;
 import io.cinnabar.storage.metadata.DataDirectory;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
-import io.cinnabar.transport.security.FormerTokensMarker;
-import io.cinnabar.transport.security.SecurityFiles;
-import io.cinnabar.transport.security.ServerSecurity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,12 +43,8 @@ public final class BackupCommand extends ClientCommand {
             DataDirectory.verifyCluster(
                     replica.resolveDataDirectory(), DirectoryIdentity.of(cluster, replica.replicaId));
         }
-        boolean isUnauthenticated = !SecurityFiles.hasCredentials(replica.resolveSecurityDirectory())
-                && !FormerTokensMarker.isPresent(replica.resolveSecurityDirectory())
-                && !TlsMarker.isPresent(replica.resolveDataDirectory())
-                && cluster.addresses().stream().map(ReplicaAddress::host).allMatch(ServerSecurity::isLoopback);
         OnlineBackup backup = new OnlineBackup(
-                cluster.clusterId(), isUnauthenticated, replica.replicaId, replica.resolveDataDirectory());
+                cluster.clusterId(), replica.isUnauthenticated(), replica.replicaId, replica.resolveDataDirectory());
         BackupHeader header;
         try (ByteProgressBar progress = new ByteProgressBar("Backup")) {
             Duration checkpointTimeout = Objects.requireNonNullElse(timeout, Duration.ofMinutes(10));

@@ -11,6 +11,7 @@ import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.StoreSettings;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.file.ReadOnlyFileSystem;
 import io.cinnabar.storage.file.StorageException;
 import io.cinnabar.storage.log.Log;
 import io.cinnabar.storage.log.LogSettings;
@@ -19,7 +20,6 @@ import io.cinnabar.storage.metadata.DataDirectory;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -42,7 +42,7 @@ public record ReplicaStorage(
         }
     }
 
-    /** Lets a stopped replica vote whatever its disk has lost; see {@link RaftMetadata#forceVoting}. */
+    /** Lets a stopped replica vote whatever its disk has lost, unless its log is damaged; see {@link RaftMetadata#forceVoting}. */
     public static void forceVoting(FileSystem fileSystem, DirectoryIdentity identity, long wallMillis) {
         try (DataDirectory directory = DataDirectory.open(fileSystem, identity)) {
             if (directory.needsConversion()) {
@@ -55,81 +55,18 @@ public record ReplicaStorage(
                         "the replica's state differed from the majority's, so its checkpoint could sell a seat twice: move file=%s out of its directory, and force the vote again"
                                 .formatted(fileSystem.getPath(CheckpointStore.MANIFEST_NAME)));
             }
+            try (CheckpointStore checkpoints =
+                    CheckpointStore.open(new ReadOnlyFileSystem(fileSystem), StoreSettings.DEFAULT, Runnable::run)) {
+                openLog(fileSystem, LogSettings.DEFAULT, checkpoints.getPoint(), /* isForced= */ true)
+                        .log()
+                        .close();
+            }
             if (directory.getCondition() == DataDirectory.Condition.EMPTY) {
                 Log.format(fileSystem);
             }
             distrustCheckpoint(fileSystem);
             directory.writeMetadata(
                     RaftMetadata.forceVoting(directory.getMetadata(), identity.replicaCount(), wallMillis));
-        }
-    }
-
-    /**
-     * Returns a stopped replica with a gap to its checkpoint, which <b>loses its whole log</b>. Its log would otherwise
-     * win elections although no remaining disk can close the gap. A forced replica whose log is damaged after its
-     * checkpoint loses the entries from that damage on. Returns false, with nothing changed, for any other replica.
-     */
-    public static boolean discardGap(
-            FileSystem fileSystem, DirectoryIdentity identity, Function<FileSystem, Migration> migrationFactory) {
-        return discardGap(fileSystem, identity, migrationFactory, /* isDryRun= */ false)
-                .isPresent();
-    }
-
-    /**
-     * What a discard keeps and loses.
-     *
-     * @param keptIndex the index to which the replica returns
-     * @param minStateIndex the lowest index of a peer's state that the log continues without a discard
-     * @param lastIndex the end of the log without a discard
-     */
-    public record Gap(long keptIndex, long minStateIndex, long lastIndex) {}
-
-    /** Returns what {@link #discardGap} would discard, if anything. Discards nothing. */
-    public static Optional<Gap> findGap(
-            FileSystem fileSystem, DirectoryIdentity identity, Function<FileSystem, Migration> migrationFactory) {
-        return discardGap(fileSystem, identity, migrationFactory, /* isDryRun= */ true);
-    }
-
-    private static Optional<Gap> discardGap(
-            FileSystem fileSystem,
-            DirectoryIdentity identity,
-            Function<FileSystem, Migration> migrationFactory,
-            boolean isDryRun) {
-        try (DataDirectory directory = DataDirectory.open(fileSystem, identity);
-                CheckpointStore checkpoints = CheckpointStore.open(fileSystem, StoreSettings.DEFAULT, _ -> {});
-                Migration migration = migrationFactory.apply(fileSystem)) {
-            LogPoint checkpoint = findUsablePoint(checkpoints, migration, isForced(directory, identity));
-            OpenedLog suffix = isForced(directory, identity) ? findSuffixAfterDamage(fileSystem, checkpoint) : null;
-            boolean hasDamagedRange = suffix != null;
-            OpenedLog opened = hasDamagedRange
-                    ? Log.openIntactPrefix(fileSystem, LogSettings.DEFAULT, checkpoint)
-                    : Log.open(fileSystem, LogSettings.DEFAULT, checkpoint);
-            try (Log log = opened.log()) {
-                boolean hasGap = opened.gapEnd().index() > 0;
-                // A log that only lacks its checkpoint may continue the state of a peer that discards its gap.
-                if (!hasGap
-                        && (!hasDamagedRange
-                                || (opened.getLastIndex() == 0 && getDamage(checkpoints, migration) != null))) {
-                    return Optional.empty();
-                }
-                Optional<Gap> gap = Optional.of(new Gap(
-                        hasGap ? checkpoint.index() : opened.getLastIndex(),
-                        Math.max(opened.gapEnd().index(), suffix == null ? 0 : suffix.firstIndex() - 1),
-                        (suffix == null ? opened : suffix).getLastIndex()));
-                if (isDryRun) {
-                    return gap;
-                }
-                distrustCheckpoint(fileSystem);
-                if (directory.getCondition() == DataDirectory.Condition.INTACT) {
-                    // The commit index that it records would make the shortened log look damaged.
-                    directory.writeMetadata(directory.getMetadata());
-                }
-                if (hasGap) {
-                    log.reset(0, checkpoint.index(), checkpoint.term());
-                }
-                log.start(Runnable::run, Runnable::run, _ -> {});
-                return gap;
-            }
         }
     }
 
@@ -158,22 +95,14 @@ public record ReplicaStorage(
                 && RaftMetadata.isForced(directory.getMetadata(), identity.replicaCount());
     }
 
-    /** Returns the description of a closed log, or null unless it {@linkplain Log#needsLaterCheckpoint needs a state}. */
-    private static @Nullable OpenedLog findSuffixAfterDamage(FileSystem fileSystem, LogPoint checkpoint) {
-        OpenedLog opened = Log.openIntactSuffix(fileSystem, LogSettings.DEFAULT, checkpoint);
-        try (Log log = opened.log()) {
-            return log.needsLaterCheckpoint() ? opened : null;
-        }
-    }
-
-    /** A forced replica votes with its log, and no peer may have the entries after a damaged one. */
     private static OpenedLog openLog(FileSystem fileSystem, LogSettings settings, LogPoint point, boolean isForced) {
-        if (isForced) {
-            return Log.openIntactSuffix(fileSystem, settings, point);
-        }
-        return point.index() > 0
+        OpenedLog opened = point.index() > 0
                 ? Log.open(fileSystem, settings, point)
                 : Log.openWithoutCheckpoint(fileSystem, settings);
+        if (isForced) {
+            ForcedLogCheck.requireIntactLog(fileSystem, point, opened);
+        }
+        return opened;
     }
 
     /**

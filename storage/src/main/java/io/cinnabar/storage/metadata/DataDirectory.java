@@ -293,6 +293,15 @@ public final class DataDirectory implements AutoCloseable {
         return true;
     }
 
+    /** Returns the stored identity, or null if its file is damaged or missing. Needs no lock and no write access. */
+    public static @Nullable DirectoryIdentity readIdentity(FileSystem fileSystem) {
+        ByteReader reader = fileSystem.exists(IDENTITY_NAME) ? FORMAT.read(fileSystem, IDENTITY_NAME) : null;
+        return reader == null || reader.getRemaining() != IDENTITY_BYTES
+                ? null
+                : new DirectoryIdentity(
+                        new UUID(reader.readLong(), reader.readLong()), reader.readInt(), reader.readInt());
+    }
+
     private static String describeIdentity(byte[] encodedIdentity) {
         ByteReader reader = new ByteReader(encodedIdentity);
         return "clusterId=%s, replicaId=%d, replicaCount=%d"
