@@ -113,9 +113,9 @@ public final class NamedInventory {
 
     /**
      * See {@link Command.Exchange}. {@code expectedVersion} must not be {@link Command#ANY_VERSION}. A line without a
-     * class or a seat count takes that of the replaced lines; if those differ, the future fails with
-     * {@link IllegalArgumentException}. If there are as many lines as it replaces, each also takes the stops that it omits
-     * from the replaced line with the same index in {@code lineNumbers}, unless that covers its train's whole route.
+     * class, a seat count or a stop takes that of the replaced lines; if those differ, the future fails with
+     * {@link IllegalArgumentException}. If there are as many lines as it replaces, each takes its stops only from the
+     * replaced line with the same index in {@code lineNumbers}.
      */
     public CompletableFuture<NamedResult<NamedReceipt>> exchange(
             BookingReference reference,
