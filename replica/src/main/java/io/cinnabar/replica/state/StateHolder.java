@@ -199,6 +199,9 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         // The other half is for the line numbers and the unused ends of blocks in the last undo log.
         isUndoMemoryShort = usage.undoBytes() > maxUndoBytes / 2;
         long excessBytes = usage.undoBytes() - maxUndoBytes;
+        if (excessBytes > 0) {
+            engine.closeScanSnapshots();
+        }
         if (excessBytes > usage.getImageBytes() && (checkpointer.isRunning() || !digestSnapshots.isEmpty())) {
             LOGGER.warn(
                     "abandoned the running {}: undoBytes={} exceeds maxUndoBytes={} plus imageBytes={}",
