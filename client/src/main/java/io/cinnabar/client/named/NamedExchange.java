@@ -9,6 +9,7 @@ import io.cinnabar.protocol.inventory.Rejection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
