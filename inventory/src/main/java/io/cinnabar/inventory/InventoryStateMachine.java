@@ -75,6 +75,12 @@ public final class InventoryStateMachine implements StateMachine {
     }
 
     @Override
+    @SuppressWarnings("EnumOrdinal") // The ordinal is the encoding.
+    public boolean isSnapshotScan(byte[] array, int offset) {
+        return array[Envelope.getReadBodyOffset(array, offset)] == Opcode.SCAN_DEPARTURES.ordinal();
+    }
+
+    @Override
     public void prefetch(RequestGroup group) {
         prefetcher.prefetch(group);
     }
@@ -191,7 +197,7 @@ public final class InventoryStateMachine implements StateMachine {
             case GET_AVAILABILITY -> queries.readAvailability(result);
             case GET_SEAT_MAP -> queries.readSeatMap(result);
             case GET_MANIFEST -> queries.readManifest(result);
-            case LIST_DEPARTURES -> queries.readSummary(result);
+            case LIST_DEPARTURES, SCAN_DEPARTURES -> queries.readSummary(result);
             case GET_DEPARTURE -> queries.readDeparture(result);
             case GET_SUMMARIES -> queries.readSummaries(result);
             case GET_IMPORT_FENCE -> queries.readImportFence(result);

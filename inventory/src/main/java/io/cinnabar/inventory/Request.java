@@ -157,6 +157,10 @@ final class Request {
             case RETIRE_WITH_BOOKINGS ->
                 confirmedBookingCount = Varints.readInRange(reader, "confirmedBookingCount", 0, Integer.MAX_VALUE);
             case LIST_DEPARTURES -> filter = DepartureFilter.read(reader);
+            case SCAN_DEPARTURES -> {
+                filter = DepartureFilter.read(reader);
+                checkRange("pageIndex", reader.readInt(), 0, Integer.MAX_VALUE);
+            }
             case GET_DEPARTURE, GET_IMPORT_FENCE, GET_SUMMARIES -> {}
         }
     }

@@ -63,7 +63,7 @@ final class RequestValidator {
             case GET_AVAILABILITY -> requireInEveryKey(ALL_COACH_PARTS);
             case GET_SUMMARIES -> requireInEveryKey(Parts.BOOKING_PARTS_MASK);
             case GET_SEAT_MAP -> requireInOnlyKey(ALL_COACH_PARTS);
-            case GET_MANIFEST, LIST_DEPARTURES -> requireInOnlyKey(Parts.BOOKING_PARTS_MASK);
+            case GET_MANIFEST, LIST_DEPARTURES, SCAN_DEPARTURES -> requireInOnlyKey(Parts.BOOKING_PARTS_MASK);
             case GET_DEPARTURE -> requireInOnlyKey(Parts.HEADER_MASK);
         }
     }

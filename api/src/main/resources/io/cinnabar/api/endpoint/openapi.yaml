@@ -165,7 +165,10 @@ paths:
         - {name: last_date, in: query, schema: {$ref: '#/components/schemas/Date'}}
         - {name: train, in: query, schema: {$ref: '#/components/schemas/Label'}}
         - {name: cursor, in: query, schema: {type: string}, description: The `next_cursor` of the previous page.}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - name: limit
+          in: query
+          description: '`all` streams the whole list at one log position, and takes no cursor. After a failure the body is not valid JSON.'
+          schema: {oneOf: [{type: integer, minimum: 1, maximum: 1000}, {const: all}], default: 100}
       responses:
         '200':
           description: One page.
@@ -703,6 +706,7 @@ components:
       additionalProperties: false
       required: [departures]
       properties:
+        log_index: {type: integer, description: 'With `limit=all`, the log entry after which the list was read.'}
         departures: {type: array, items: {$ref: '#/components/schemas/DepartureSummary'}}
         next_cursor: {type: string, description: Absent on the last page.}
     DepartureSummary:

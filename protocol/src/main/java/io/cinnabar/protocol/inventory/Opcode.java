@@ -30,7 +30,8 @@ public enum Opcode {
     SUSPEND_DEPARTURE(Kind.ADMIN_COMMAND),
     FENCED_IMPORT(Kind.ADMIN_COMMAND),
     GET_IMPORT_FENCE(Kind.QUERY),
-    GET_SUMMARIES(Kind.QUERY);
+    GET_SUMMARIES(Kind.QUERY),
+    SCAN_DEPARTURES(Kind.QUERY);
 
     private enum Kind {
         SELL_COMMAND,

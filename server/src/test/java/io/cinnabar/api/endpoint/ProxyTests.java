@@ -61,7 +61,7 @@ class ProxyTests {
                         .close();
 
                 IntStream.range(0, 20).parallel().forEach(index -> loadAndSell(client, "after" + index));
-                assertThat(client.get("/v1/departures")
+                assertThat(client.get("/v1/departures?limit=all")
                                 .expectStatus(200)
                                 .get("departures")
                                 .values())
