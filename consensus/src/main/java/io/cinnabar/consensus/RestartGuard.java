@@ -110,6 +110,11 @@ final class RestartGuard {
         return isConfirmed && !context.log.hasGap() ? VotingState.CONFIRMED : VotingState.UNCONFIRMED;
     }
 
+    /** Such a copy may have lost nothing, so a candidate must not count its answer before it can refuse. */
+    boolean isProbingCopy() {
+        return metadata.getDiskState() == DiskState.COPY && answerCount < context.replicaCount;
+    }
+
     /** Returns the id under which this replica acknowledges. It changes whenever earlier acknowledgements are void. */
     long getIncarnation() {
         return incarnation;

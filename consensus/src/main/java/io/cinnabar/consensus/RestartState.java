@@ -25,4 +25,9 @@ public record RestartState(
         long baseLogTime,
         List<LogEntry> tail,
         SkipPoint gapEnd,
-        SkipPoint oldCheckpoint) {}
+        SkipPoint oldCheckpoint) {
+    public RestartState markAsCopy() {
+        return new RestartState(
+                metadata, true, isDamaged, baseIndex, baseTerm, baseLogTime, tail, gapEnd, oldCheckpoint);
+    }
+}

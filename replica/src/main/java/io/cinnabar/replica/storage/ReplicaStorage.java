@@ -65,7 +65,7 @@ public record ReplicaStorage(
                 Log.format(fileSystem);
             }
             distrustCheckpoint(fileSystem);
-            directory.writeMetadata(
+            directory.writeForcedMetadata(
                     RaftMetadata.forceVoting(directory.getMetadata(), identity.replicaCount(), wallMillis));
         }
     }
@@ -189,6 +189,21 @@ public record ReplicaStorage(
         }
     }
 
+    /** Describes why the start took the directory for a copy, or returns null if it did not. */
+    public @Nullable String describeCopy() {
+        return restartState.isCopy()
+                ? "Its disk is not trusted until it has caught up: %s."
+                        .formatted(Objects.requireNonNullElse(directory.getCopyCause(), "assume-rollback is set"))
+                : null;
+    }
+
+    /** Returns this storage as that of a copy, unless the operator has forced its vote. */
+    public ReplicaStorage assumeRollback(DirectoryIdentity identity) {
+        return isForced(directory, identity)
+                ? this
+                : new ReplicaStorage(directory, checkpoints, migration, log, restartState.markAsCopy());
+    }
+
     /** Returns whether the directory was damaged when it was opened, and not merely empty. */
     public boolean hasFoundDamage() {
         return restartState.isDamaged() && directory.getCondition() != DataDirectory.Condition.EMPTY;
@@ -239,6 +254,8 @@ public record ReplicaStorage(
             boolean isOldCheckpoint,
             @Nullable DamagedFileException checkpointDamage,
             OpenedLog log) {
+        directory.examineLog(log, log.isDamaged() || checkpointDamage != null);
+        directory.markRunning();
         List<String> damages = Stream.of(
                         directory.getDamage(),
                         checkpointDamage,

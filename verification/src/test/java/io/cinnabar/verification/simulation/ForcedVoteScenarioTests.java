@@ -53,8 +53,8 @@ class ForcedVoteScenarioTests {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"metadata", CheckpointStore.MANIFEST_NAME, ".lines", ".details"})
-    void repairFromALaggingPeerKeepsTheOnlyCopyOfAPurchase(String damagedNameSuffix) {
+    @ValueSource(strings = {Corruption.METADATA_PATTERN, CheckpointStore.MANIFEST_NAME, ".*\\.lines", ".*\\.details"})
+    void repairFromALaggingPeerKeepsTheOnlyCopyOfAPurchase(String damagedNamePattern) {
         try (Scenario scenario =
                 new Scenario(3, new TestProfile().setCheckpointMillis(600_000).setRetentionKib(64))) {
             SimulatedMachine lost = scenario.getLeader();
@@ -66,7 +66,7 @@ class ForcedVoteScenarioTests {
             scenario.getMachines().forEach(SimulatedMachine::kill);
             lost.getDisk().erase();
             damaged.getDisk().listFiles().stream()
-                    .filter(name -> name.endsWith(damagedNameSuffix))
+                    .filter(name -> name.matches(damagedNamePattern))
                     .forEach(name -> damaged.getDisk().flipBit(name, 200));
 
             scenario.startAll();
