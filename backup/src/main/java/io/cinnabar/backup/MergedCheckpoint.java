@@ -8,6 +8,7 @@ import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.DetailsRecords;
 import io.cinnabar.storage.checkpoint.DetailsRun;
 import io.cinnabar.storage.checkpoint.Extent;
+import io.cinnabar.storage.checkpoint.MissingRecordHandler;
 import io.cinnabar.storage.checkpoint.StoredImage;
 import io.cinnabar.storage.file.DamagedFileException;
 import java.util.ArrayList;
@@ -103,7 +104,7 @@ final class MergedCheckpoint implements StoredState {
             DetailsRun run, long[] ids, int fromIndex, int toIndex, int maxBytes, ByteWriter target) {
         int offset = target.getLength();
         try {
-            return run.readRecords(ids, fromIndex, toIndex, maxBytes, target, buffer);
+            return run.readRecords(ids, fromIndex, toIndex, maxBytes, target, buffer, MissingRecordHandler.STRICT);
         } catch (DamagedFileException _) {
             int nextIndex = fromIndex;
             for (; offset < target.getLength(); nextIndex++) {

@@ -5,7 +5,6 @@ import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.PartitionSource;
 import io.cinnabar.engine.PayloadCodec;
 import io.cinnabar.engine.checkpoint.CheckpointLoader;
-import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.partition.PartitionInstaller;
 import io.cinnabar.recovery.RecoveryEffect.LoadSnapshot;
 import io.cinnabar.recovery.StateView;
@@ -70,8 +69,8 @@ public final class StateApplier implements AutoCloseable {
         this.listener = listener;
     }
 
-    public FileDetailsStore getDetails() {
-        return state.getDetails();
+    public StateHolder getState() {
+        return state;
     }
 
     public Engine getEngine() {
@@ -121,7 +120,7 @@ public final class StateApplier implements AutoCloseable {
                         || committedLog.getCommitIndex() - getDispatchedIndex()
                                 > settings.recovery().maxBacklogEntries(),
                 engine.getPendingPartitionCount(),
-                state.getDetailsDamage() != null);
+                state.needsDetailsRepair());
     }
 
     public void loadCheckpoint() {
@@ -205,6 +204,7 @@ public final class StateApplier implements AutoCloseable {
             feed.pollEntry();
             LogEntry unpacked = PayloadCodec.unpack(entry);
             listener.dispatch(engine, unpacked);
+            state.getHistory().recordPoint(engine.getDispatchedPoint());
             handleMarker(entry);
             byteCount += unpacked.getEncodedLength();
         }

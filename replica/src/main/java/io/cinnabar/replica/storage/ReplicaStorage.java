@@ -143,7 +143,11 @@ public record ReplicaStorage(
                 replaceLostManifest(fileSystem, settings.log());
                 SpaceRecovery.freeSpaceIfFull(fileSystem, settings, stateMachines);
             }
-            CheckpointStore checkpoints = CheckpointStore.open(fileSystem, settings.store(), background);
+            // No command reads details, so their damage says nothing about the log of a directory that is no copy.
+            CheckpointStore checkpoints =
+                    directory.getCondition() == DataDirectory.Condition.INTACT && !isForced(directory, identity)
+                            ? CheckpointStore.openWithDamagedDetails(fileSystem, settings.store(), background)
+                            : CheckpointStore.open(fileSystem, settings.store(), background);
             boolean hasCheckpoint = checkpoints.getPoint().index() > 0;
             LogPoint point = findUsablePoint(checkpoints, migration, isForced(directory, identity));
             OpenedLog log = openLog(fileSystem, settings.log(), point, isForced(directory, identity));

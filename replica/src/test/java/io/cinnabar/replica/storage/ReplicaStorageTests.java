@@ -50,7 +50,7 @@ class ReplicaStorageTests {
                 Checkpoint base = Checkpoint.createEmpty();
                 CheckpointWriter writer =
                         storage.checkpoints().createWriter(base, new LogPoint(100, 2, 7, 5), FormatVersion.CURRENT)) {
-            writer.saveProgress();
+            writer.saveProgress(writer.getPoint());
         }
 
         ReplicaStorage.forceVoting(fileSystem, IDENTITY, 0);

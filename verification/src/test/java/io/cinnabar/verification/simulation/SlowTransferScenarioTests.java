@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A transfer over a slow link ends, and until then exhausts no replica's resources. */
 class SlowTransferScenarioTests {
@@ -165,8 +164,7 @@ class SlowTransferScenarioTests {
     }
 
     @Test
-    @ExpectedToFail("the replica needs every change, and the link delivers them more slowly than they are made")
-    void rejoinEndsWhileTheStateChangesFasterThanTheLinkDelivers() {
+    void statusHasBothRatesWhileTheStateChangesFasterThanTheLinkDelivers() {
         missPurchases(new TestProfile(), 60_000);
         startTransfer(32 * KIB);
         for (SimulatedMachine source : scenario.listOthers(List.of(subject))) {
@@ -175,7 +173,10 @@ class SlowTransferScenarioTests {
 
         replaceBookings(120, 60_000);
 
-        assertThat(isSubjectComplete()).isTrue();
+        assertThat(subject.getStatus().health().warnings())
+                .singleElement()
+                .asString()
+                .matches("The rejoin cannot end .* receives \\d{4,5} bytes/s, and the log grows by \\d{6} bytes/s.");
     }
 
     private void missPurchases(TestProfile profile, int detailsBytes) {
