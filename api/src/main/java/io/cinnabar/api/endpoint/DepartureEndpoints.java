@@ -107,7 +107,7 @@ final class DepartureEndpoints {
                 Route.createRead("GET", DEPARTURE_PATH, Role.READ, this::getDeparture),
                 new Route("POST", "/v1/departures", Role.ADMIN, this::loadDepartures)
                         .withMaxBodyBytes(MAX_ADMIN_BODY_BYTES),
-                createCommandRoute("PUT", "", this::loadDeparture).withMaxBodyBytes(MAX_ADMIN_BODY_BYTES),
+                createCommandRoute("PUT", "", DepartureEndpoints::loadDeparture).withMaxBodyBytes(MAX_ADMIN_BODY_BYTES),
                 createCommandRoute("DELETE", "", DepartureEndpoints::retireDeparture)
                         .withQueryParameters("delete_bookings"),
                 createCommandRoute("PUT", "/delay", DepartureEndpoints::setDelay),
@@ -141,16 +141,11 @@ final class DepartureEndpoints {
         return createCommandRoute("POST", suffix, operation).withMaxBodyBytes(MAX_ADMIN_BODY_BYTES);
     }
 
-    /** Binds the key to this one departure, or a list that begins with it would find its result and continue. */
-    private CompletableFuture<NamedResult<Change>> loadDeparture(
+    private static CompletableFuture<NamedResult<Change>> loadDeparture(
             NamedInventory inventory, Request request, DepartureId departure, @Nullable UUID requestId) {
         DepartureBody body = request.parseBody(DepartureBody.class);
         Command.LoadDeparture command = new Command.LoadDeparture(body.toDefinition(departure));
-        // The result holds whether or not the binding succeeds.
-        return inventory
-                .operate(command, requestId)
-                .thenCompose(
-                        result -> keys.bindItems(requestId, List.of(command)).handle((_, _) -> result));
+        return inventory.operate(command, requestId);
     }
 
     private static CompletableFuture<NamedResult<Change>> retireDeparture(

@@ -35,6 +35,7 @@ public final class NamedInventory {
     private final DefinitionCache cache;
     private final BookingFinder bookings;
     private final CommandExecutor commands;
+    private final int listHash;
 
     /**
      * {@code cacheCapacityBytes} bounds the heap that cached definitions take. While requests in progress hold more than
@@ -45,19 +46,28 @@ public final class NamedInventory {
     }
 
     public NamedInventory(OperationSubmitter submitter, long cacheCapacityBytes, DefinitionReadScheduler scheduler) {
-        this(submitter, new DefinitionCache(submitter, cacheCapacityBytes, scheduler));
+        this(submitter, new DefinitionCache(submitter, cacheCapacityBytes, scheduler), Fingerprints.NO_LIST_HASH);
     }
 
-    private NamedInventory(OperationSubmitter submitter, DefinitionCache cache) {
+    private NamedInventory(OperationSubmitter submitter, DefinitionCache cache, int listHash) {
         this.submitter = submitter;
         this.cache = cache;
+        this.listHash = listHash;
         this.bookings = new BookingFinder(submitter, cache);
         this.commands = new CommandExecutor(submitter, cache, bookings);
     }
 
     /** Returns an inventory that shares this one's definitions. {@code replacement} must reach the same cluster. */
     public NamedInventory withSubmitter(OperationSubmitter replacement) {
-        return new NamedInventory(replacement, cache);
+        return new NamedInventory(replacement, cache, listHash);
+    }
+
+    /**
+     * Returns an inventory for one request that consists of {@code items}. Each call of {@link #operate} binds its request
+     * id to the whole list.
+     */
+    public NamedInventory withEnclosingList(List<? extends Command.DepartureCommand> items) {
+        return new NamedInventory(submitter, cache, Fingerprints.computeListHash(items));
     }
 
     /** Holds seats under a booking id that equals {@code requestId}, so the call is safe to repeat. */
@@ -151,7 +161,7 @@ public final class NamedInventory {
 
     /** Loads, opens, closes or retires a departure. */
     public CompletableFuture<NamedResult<Change>> operate(Command.DepartureCommand command, @Nullable UUID requestId) {
-        return commands.operateDeparture(command, requestId);
+        return commands.operateDeparture(command, listHash, requestId);
     }
 
     public CompletableFuture<NamedResult<Change>> setSeatsBlocked(

@@ -27,19 +27,6 @@ public interface OperationSubmitter {
         return CompletableFuture.completedFuture(this);
     }
 
-    /** Returns the request id that the same front end of release 0.1 used for a call that now has {@code requestId}. */
-    default UUID getFormerRequestId(UUID requestId) {
-        return requestId;
-    }
-
-    /** Returns whether the low half of {@code requestId} is random or a hash, and so identifies its request. */
-    default boolean isLowHalfUnique(UUID requestId) {
-        return switch (requestId.version()) {
-            case 3, 4, 5, 7 -> requestId.variant() == 2;
-            default -> false;
-        };
-    }
-
     /** Returns whether {@code failure} is the cluster's refusal of an attempt's request id. */
     default boolean isRequestIdReused(Throwable failure) {
         return failure instanceof CinnabarException refused && refused.getReason() == Reason.REQUEST_ID_REUSED;

@@ -79,8 +79,8 @@ public record Rejection(
         }
 
         /**
-         * Returns the cause that a client of release 0.1.x decodes instead, which has the same fields. If that is another
-         * cause, this one follows at the end of a command's result, where such a client ignores it.
+         * Returns the cause that is encoded first, and determines the fields. If that is another cause, this one follows at the
+         * end of a command's result. Stored results have this encoding.
          */
         public Cause getBaseCause() {
             return switch (this) {
