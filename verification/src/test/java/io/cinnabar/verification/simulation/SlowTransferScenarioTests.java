@@ -61,7 +61,7 @@ class SlowTransferScenarioTests {
     }
 
     @Test
-    void overduePurgeEndsTheLeases() {
+    void slowTransferDoesNotDelayAPurge() {
         missPurchases(new TestProfile().setPurgeMillis(3_000).setCheckpointMillis(200), 60_000);
         Command.Buy erased = scenario.buySeat(scenario.getLeader(), BOOKING_COUNT);
         scenario.storeCheckpoint();
@@ -80,7 +80,7 @@ class SlowTransferScenarioTests {
     }
 
     @Test
-    void retirementOnAnIdleClusterKeepsTheDetailsOfALeasedSnapshot() {
+    void retirementOnAnIdleClusterDoesNotStopATransfer() {
         missPurchases(new TestProfile(), 60_000);
         DepartureDefinition definition =
                 Workload.createLoadCommand(Scenario.DEPARTURE).definition();
