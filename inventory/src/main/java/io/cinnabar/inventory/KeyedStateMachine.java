@@ -473,7 +473,8 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     }
 
     private long computeHashHigh(byte[] array, int keyedOffset) {
-        return Hashes.hashId(Envelope.getRequestIdHigh(array, keyedOffset), (int) getFingerprint(array, keyedOffset));
+        int checksum = (int) getFingerprint(array, keyedOffset);
+        return Hashes.hashId(Envelope.getRequestIdHigh(array, keyedOffset), checksum);
     }
 
     private void executeWrappedCommand(byte[] array, int keyedOffset, ExecutionContext context, ByteWriter result) {
