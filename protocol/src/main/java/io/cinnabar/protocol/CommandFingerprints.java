@@ -40,6 +40,6 @@ public final class CommandFingerprints {
 
     /** Compares the extensions only if both exist, so a retry matches across an upgrade of the cluster or its client. */
     public static boolean isSameRequest(long first, long second) {
-        return getExtension(first) == 0 || getExtension(second) == 0 ? (int) first == (int) second : first == second;
+        return (getExtension(first) == 0 || getExtension(second) == 0) ? (int) first == (int) second : first == second;
     }
 }
