@@ -92,7 +92,7 @@ public final class InventoryStateMachine implements StateMachine {
         ImportFence expectedFence = workspace.request.expectedFence;
         Cause cause = expectedFence == null
                 ? executeOperation(result)
-                : executeFenced(expectedFence, context.getSegment(Request.FENCE_KEY_INDEX), result);
+                : executeFenced(expectedFence, context.getSegment(workspace.request.keyCount), result);
         writeRejectionIfAny(cause, result);
     }
 
@@ -156,7 +156,7 @@ public final class InventoryStateMachine implements StateMachine {
     private static Opcode readCommandOpcode(byte[] array, int offset) {
         int bodyOffset = Envelope.getCommandBodyOffset(array, offset);
         Opcode opcode = Opcode.read(new ByteReader(array, bodyOffset, 1));
-        return opcode == Opcode.FENCED_IMPORT
+        return opcode == Opcode.FENCED_IMPORT || opcode == Opcode.RECORDED_IMPORT
                 ? Opcode.read(new ByteReader(array, bodyOffset + Request.FENCE_PREFIX_BYTES, 1))
                 : opcode;
     }
@@ -169,6 +169,7 @@ public final class InventoryStateMachine implements StateMachine {
         }
         Cause cause = executeOperation(result);
         if (cause == null) {
+            operate.storeImportRecord();
             StoredImportFence.write(fenceSegment, new ImportFence(importId, fence.commandCount() + 1));
         }
         return cause;
@@ -176,7 +177,9 @@ public final class InventoryStateMachine implements StateMachine {
 
     private @Nullable Cause executeOperation(ByteWriter result) {
         return switch (workspace.request.opcode) {
-            case FENCED_IMPORT -> throw new IllegalStateException("opcode=FENCED_IMPORT was not unwrapped");
+            case FENCED_IMPORT, RECORDED_IMPORT ->
+                throw new IllegalStateException("a fenced command was not unwrapped");
+            case SET_FEED_RECORDS -> operate.setFeedRecords(result);
             case HOLD, BUY -> writeReceiptUnlessRejected(sell.createBooking(), result);
             case PURCHASE -> writeReceiptUnlessRejected(sell.purchaseHold(), result);
             case EXTEND -> writeReceiptUnlessRejected(sell.extendHold(), result);
@@ -200,6 +203,7 @@ public final class InventoryStateMachine implements StateMachine {
             case LIST_DEPARTURES, SCAN_DEPARTURES -> queries.readSummary(result);
             case GET_DEPARTURE -> queries.readDeparture(result);
             case GET_SUMMARIES -> queries.readSummaries(result);
+            case GET_IMPORT_RECORD -> queries.readImportRecord(result);
             case GET_IMPORT_FENCE -> queries.readImportFence(result);
         };
     }

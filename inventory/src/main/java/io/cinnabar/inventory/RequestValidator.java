@@ -21,11 +21,13 @@ final class RequestValidator {
 
     void validate() {
         if (request.expectedFence != null) {
-            requireFenceKey(Request.FENCE_KEY_INDEX);
-            requireParts(Request.FENCE_KEY_INDEX, Envelope.ALL_PARTS);
+            requireFenceKey(request.keyCount);
+            requireParts(request.keyCount, Envelope.ALL_PARTS);
         }
         switch (request.opcode) {
-            case FENCED_IMPORT -> throw new IllegalStateException("opcode=FENCED_IMPORT was not unwrapped");
+            case FENCED_IMPORT, RECORDED_IMPORT ->
+                throw new IllegalStateException("a fenced command was not unwrapped");
+            case SET_FEED_RECORDS -> {}
             case GET_IMPORT_FENCE -> {
                 requireInOnlyKey(Parts.HEADER_MASK);
                 requireFenceKey(0);
@@ -64,7 +66,7 @@ final class RequestValidator {
             case GET_SUMMARIES -> requireInEveryKey(Parts.BOOKING_PARTS_MASK);
             case GET_SEAT_MAP -> requireInOnlyKey(ALL_COACH_PARTS);
             case GET_MANIFEST, LIST_DEPARTURES, SCAN_DEPARTURES -> requireInOnlyKey(Parts.BOOKING_PARTS_MASK);
-            case GET_DEPARTURE -> requireInOnlyKey(Parts.HEADER_MASK);
+            case GET_DEPARTURE, GET_IMPORT_RECORD -> requireInOnlyKey(Parts.HEADER_MASK);
         }
     }
 

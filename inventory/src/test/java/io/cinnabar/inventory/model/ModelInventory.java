@@ -104,6 +104,8 @@ final class ModelInventory {
     private Object applyCommand(Command<?> command) {
         return switch (command) {
             case Command.FencedImport fenced -> applyFenced(fenced);
+            case Command.RecordedImport _, Command.SetFeedRecords _ ->
+                throw new UnsupportedOperationException("the model has no import records");
             case Command.Hold hold -> createBooking(hold, booking -> booking.setExpiry(now, hold.holdMillis()));
             case Command.Buy buy -> createBooking(buy, booking -> booking.purchase(buy.details()));
             case Command.EraseDetails erase
@@ -131,6 +133,7 @@ final class ModelInventory {
                         .map(range -> toResult(() -> readAvailability(range)))
                         .toList();
             case Query.GetImportFence _ -> fence;
+            case Query.GetImportRecord _ -> throw new UnsupportedOperationException("the model has no import records");
             case Query.GetSeatMap get -> readSeatMap(get.range());
             case Query.GetManifest get -> readManifest(get);
             case Query.GetSummaries get -> listSummaries(get.departures());

@@ -44,6 +44,7 @@ final class ModelResultStore {
 
     private static long getFirstSegmentKey(Command<?> command) {
         return switch (command) {
+            case Command.SetFeedRecords _ -> throw new UnsupportedOperationException("the model has no import records");
             case Command.BookingUpdate update ->
                 update.reference().keys().getFirst().segmentKey();
             case Command.BookingCommand creation ->

@@ -31,7 +31,10 @@ public enum Opcode {
     FENCED_IMPORT(Kind.ADMIN_COMMAND),
     GET_IMPORT_FENCE(Kind.QUERY),
     GET_SUMMARIES(Kind.QUERY),
-    SCAN_DEPARTURES(Kind.QUERY);
+    SCAN_DEPARTURES(Kind.QUERY),
+    RECORDED_IMPORT(Kind.ADMIN_COMMAND),
+    SET_FEED_RECORDS(Kind.ADMIN_COMMAND),
+    GET_IMPORT_RECORD(Kind.QUERY);
 
     private enum Kind {
         SELL_COMMAND,
@@ -58,7 +61,8 @@ public enum Opcode {
     /** Returns whether the command can add a booking, a line, details or a departure. */
     public boolean canGrowState() {
         return switch (this) {
-            case HOLD, BUY, PURCHASE, EXCHANGE, LOAD_DEPARTURE, IMPORT_DEPARTURE, REPLACE_DEPARTURE -> true;
+            case HOLD, BUY, PURCHASE, EXCHANGE, LOAD_DEPARTURE, IMPORT_DEPARTURE, REPLACE_DEPARTURE, SET_FEED_RECORDS ->
+                true;
             default -> false;
         };
     }
