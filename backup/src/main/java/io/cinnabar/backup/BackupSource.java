@@ -38,14 +38,15 @@ final class BackupSource implements AutoCloseable {
     private long completeLogTime;
 
     BackupSource(CheckpointStore store, Checkpoint checkpoint) {
-        this(new SingleCheckpoint(store, checkpoint));
+        this(new SingleCheckpoint(store, checkpoint), Long.MAX_VALUE);
     }
 
-    BackupSource(StoredState stored) {
+    /** @param committedLogTime the entries of {@code stored} after this time are not known to be committed */
+    BackupSource(StoredState stored, long committedLogTime) {
         this.stored = stored;
         checkpoint = stored.getCheckpoint();
         point = checkpoint.getPoint();
-        completeLogTime = point.logTime();
+        completeLogTime = Math.min(point.logTime(), committedLogTime);
     }
 
     LogPoint getPoint() {
@@ -69,12 +70,10 @@ final class BackupSource implements AutoCloseable {
      * Replays the entries after the checkpoint, up to a gap or damage. That includes those above the recorded commit
      * index, because a command is acknowledged before the log records that it is committed.
      *
-     * @param committedLogTime the time of the last committed entry that the checkpoint covers
      * @throws DamagedFileException if an image of the checkpoint is damaged or unreadable
      */
-    void replayLog(OpenedLog opened, long committedLogTime) {
+    void replayLog(OpenedLog opened) {
         String damage = opened.damage();
-        completeLogTime = committedLogTime;
         List<LogEntry> entries;
         do {
             try {
@@ -168,7 +167,7 @@ final class BackupSource implements AutoCloseable {
     private SynchronousEngine prepareEngine(int formatVersion) {
         if (FormatVersion.needsConversion(formatVersion)) {
             throw new StorageException(
-                    "the log has formatVersion=%d of release 0.1: back it up with that release, or start the cluster first"
+                    "the log has formatVersion=%d of release 0.1: back it up with `cinnabar salvage`, without any converted directory"
                             .formatted(formatVersion));
         }
         SynchronousEngine loaded = loadEngine();

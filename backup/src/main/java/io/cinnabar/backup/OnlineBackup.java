@@ -15,7 +15,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -59,17 +58,11 @@ public record OnlineBackup(UUID clusterId, boolean isUnauthenticated, int replic
 
     /** Backs up what this replica has stored, without a cluster: its last checkpoint and the log after it. */
     public BackupHeader copyStoredCheckpoint(Path file, BackupProgress progress) throws IOException {
-        if (OldDirectoryConverter.isNeeded(dataDirectory)) {
-            try (OldDirectoryConverter converter = new OldDirectoryConverter(
-                    dataDirectory, Objects.requireNonNull(file.toAbsolutePath().getParent()))) {
-                return converter.copyState(this, file, progress);
-            }
-        }
         try (PinnedCheckpoint pinned = new PinnedCheckpoint(dataDirectory);
                 BackupSource source = pinned.createSource()) {
             OpenedLog opened = pinned.openLog(dataDirectory);
             try (Log _ = opened.log()) {
-                source.replayLog(opened, source.getPoint().logTime());
+                source.replayLog(opened);
             }
             if (source.getPoint().index() == 0) {
                 throw new IOException(

@@ -24,12 +24,17 @@ public final class Salvage implements AutoCloseable {
      * @throws StorageException if the inputs contradict each other, or yield no state
      */
     public Salvage(StoppedDirectories directories) {
+        this(directories, Long.MAX_VALUE);
+    }
+
+    /** @param committedLogTime the checkpoint's entries after this time are not known to be committed */
+    public Salvage(StoppedDirectories directories, long committedLogTime) {
         List<Checkpoint> checkpoints = directories.getCheckpoints();
         MergedLog log = new MergedLog(
                 directories.getLogs(),
                 checkpoints.stream().map(Checkpoint::getPoint).toList());
         MergedCheckpoint checkpoint = new MergedCheckpoint(checkpoints);
-        source = new BackupSource(checkpoint);
+        source = new BackupSource(checkpoint, committedLogTime);
         try {
             logLoss = log.replayEntries(source.getPoint().index(), entry -> {
                 source.replayEntry(entry, entry.index() <= log.getCommitIndex());

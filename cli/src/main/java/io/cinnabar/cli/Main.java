@@ -20,6 +20,7 @@ import io.cinnabar.cli.security.TokenCommand;
 import io.cinnabar.cli.server.BackupCommand;
 import io.cinnabar.cli.server.ForceVoteCommand;
 import io.cinnabar.cli.server.FormatCommand;
+import io.cinnabar.cli.server.MigrateCommand;
 import io.cinnabar.cli.server.ReplaceCommand;
 import io.cinnabar.cli.server.RestoreCommand;
 import io.cinnabar.cli.server.SalvageCommand;
@@ -136,6 +137,7 @@ public final class Main {
         subcommands.put("backup", () -> new BackupCommand());
         subcommands.put("restore", () -> new RestoreCommand());
         subcommands.put("salvage", () -> new SalvageCommand());
+        subcommands.put("migrate", () -> new MigrateCommand());
         subcommands.put("replace", () -> new ReplaceCommand());
         subcommands.put("force-vote", () -> new ForceVoteCommand());
         subcommands.put("token", () -> new TokenCommand());

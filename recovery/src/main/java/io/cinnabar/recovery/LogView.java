@@ -11,7 +11,6 @@ package io.cinnabar.recovery;
  * @param isBehindLeaderTail whether the leader has reported that its in-memory tail does not reach this follower
  * @param isVoting whether this replica's acknowledgements count for new commits
  * @param isAwaitingRepair whether {@link RecoveryEffect.InstallSnapshot} would discard the whole log
- * @param isForced whether the operator has forced the vote, so that the start has verified the log
  * @param canSkip whether {@link RecoveryEffect.Skip} would take effect
  * @param canAppend false while too many bytes wait for a sync
  */
@@ -26,7 +25,6 @@ public record LogView(
         boolean isBehindLeaderTail,
         boolean isVoting,
         boolean isAwaitingRepair,
-        boolean isForced,
         boolean canSkip,
         boolean canAppend) {
     public boolean hasLeader() {

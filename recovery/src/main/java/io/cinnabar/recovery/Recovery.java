@@ -291,7 +291,7 @@ public final class Recovery {
         switch (message) {
             case StatusRequest request -> {
                 // A peer that is behind does not campaign, so it must not wait for a log that may be damaged.
-                boolean canServeLog = rejoin == null || rejoin.canServeLog();
+                boolean canServeLog = rejoin == null || !rejoin.isRepairing();
                 server.handleStatusRequest(peerId, request, canServeLog, isCompleteCopy(), canServeState());
             }
             case FetchRequest request -> server.handleRequest(peerId, request);

@@ -68,11 +68,6 @@ final class Rejoin {
     /** Whether an I/O error has stopped the state, so that it should come from the peers although the log goes on. */
     private boolean isStateUnreadable;
 
-    /** Whether a forced replica replicates and campaigns during its repair; see {@link #resumeLogIfNeeded}. */
-    private boolean isLogResumed;
-
-    private long resumeDeadlineNanos;
-
     /** Whether the latest plan found the missed log on the peers, and no larger than the missing state. */
     private boolean isMissedLogShort;
 
@@ -115,7 +110,6 @@ final class Rejoin {
         isStateUnreadable = checkpointCondition == CheckpointCondition.UNREADABLE;
         this.checkpointCondition = isStateUnreadable ? CheckpointCondition.TRUSTED : checkpointCondition;
         startNanos = context.getNanos();
-        resumeDeadlineNanos = startNanos + MARKER_TIMEOUT_NANOS;
         report = new RejoinReport(context);
         rateMeter = new RejoinRateMeter(startNanos);
         report.recordEvent("recovery_started");
@@ -150,10 +144,6 @@ final class Rejoin {
 
     boolean isRepairing() {
         return checkpointCondition == CheckpointCondition.DAMAGED;
-    }
-
-    boolean canServeLog() {
-        return !isRepairing() || isLogResumed;
     }
 
     /** Returns whether no damage or I/O error is known that keeps the local files from restoring the state. */
@@ -224,8 +214,7 @@ final class Rejoin {
                 || phase instanceof Transferring
                 || logCatchUp.getMode() == Mode.PULLING
                 || log.hasGap()
-                || isStateUnreadable
-                || isLogResumed) {
+                || isStateUnreadable) {
             logCatchUp.pull(log);
         }
 
@@ -291,7 +280,7 @@ final class Rejoin {
         statePuller.stop();
         servingCriterion.reset();
         logCatchUp.getPuller().stop();
-        logCatchUp.setMode(canServeLog() ? Mode.FOLLOWING : Mode.SUSPENDED);
+        logCatchUp.setMode(isRepairing() ? Mode.SUSPENDED : Mode.FOLLOWING);
         probe.startRound();
         return new Planning(context.getNanos() + delayNanos, isReplayStuck);
     }
@@ -334,7 +323,6 @@ final class Rejoin {
             loadCheckpointIfAbsent(state);
         }
         if (route == Route.NONE) {
-            resumeLogIfNeeded(log);
             return planning;
         }
         LOGGER.info(
@@ -352,26 +340,10 @@ final class Rejoin {
             return new Replaying();
         }
         isMissedLogShort = canReplay && planner.missedLogBytes() <= planner.missingStateBytes();
-        if (!log.hasGap() && !isLogResumed) {
+        if (!log.hasGap()) {
             logCatchUp.setMode(Mode.SUSPENDED);
         }
         return new Transferring(new Transfer(context, effects, sources, report, isReusable));
-    }
-
-    /**
-     * A peer that converts the state of an earlier release serves it only after a commit, and no peer wins an election
-     * against a longer forced log. So that log leads without a state, if it continues the log of a complete copy.
-     */
-    private void resumeLogIfNeeded(LogView log) {
-        long lastUnloggedIndex = getLastUnloggedIndex(log);
-        if (canServeLog() || !log.isForced() || sources.countCompleteCopiesAfter(lastUnloggedIndex - 1) == 0) {
-            resumeDeadlineNanos = context.getNanos() + MARKER_TIMEOUT_NANOS;
-        } else if (context.getNanos() - resumeDeadlineNanos >= 0) {
-            LOGGER.info(
-                    "no peer serves a state yet, so the forced log is replicated after index={}", lastUnloggedIndex);
-            isLogResumed = true;
-            logCatchUp.setMode(Mode.FOLLOWING);
-        }
     }
 
     /** Returns whether a peer can supply a snapshot that loses nothing, although it need not be ahead of the log. */
@@ -424,7 +396,6 @@ final class Rejoin {
                 effects.add(new InstallSnapshot(sources.getHighestTerm(), committed.point()));
                 checkpointCondition = CheckpointCondition.TRUSTED;
                 isStateUnreadable = false;
-                isLogResumed = false;
                 // A second transfer would discard this state, and could end just as far behind.
                 remainingTransferCount = 0;
                 if (isSuspended) {

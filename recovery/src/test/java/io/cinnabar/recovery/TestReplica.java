@@ -242,7 +242,6 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
                 !isBehindLeaderTail(),
                 isMarkedForRepair,
                 false,
-                false,
                 canAppend());
     }
 

@@ -144,7 +144,6 @@ final class RecoveryDriver implements RecoveryHost {
                 raft.isBehindLeaderTail(),
                 isVoting(),
                 raft.isAwaitingRepair(),
-                raft.isForced(),
                 raft.canSkip(),
                 raft.canAppendCommitted());
     }

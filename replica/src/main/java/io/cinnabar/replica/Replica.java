@@ -139,13 +139,8 @@ public final class Replica implements RequestHandler, AutoCloseable {
         replica.core.execute(() -> {
             replica.tickRaft(environment.getNanos());
 
-            if (replica.raft.isAwaitingRepair()
-                    || replica.isCheckpointLost()
-                    || storage.log().needsLaterCheckpoint()) {
+            if (replica.raft.isAwaitingRepair() || replica.isCheckpointLost()) {
                 replica.recovery.startRepair();
-            } else if (storage.hasOnlyOldCheckpoint()) {
-                // Recovery plans from the store, to which an old checkpoint is invisible.
-                replica.applier.loadCheckpoint();
             }
         });
         return replica;
@@ -273,12 +268,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
 
     /** Refuses new requests, and runs {@code listener} once the others are answered and another replica leads. */
     public void drain(Runnable listener) {
-        core.execute(() -> {
-            drainListener = listener;
-            if (applier.isMigrating()) {
-                applier.discardState();
-            }
-        });
+        core.execute(() -> drainListener = listener);
     }
 
     /** Frees memory and files. The executors must have stopped. */
@@ -434,7 +424,6 @@ public final class Replica implements RequestHandler, AutoCloseable {
     /** Returns whether the log starts after the first entry, and neither a checkpoint nor a gap accounts for that. */
     private boolean isCheckpointLost() {
         return storage.checkpoints().getPoint().index() == 0
-                && !storage.hasOnlyOldCheckpoint()
                 && !raft.hasGap()
                 && storage.log().getFirstIndex() > 1;
     }

@@ -10,7 +10,6 @@ import io.cinnabar.client.transport.Transport;
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.engine.StateMachine;
-import io.cinnabar.migration.InventoryMigration;
 import io.cinnabar.replica.Replica;
 import io.cinnabar.replica.ReplicaEnvironment;
 import io.cinnabar.replica.maintenance.MemoryLimit;
@@ -96,12 +95,7 @@ public final class Server implements AutoCloseable {
                     CheckpointStore::isDataFile);
             // The disk and the network stack each take about a tenth of a second to start, so they start together.
             Supplier<ReplicaStorage> opener = () -> ReplicaStorage.open(
-                    fileSystem,
-                    configuration.getIdentity(),
-                    configuration.settings(),
-                    stateMachines,
-                    background,
-                    InventoryMigration::new);
+                    fileSystem, configuration.getIdentity(), configuration.settings(), stateMachines, background);
             CompletableFuture<ReplicaStorage> openingStorage = CompletableFuture.supplyAsync(opener, background);
 
             CompletableFuture<Long> incarnation =

@@ -1,5 +1,6 @@
 package io.cinnabar.cli.server;
 
+import com.sun.security.auth.module.UnixSystem;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.ReadOnlyFileSystem;
@@ -42,6 +43,28 @@ final class DataDirectories implements AutoCloseable {
 
     List<FileSystem> getViews() {
         return List.copyOf(views);
+    }
+
+    List<Path> getPaths() {
+        return List.copyOf(paths);
+    }
+
+    DirectoryIdentity getIdentity(Path path) throws IOException {
+        DirectoryIdentity identity = identitiesByPath.get(path);
+        if (identity == null) {
+            throw new IOException(
+                    "directory=%s has no intact file identity; name its replica's directory".formatted(path));
+        }
+        return identity;
+    }
+
+    /** The replica could not open the private files that another user, such as root, would write. */
+    static void requireOwner(Path directory) throws IOException {
+        int ownerId = (Integer) Files.getAttribute(directory, "unix:uid");
+        if (new UnixSystem().getUid() == 0 && ownerId != 0) {
+            throw new IOException("run this command as user=%s, who owns directory=%s"
+                    .formatted(Files.getOwner(directory).getName(), directory));
+        }
     }
 
     UUID getClusterId() {

@@ -1,6 +1,5 @@
 package io.cinnabar.cli.server;
 
-import com.sun.security.auth.module.UnixSystem;
 import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
@@ -39,8 +38,9 @@ public final class ForceVoteCommand implements Callable<Integer> {
         if (!acceptsDataLoss) {
             throw new ParameterException(spec.commandLine(), CONSEQUENCE + "; confirm with --accept-data-loss");
         }
-        requireReplicaUser();
-        DiskFileSystem fileSystem = new DiskFileSystem(replica.resolveDataDirectory());
+        Path dataDirectory = replica.resolveDataDirectory();
+        DataDirectories.requireOwner(Files.exists(dataDirectory) ? dataDirectory : replica.directory);
+        DiskFileSystem fileSystem = new DiskFileSystem(dataDirectory);
         DirectoryIdentity identity = DirectoryIdentity.of(replica.getCluster(), replica.replicaId);
         ReplicaStorage.forceVoting(fileSystem, identity, System.currentTimeMillis());
         spec.commandLine()
@@ -49,17 +49,5 @@ public final class ForceVoteCommand implements Callable<Integer> {
                         "Replica %d will vote when it starts, unless its directory is copied first.%n",
                         replica.replicaId);
         return ExitCode.OK;
-    }
-
-    /** The replica could not open the private files that another user, such as root, would write. */
-    private void requireReplicaUser() throws IOException {
-        Path dataDirectory = replica.resolveDataDirectory();
-        Path directory = Files.exists(dataDirectory) ? dataDirectory : replica.directory;
-        long userId = new UnixSystem().getUid();
-        int ownerId = (Integer) Files.getAttribute(directory, "unix:uid");
-        if (userId == 0 && ownerId != 0) {
-            throw new IOException("run this command as user=%s, who owns directory=%s"
-                    .formatted(Files.getOwner(directory).getName(), directory));
-        }
     }
 }

@@ -1,9 +1,9 @@
 package io.cinnabar.cli.server;
 
+import io.cinnabar.backup.BackupHeader;
 import io.cinnabar.backup.Salvage;
-import io.cinnabar.backup.StoppedDirectories;
+import io.cinnabar.migration.ConvertingSalvage;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -36,23 +36,23 @@ public final class SalvageCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        PrintWriter err = spec.commandLine().getErr();
-        try (DataDirectories directories = new DataDirectories(paths);
-                StoppedDirectories contents = new StoppedDirectories(directories.getViews());
-                Salvage salvage = new Salvage(contents)) {
-            List<String> losses = salvage.listLosses();
-            losses.forEach(loss -> err.println("lost: " + loss));
-            if (!losses.isEmpty() && !acceptsDataLoss) {
-                throw new IOException("no backup was written: add every other directory or copy that remains, or"
-                        + " confirm with --accept-data-loss");
-            }
-            BackupSummary summary;
-            try (ByteProgressBar progress = new ByteProgressBar("Salvage")) {
-                summary = new BackupSummary(salvage.writeBackup(
-                        directories.getClusterId(), directories.isUnauthenticated(), file, progress));
-            }
-            summary.print(spec.commandLine().getOut());
+        try (DataDirectories directories = new DataDirectories(paths)) {
+            BackupHeader header = ConvertingSalvage.runSalvage(
+                    directories.getViews(), file, salvage -> writeBackup(salvage, directories));
+            new BackupSummary(header).print(spec.commandLine().getOut());
         }
         return ExitCode.OK;
+    }
+
+    private BackupHeader writeBackup(Salvage salvage, DataDirectories directories) throws IOException {
+        List<String> losses = salvage.listLosses();
+        losses.forEach(loss -> spec.commandLine().getErr().println("lost: " + loss));
+        if (!losses.isEmpty() && !acceptsDataLoss) {
+            throw new IOException("no backup was written: add every other directory or copy that remains, or"
+                    + " confirm with --accept-data-loss");
+        }
+        try (ByteProgressBar progress = new ByteProgressBar("Salvage")) {
+            return salvage.writeBackup(directories.getClusterId(), directories.isUnauthenticated(), file, progress);
+        }
     }
 }

@@ -92,10 +92,6 @@ public final class Maintenance {
             long retainIndex = isPurgeOverdue ? Long.MAX_VALUE : recovery.getRetainIndex();
             storage.log().discardBefore(storage.checkpoints().getPoint().index(), retainIndex);
         }
-        if (applier.isMigrating()) {
-            // Also on a follower, since a leader with a gap may have no state to convert.
-            markers.proposeCurrentFormat(nowNanos);
-        }
         disk.tick(nowNanos, applier.isCurrent());
         if (isWriteRefused && !applier.isBasedOnCheckpoint() && !recovery.isTransferProgressing()) {
             makeRoomForTransfer(raft, recovery);

@@ -5,7 +5,6 @@ import io.cinnabar.consensus.RestartState;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.replica.ReplicaSettings;
 import io.cinnabar.storage.LogPoint;
-import io.cinnabar.storage.SkipPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.StoreSettings;
@@ -21,7 +20,6 @@ import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The opened files of a replica, and what they say about its last run. */
-public record ReplicaStorage(
-        DataDirectory directory, CheckpointStore checkpoints, Migration migration, Log log, RestartState restartState)
+public record ReplicaStorage(DataDirectory directory, CheckpointStore checkpoints, Log log, RestartState restartState)
         implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStorage.class);
 
@@ -45,11 +42,7 @@ public record ReplicaStorage(
     /** Lets a stopped replica vote whatever its disk has lost, unless its log is damaged; see {@link RaftMetadata#forceVoting}. */
     public static void forceVoting(FileSystem fileSystem, DirectoryIdentity identity, long wallMillis) {
         try (DataDirectory directory = DataDirectory.open(fileSystem, identity)) {
-            if (directory.needsConversion()) {
-                throw new StorageException(
-                        "directory=%s is from an earlier release: start the replica once to upgrade it, and stop it again"
-                                .formatted(fileSystem.getDirectoryPath()));
-            }
+            UnconvertedData.requireAbsent(fileSystem, directory);
             if (CheckpointStore.isDiverged(fileSystem)) {
                 throw new StorageException(
                         "the replica's state differed from the majority's, so its checkpoint could sell a seat twice: move file=%s out of its directory, and force the vote again"
@@ -68,25 +61,6 @@ public record ReplicaStorage(
             directory.writeForcedMetadata(
                     RaftMetadata.forceVoting(directory.getMetadata(), identity.replicaCount(), wallMillis));
         }
-    }
-
-    /** Is {@link #getPoint}, but verifies a forced replica's old checkpoint: damage that is found later ends the force. */
-    private static LogPoint findUsablePoint(CheckpointStore checkpoints, Migration migration, boolean isForced) {
-        if (isForced && checkpoints.getPoint().index() == 0) {
-            migration.verifyCheckpoint();
-        }
-        return getPoint(checkpoints, migration);
-    }
-
-    /** Returns the point of the checkpoint that the log continues, which may be of an earlier release. */
-    private static LogPoint getPoint(CheckpointStore checkpoints, Migration migration) {
-        return checkpoints.getPoint().index() > 0 ? checkpoints.getPoint() : migration.getPoint();
-    }
-
-    private static @Nullable DamagedFileException getDamage(CheckpointStore checkpoints, Migration migration) {
-        return checkpoints.getPoint().index() > 0 || checkpoints.getDamage() != null
-                ? checkpoints.getDamage()
-                : migration.getDamage();
     }
 
     private static boolean isForced(DataDirectory directory, DirectoryIdentity identity) {
@@ -113,61 +87,38 @@ public record ReplicaStorage(
         CheckpointStore.markSuspect(fileSystem);
     }
 
-    /** Opens the data directory of a state machine without earlier formats, with blocking I/O. */
-    public static ReplicaStorage open(
-            FileSystem fileSystem,
-            DirectoryIdentity identity,
-            ReplicaSettings settings,
-            Supplier<StateMachine> stateMachines,
-            Executor background) {
-        return open(fileSystem, identity, settings, stateMachines, background, _ -> Migration.NONE);
-    }
-
     /** Opens the data directory, with blocking I/O. An earlier release refuses it afterwards, unless this throws. */
     public static ReplicaStorage open(
             FileSystem fileSystem,
             DirectoryIdentity identity,
             ReplicaSettings settings,
             Supplier<StateMachine> stateMachines,
-            Executor background,
-            Function<FileSystem, Migration> migrationFactory) {
+            Executor background) {
         DataDirectory directory = DataDirectory.open(fileSystem, identity);
         try {
+            UnconvertedData.requireAbsent(fileSystem, directory);
             if (directory.getCondition() == DataDirectory.Condition.COPY
                     && fileSystem.exists(CheckpointStore.MANIFEST_NAME)) {
                 // A restore over existing files can mix their ages, and a transfer reuses details without reading them.
                 CheckpointStore.markSuspect(fileSystem);
             }
-            Migration migration = migrationFactory.apply(fileSystem);
-            if (!directory.needsConversion() && migration.getPoint().index() == 0) {
-                replaceLostManifest(fileSystem, settings.log());
-                SpaceRecovery.freeSpaceIfFull(fileSystem, settings, stateMachines);
-            }
+            replaceLostManifest(fileSystem, settings.log());
+            SpaceRecovery.freeSpaceIfFull(fileSystem, settings, stateMachines);
             // No command reads details, so their damage says nothing about the log of a directory that is no copy.
             CheckpointStore checkpoints =
                     directory.getCondition() == DataDirectory.Condition.INTACT && !isForced(directory, identity)
                             ? CheckpointStore.openWithDamagedDetails(fileSystem, settings.store(), background)
                             : CheckpointStore.open(fileSystem, settings.store(), background);
-            boolean hasCheckpoint = checkpoints.getPoint().index() > 0;
-            LogPoint point = findUsablePoint(checkpoints, migration, isForced(directory, identity));
+            LogPoint point = checkpoints.getPoint();
             OpenedLog log = openLog(fileSystem, settings.log(), point, isForced(directory, identity));
-            if (hasCheckpoint) {
-                // A crash may have interrupted their deletion.
-                migration.deleteFiles();
-            }
             if (directory.isOutdated()) {
-                upgradeDirectory(directory, migration, log);
+                directory.raiseVersion();
             }
             if (isForced(directory, identity)) {
                 discardDamagedCheckpointIfLogged(checkpoints, log);
             }
-            DamagedFileException damage = getDamage(checkpoints, migration);
-            return new ReplicaStorage(
-                    directory,
-                    checkpoints,
-                    migration,
-                    log.log(),
-                    examineFiles(directory, point, !hasCheckpoint, damage, log));
+            DamagedFileException damage = checkpoints.getDamage();
+            return new ReplicaStorage(directory, checkpoints, log.log(), examineFiles(directory, point, damage, log));
         } catch (RuntimeException e) {
             directory.close();
             throw e;
@@ -205,7 +156,7 @@ public record ReplicaStorage(
     public ReplicaStorage assumeRollback(DirectoryIdentity identity) {
         return isForced(directory, identity)
                 ? this
-                : new ReplicaStorage(directory, checkpoints, migration, log, restartState.markAsCopy());
+                : new ReplicaStorage(directory, checkpoints, log, restartState.markAsCopy());
     }
 
     /** Returns whether the directory was damaged when it was opened, and not merely empty. */
@@ -218,7 +169,7 @@ public record ReplicaStorage(
         return RaftMetadata.isMarkedStale(restartState.metadata(), replicaCount)
                 && restartState.baseIndex() == 0
                 && restartState.tail().isEmpty()
-                && getDamage(checkpoints, migration) == null;
+                && checkpoints.getDamage() == null;
     }
 
     /** The store would delete the data files of a missing manifest as unlisted, but keeps those of a damaged one. */
@@ -234,28 +185,9 @@ public record ReplicaStorage(
         }
     }
 
-    /** Returns whether the state starts from a checkpoint that only the migration can read. */
-    public boolean hasOnlyOldCheckpoint() {
-        return checkpoints.getPoint().index() == 0 && migration.getPoint().index() > 0;
-    }
-
-    private static void upgradeDirectory(DataDirectory directory, Migration migration, OpenedLog log) {
-        try {
-            if (directory.needsConversion()) {
-                LOGGER.info("checking the log of an earlier release");
-                migration.checkLog(log);
-            }
-            directory.raiseVersion();
-        } catch (RuntimeException e) {
-            log.log().close();
-            throw e;
-        }
-    }
-
     private static RestartState examineFiles(
             DataDirectory directory,
             LogPoint checkpoint,
-            boolean isOldCheckpoint,
             @Nullable DamagedFileException checkpointDamage,
             OpenedLog log) {
         directory.examineLog(log, log.isDamaged() || checkpointDamage != null);
@@ -286,16 +218,12 @@ public record ReplicaStorage(
                 log.committedTerm(),
                 log.committedLogTime(),
                 log.tail(),
-                log.gapEnd(),
-                isOldCheckpoint
-                        ? new SkipPoint(checkpoint.index(), checkpoint.term(), checkpoint.logTime())
-                        : SkipPoint.NONE);
+                log.gapEnd());
     }
 
     @Override
     public void close() {
         log.close();
-        migration.close();
         checkpoints.close();
         directory.close();
     }

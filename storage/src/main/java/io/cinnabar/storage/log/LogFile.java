@@ -30,7 +30,6 @@ final class LogFile implements AutoCloseable {
     private final BatchIndex batchIndex = new BatchIndex();
 
     private volatile @Nullable LogFileHeader header;
-    private volatile @Nullable BatchLocation batchAfterDamage;
     private volatile int sectorCount;
     private volatile int endSector = FIRST_DATA_SECTOR;
     private volatile long lastIndex;
@@ -208,11 +207,6 @@ final class LogFile implements AutoCloseable {
         return sectorCount;
     }
 
-    /** Makes reads of this and later batches start no earlier, since the preceding sectors are damaged. */
-    void setBatchAfterDamage(BatchLocation location) {
-        batchAfterDamage = location;
-    }
-
     /** Durably turns a spare file into the last file of the log. */
     void begin(long firstIndex, long commitIndex, long resetTerm, int previousEndSector, SkipPoint gapEnd) {
         writeHeader(new LogFileHeader(firstIndex, commitIndex, resetTerm, previousEndSector, sectorCount, gapEnd));
@@ -329,9 +323,7 @@ final class LogFile implements AutoCloseable {
     }
 
     private BatchLocation findFloor(long index) {
-        BatchLocation floor = batchIndex.findFloor(index, new BatchLocation(FIRST_DATA_SECTOR, getFirstIndex()));
-        BatchLocation limit = batchAfterDamage;
-        return limit != null && limit.firstIndex() <= index && limit.sector() > floor.sector() ? limit : floor;
+        return batchIndex.findFloor(index, new BatchLocation(FIRST_DATA_SECTOR, getFirstIndex()));
     }
 
     private BatchLocation findHigher(long index) {

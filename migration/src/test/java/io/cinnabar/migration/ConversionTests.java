@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.cinnabar.backup.BackupReader;
-import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.SynchronousEngine;
 import io.cinnabar.engine.checkpoint.CheckpointLoader;
@@ -19,7 +17,6 @@ import io.cinnabar.inventory.state.StoredDeparture;
 import io.cinnabar.migration.RecordedHistory.Probe;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
-import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Command;
@@ -29,47 +26,29 @@ import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Result;
-import io.cinnabar.recovery.RouteChoice;
-import io.cinnabar.replica.ReplicaSettings;
-import io.cinnabar.replica.storage.Migration;
-import io.cinnabar.replica.storage.Migration.Conversion;
-import io.cinnabar.replica.storage.ReplicaStorage;
-import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.StoreSettings;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.MemoryFileSystem;
-import io.cinnabar.storage.file.SimulatedCrashException;
-import io.cinnabar.storage.file.StorageException;
-import io.cinnabar.storage.log.Log;
-import io.cinnabar.storage.log.LogSettings;
-import io.cinnabar.storage.metadata.DataDirectory;
-import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.BiConsumer;
-import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ConversionTests {
-    private static final DirectoryIdentity IDENTITY = new DirectoryIdentity(new UUID(1, 2), 1, 1);
     private static final List<RecordedHistory> HISTORIES = new ArrayList<>();
 
     @TempDir
@@ -95,7 +74,8 @@ class ConversionTests {
         }
 
         MemoryFileSystem restored = new MemoryFileSystem(1);
-        BackupReader.restore(Files.write(directory.resolve("backup"), history.backup()), restored, (_, _) -> {});
+        ConvertingBackupReader.restore(
+                Files.write(directory.resolve("backup"), history.backup()), restored, (_, _) -> {});
         assertThat(readDigest(restored)).isEqualTo(readDigest(replayed));
         assertAnswers(restored, history);
     }
@@ -132,7 +112,7 @@ class ConversionTests {
         Set<List<Long>> actual = new HashSet<>();
         for (RecordedHistory history : HISTORIES) {
             MemoryFileSystem files = new MemoryFileSystem(1);
-            convert(files, history);
+            convert(files, history, FormatVersion.V6, CapacityGuard.MAX_TABLE_BYTES);
             inspectState(files, (engine, point) -> {
                 for (int number = 0; number < Partition.COUNT; number++) {
                     ResultStore.forEachResult(engine.getState().getSharedSegment(number), point.logTime(), stored -> {
@@ -204,47 +184,6 @@ class ConversionTests {
     }
 
     @Test
-    void aPowerLossAtAnyWriteLeavesOneOfTheTwoCheckpoints() {
-        RecordedHistory history = HISTORIES.getFirst();
-        MemoryFileSystem expected = history.copyCheckpoint(0);
-        convert(expected, history);
-
-        for (int successCount = 0; ; successCount++) {
-            MemoryFileSystem files = history.copyCheckpoint(0);
-            LogPoint oldPoint = new InventoryMigration(files).getPoint();
-            files.crashAfter(successCount);
-            try {
-                convert(files, history);
-                assertThat(successCount).isPositive();
-                return;
-            } catch (SimulatedCrashException e) {
-                files.losePower();
-            }
-            if (!files.exists(CheckpointStore.MANIFEST_NAME)) {
-                assertThat(new InventoryMigration(files).getPoint()).isEqualTo(oldPoint);
-                convert(files, history);
-            }
-            assertThat(readDigest(files)).isEqualTo(readDigest(expected));
-            assertAnswers(files, history);
-        }
-    }
-
-    @Test
-    void aFullDiskLosesNothing() {
-        RecordedHistory history = HISTORIES.getFirst();
-        MemoryFileSystem files = history.copyCheckpoint(1);
-        files.setCapacityBytes(files.getUsedBytes() + 4096);
-
-        assertThatThrownBy(() -> convert(files, history)).isInstanceOf(StorageException.class);
-
-        files.setCapacityBytes(Long.MAX_VALUE);
-        assertThat(InventoryMigration.hasOldCheckpoint(files)).isTrue();
-        convert(files, history);
-        assertAnswers(files, history);
-        assertThat(files.listFiles()).noneMatch(name -> name.endsWith(".data") || name.endsWith(".manifest"));
-    }
-
-    @Test
     void detailsThatCannotBeWrittenAreNotBufferedWithoutBound() {
         StoreSettings settings = new StoreSettings(1 << 20, 1 << 20, /* runBytes= */ 1, 25);
         List<String> messages = new ArrayList<>();
@@ -253,7 +192,8 @@ class ConversionTests {
                     history.copyCheckpoint(history.checkpoints().size() - 1);
             files.setCapacityBytes(files.getUsedBytes());
             try (CheckpointStore store = CheckpointStore.open(files, settings, Runnable::run);
-                    Conversion conversion = new InventoryMigration(files).startConversion()) {
+                    InventoryConversion conversion =
+                            new InventoryConversion(new OldCheckpoint(files), CapacityGuard.MAX_TABLE_BYTES)) {
                 messages.add(catchThrowable(() -> conversion.storeCheckpoint(store, FormatVersion.CURRENT))
                         .getMessage());
             }
@@ -309,30 +249,8 @@ class ConversionTests {
             damaged[offset] ^= 4;
             Path file = Files.write(directory.resolve("backup"), damaged);
 
-            assertThatThrownBy(() -> BackupReader.verify(file, (_, _) -> {})).isInstanceOf(DamagedFileException.class);
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aLogThatMayHaveMetAFullTableIsRefusedBeforeAnyChange(boolean isCommitted) {
-        RecordedHistory history = HISTORIES.getFirst();
-        MemoryFileSystem files =
-                createOldDirectory(history, isCommitted ? history.entries().size() : 0);
-        Map<String, ByteBuffer> content = readContent(files);
-
-        assertThatThrownBy(() -> openStorage(files, /* maxTableBytes= */ 1000))
-                .hasMessageContainingAll("is unchanged", "for lack of room", "cinnabar checkpoint");
-        assertThat(readContent(files)).isEqualTo(content);
-
-        try (ReplicaStorage storage = openStorage(files, CapacityGuard.MAX_TABLE_BYTES);
-                Conversion conversion = storage.migration().startConversion()) {
-            history.entries().forEach(conversion::replayEntry);
-            conversion.storeCheckpoint(storage.checkpoints(), FormatVersion.CURRENT);
-        }
-        assertAnswers(files, history);
-        try (DataDirectory upgraded = DataDirectory.open(files, IDENTITY)) {
-            assertThat(upgraded.isOutdated()).isFalse();
+            assertThatThrownBy(() -> ConvertingBackupReader.verify(file, (_, _) -> {}))
+                    .isInstanceOf(DamagedFileException.class);
         }
     }
 
@@ -341,51 +259,34 @@ class ConversionTests {
         RecordedHistory history = HISTORIES.getFirst();
         MemoryFileSystem files = history.copyCheckpoint(history.checkpoints().size() - 1);
 
-        convert(files, history, new InventoryMigration(files, /* maxTableBytes= */ 1));
+        convert(files, history, FormatVersion.CURRENT, /* maxTableBytes= */ 1);
 
         assertAnswers(files, history);
     }
 
-    @Test
-    void aDamagedManifestMakesTheReplicaStale() {
-        MemoryFileSystem files = createOldDirectory(HISTORIES.getFirst(), /* commitIndex= */ 0);
-        files.flipBit(OldManifest.NAME, 1000);
-
-        try (ReplicaStorage storage = openStorage(files, CapacityGuard.MAX_TABLE_BYTES)) {
-            assertThat(storage.restartState().isDamaged()).isTrue();
-            assertThat(InventoryMigration.hasOldCheckpoint(files)).isTrue();
-        }
+    private static List<Long> computeDigests(int formatVersion) {
+        return HISTORIES.stream()
+                .map(history -> computeDigest(history, formatVersion))
+                .toList();
     }
 
-    private static List<Long> computeDigests(int formatVersion) {
-        List<Long> digests = new ArrayList<>();
-        for (RecordedHistory history : HISTORIES) {
-            MemoryFileSystem files = new MemoryFileSystem(1);
-            try (CheckpointStore store = CheckpointStore.open(files, StoreSettings.DEFAULT, Runnable::run);
-                    Conversion conversion = new InventoryMigration(files).startConversion()) {
-                history.entries().forEach(conversion::replayEntry);
-                conversion.storeCheckpoint(store, formatVersion);
-            }
-            digests.add(readDigest(files));
-        }
-        return digests;
+    static long computeDigest(RecordedHistory history, int formatVersion) {
+        MemoryFileSystem files = new MemoryFileSystem(1);
+        convert(files, history, formatVersion, CapacityGuard.MAX_TABLE_BYTES);
+        return readDigest(files);
     }
 
     private static void convert(MemoryFileSystem files, RecordedHistory history) {
-        convert(files, history, new InventoryMigration(files));
+        convert(files, history, FormatVersion.CURRENT, CapacityGuard.MAX_TABLE_BYTES);
     }
 
-    private static void convert(MemoryFileSystem files, RecordedHistory history, Migration migration) {
-        if (migration.getDamage() != null) {
-            throw migration.getDamage();
-        }
+    private static void convert(MemoryFileSystem files, RecordedHistory history, int formatVersion, int maxTableBytes) {
+        OldState start = files.exists(OldManifest.NAME) ? new OldCheckpoint(files) : OldState.EMPTY;
         try (CheckpointStore store = CheckpointStore.open(files, StoreSettings.DEFAULT, Runnable::run);
-                Conversion conversion = migration.startConversion()) {
-            List<LogEntry> entries = history.entries();
-            entries.subList((int) migration.getPoint().index(), entries.size()).forEach(conversion::replayEntry);
-            conversion.storeCheckpoint(store, FormatVersion.CURRENT);
+                InventoryConversion conversion = new InventoryConversion(start, maxTableBytes)) {
+            history.entries().forEach(conversion::replayEntry);
+            conversion.storeCheckpoint(store, formatVersion);
         }
-        migration.deleteFiles();
     }
 
     private static void assertAnswers(MemoryFileSystem files, RecordedHistory history) {
@@ -473,46 +374,5 @@ class ConversionTests {
                 Checkpoint checkpoint = store.acquire()) {
             return checkpoint.getDigest();
         }
-    }
-
-    /** Returns a directory of version 2 with the first checkpoint and the whole log. */
-    private static MemoryFileSystem createOldDirectory(RecordedHistory history, long commitIndex) {
-        MemoryFileSystem files = new MemoryFileSystem(1);
-        ReplicaStorage.format(files, IDENTITY);
-        try (Log log = Log.open(files, LogSettings.DEFAULT, LogPoint.ORIGIN).log()) {
-            ArrayDeque<Runnable> tasks = new ArrayDeque<>();
-            log.start(tasks::add, tasks::add, _ -> {});
-            log.append(1, history.entries(), commitIndex);
-            while (!tasks.isEmpty()) {
-                tasks.remove().run();
-            }
-        }
-        MemoryFileSystem checkpoint = history.copyCheckpoint(0);
-        checkpoint.listFiles().forEach(name -> files.replaceFile(name, checkpoint.readFile(name)));
-        byte[] identity = files.readFile("identity");
-        Bytes.putInt(identity, Integer.BYTES, 2);
-        CRC32C checksum = new CRC32C();
-        checksum.update(identity, 0, identity.length - Integer.BYTES);
-        Bytes.putInt(identity, identity.length - Integer.BYTES, (int) checksum.getValue());
-        files.replaceFile("identity", identity);
-        return files;
-    }
-
-    private static ReplicaStorage openStorage(MemoryFileSystem files, int maxTableBytes) {
-        ReplicaSettings settings =
-                ReplicaSettings.create(EngineSettings.DEFAULT.scheduler(), 1, RouteChoice.AUTO, 1 << 20, 1 << 30);
-        return ReplicaStorage.open(
-                files,
-                IDENTITY,
-                settings,
-                InventoryStateMachine::create,
-                Runnable::run,
-                _ -> new InventoryMigration(files, maxTableBytes));
-    }
-
-    private static Map<String, ByteBuffer> readContent(MemoryFileSystem files) {
-        Map<String, ByteBuffer> content = new HashMap<>();
-        files.listFiles().forEach(name -> content.put(name, ByteBuffer.wrap(files.readFile(name))));
-        return content;
     }
 }
