@@ -155,6 +155,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         Router.Match match = server.router().findRoute(head.method().name(), head.uri());
         current.match = match;
         server.accessPolicy().authorize(match.route(), head.headers());
+        match.route().checkPreconditionFields(head.headers());
         body.begin(HttpUtil.getContentLength(head, 0L), match.route().maxBodyBytes());
         if (HttpUtil.is100ContinueExpected(head)) {
             context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));

@@ -197,10 +197,16 @@ paths:
       operationId: getDeparture
       summary: Read a departure's stops and coaches
       security: [{token: [read]}]
+      parameters:
+        - {$ref: '#/components/parameters/IfMatch'}
+        - {$ref: '#/components/parameters/IfNoneMatch'}
       responses:
         '200':
-          description: The departure.
+          description: The departure, which `PUT` accepts unchanged.
+          headers:
+            ETag: {schema: {type: string}, description: 'Changes with the definition, sales status, delay and blocked seats.'}
           content: {application/json: {schema: {$ref: '#/components/schemas/Departure'}}}
+        '304': {description: The departure has a tag of `If-None-Match`.}
         default: {$ref: '#/components/responses/Problem'}
     put:
       operationId: loadDeparture
@@ -209,6 +215,8 @@ paths:
       security: [{token: [admin]}]
       parameters:
         - {$ref: '#/components/parameters/OptionalKey'}
+        - {$ref: '#/components/parameters/IfMatch'}
+        - {$ref: '#/components/parameters/IfNoneMatch'}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Definition'}}}
@@ -226,6 +234,8 @@ paths:
           description: Until the train has arrived, this must be the number of its purchased bookings, if it has any. `bookings-not-confirmed` reports that number.
           schema: {type: integer, minimum: 0, default: 0}
         - {$ref: '#/components/parameters/OptionalKey'}
+        - {$ref: '#/components/parameters/IfMatch'}
+        - {$ref: '#/components/parameters/IfNoneMatch'}
       responses:
         '200': {$ref: '#/components/responses/Change'}
         default: {$ref: '#/components/responses/Problem'}
@@ -301,6 +311,8 @@ paths:
       security: [{token: [admin]}]
       parameters:
         - {$ref: '#/components/parameters/OptionalKey'}
+        - {$ref: '#/components/parameters/IfMatch'}
+        - {$ref: '#/components/parameters/IfNoneMatch'}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/SalesRequest'}}}
@@ -317,6 +329,8 @@ paths:
       security: [{token: [admin]}]
       parameters:
         - {$ref: '#/components/parameters/OptionalKey'}
+        - {$ref: '#/components/parameters/IfMatch'}
+        - {$ref: '#/components/parameters/IfNoneMatch'}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/DelayRequest'}}}
@@ -333,6 +347,8 @@ paths:
       security: [{token: [admin]}]
       parameters:
         - {$ref: '#/components/parameters/OptionalKey'}
+        - {$ref: '#/components/parameters/IfMatch'}
+        - {$ref: '#/components/parameters/IfNoneMatch'}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/SeatsRequest'}}}
@@ -349,6 +365,8 @@ paths:
       security: [{token: [admin]}]
       parameters:
         - {$ref: '#/components/parameters/OptionalKey'}
+        - {$ref: '#/components/parameters/IfMatch'}
+        - {$ref: '#/components/parameters/IfNoneMatch'}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/SeatsRequest'}}}
@@ -480,6 +498,8 @@ components:
       in: header
       description: Makes a retry return the first result.
       schema: {type: string, minLength: 1, maxLength: 257}
+    IfMatch: {name: If-Match, in: header, schema: {type: string}, description: 'The departure must have one of these ETags, or for `*`, exist.'}
+    IfNoneMatch: {name: If-None-Match, in: header, schema: {type: string}, description: 'The departure must have none of these ETags, or for `*`, not exist.'}
     Reference: {name: reference, in: path, required: true, schema: {type: string}, description: From a receipt.}
     BookingId: {name: id, in: path, required: true, schema: {$ref: '#/components/schemas/BookingId'}}
     Train: {name: train, in: path, required: true, schema: {$ref: '#/components/schemas/Label'}}
@@ -666,6 +686,7 @@ components:
         date: {$ref: '#/components/schemas/Date'}
         stops: {type: array, minItems: 2, maxItems: 128, items: {$ref: '#/components/schemas/Stop'}}
         coaches: {type: array, minItems: 1, maxItems: 32, items: {$ref: '#/components/schemas/Coach'}}
+        sales_open: {type: boolean, description: 'Must be the current value, or true for a new departure.'}
         sales_close_time: {$ref: '#/components/schemas/Time'}
         retire_time: {$ref: '#/components/schemas/Time'}
     Stop:
@@ -1074,6 +1095,10 @@ components:
           description: "409: sales must be closed before the departure is retired"
         - const: urn:cinnabar:problem:departure-changed
           description: "409: the departure has changed since it was listed"
+        - const: urn:cinnabar:problem:precondition-failed
+          description: "412: the departure has changed since it was read, or does not satisfy the precondition"
+        - const: urn:cinnabar:problem:sales-open-mismatch
+          description: "409: sales_open differs from the departure's; a definition does not open or close sales"
         - const: urn:cinnabar:problem:concurrent-import
           description: "409: another import has changed departures since this one compared them"
         - const: urn:cinnabar:problem:bookings-not-confirmed

@@ -12,6 +12,7 @@ import io.cinnabar.protocol.inventory.KeyedCommand;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Parts;
+import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Rejection;
 import java.util.List;
 import java.util.Set;
@@ -92,13 +93,17 @@ final class CommandExecutor {
     }
 
     CompletableFuture<NamedResult<Change>> setSeatsBlocked(
-            DepartureId departure, List<NamedSeat> seats, boolean blocked, @Nullable UUID requestId) {
+            DepartureId departure,
+            List<NamedSeat> seats,
+            boolean blocked,
+            Precondition precondition,
+            @Nullable UUID requestId) {
         PendingRequest<Change> request =
-                beginDepartureRequest(Fingerprints.computeForBlock(departure, seats, blocked), requestId);
+                beginDepartureRequest(Fingerprints.computeForBlock(departure, seats, blocked, precondition), requestId);
         return request.finish(cache.runWithDefinitions(List.of(departure), (definitions, isCurrent) -> {
             NameResolver resolver = definitions.getResolver(departure);
-            return request.execute(
-                    new Command.SetSeatsBlocked(departure, resolver.resolveSeats(seats), blocked, resolver.getHash()));
+            return request.execute(precondition.applyTo(
+                    new Command.SetSeatsBlocked(departure, resolver.resolveSeats(seats), blocked, resolver.getHash())));
         }));
     }
 

@@ -6,6 +6,7 @@ import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Opcode;
+import io.cinnabar.protocol.inventory.Precondition;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -54,12 +55,17 @@ final class Fingerprints {
                 checksum, writer.writeList(exchange.lineOrder(), (lineNumber, target) -> target.writeInt(lineNumber)));
     }
 
-    static long computeForBlock(DepartureId departure, List<NamedSeat> seats, boolean blocked) {
-        return computeFingerprint(new ByteWriter()
+    static long computeForBlock(
+            DepartureId departure, List<NamedSeat> seats, boolean blocked, Precondition precondition) {
+        ByteWriter writer = new ByteWriter()
                 .writeEnum(Opcode.SET_SEATS_BLOCKED)
                 .writeLong(departure.getSegmentKey())
                 .writeBoolean(blocked)
-                .writeList(seats, Fingerprints::writeSeat));
+                .writeList(seats, Fingerprints::writeSeat);
+        if (!precondition.equals(Precondition.NONE)) {
+            precondition.write(writer);
+        }
+        return computeFingerprint(writer);
     }
 
     private static ByteWriter encodeCommand(Command<?> command) {

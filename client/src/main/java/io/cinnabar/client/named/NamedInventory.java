@@ -7,6 +7,7 @@ import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Query;
 import java.util.List;
 import java.util.Set;
@@ -159,14 +160,23 @@ public final class NamedInventory {
         return commands.updateBooking(update, requestId);
     }
 
-    /** Loads, opens, closes or retires a departure. */
+    /** Loads, opens, closes or retires a departure. {@link Precondition#applyTo} adds a condition. */
     public CompletableFuture<NamedResult<Change>> operate(Command.DepartureCommand command, @Nullable UUID requestId) {
         return commands.operateDeparture(command, listHash, requestId);
     }
 
     public CompletableFuture<NamedResult<Change>> setSeatsBlocked(
             DepartureId departure, List<NamedSeat> seats, boolean blocked, @Nullable UUID requestId) {
-        return commands.setSeatsBlocked(departure, List.copyOf(seats), blocked, requestId);
+        return setSeatsBlocked(departure, seats, blocked, Precondition.NONE, requestId);
+    }
+
+    public CompletableFuture<NamedResult<Change>> setSeatsBlocked(
+            DepartureId departure,
+            List<NamedSeat> seats,
+            boolean blocked,
+            Precondition precondition,
+            @Nullable UUID requestId) {
+        return commands.setSeatsBlocked(departure, List.copyOf(seats), blocked, precondition, requestId);
     }
 
     /** Accepts every reference that the booking has ever had. */
@@ -222,7 +232,7 @@ public final class NamedInventory {
 
     public CompletableFuture<NamedResult<NamedDeparture>> getDeparture(DepartureId departure) {
         return submitter
-                .submit(new Query.GetDeparture(departure), null)
+                .submit(new Query.GetTaggedDeparture(departure), null)
                 .thenApply(result -> NamedResult.convert(result, NamedDeparture::from));
     }
 

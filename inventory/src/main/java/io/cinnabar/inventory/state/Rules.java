@@ -53,7 +53,6 @@ public record Rules(
         boolean hasAcceptanceMarkers,
         boolean findsFormerResults,
         boolean recordsRequestKeys,
-
         boolean hasImportRecords) {
     private static final Rules[] BY_VERSION = IntStream.rangeClosed(FormatVersion.V1, FormatVersion.CURRENT)
             .mapToObj(Rules::resolveRules)
@@ -90,7 +89,6 @@ public record Rules(
                 /* hasAcceptanceMarkers= */ version == FormatVersion.V6,
                 /* findsFormerResults= */ version <= FormatVersion.V6,
                 /* recordsRequestKeys= */ version >= FormatVersion.V7,
-
                 /* hasImportRecords= */ version >= FormatVersion.V7);
     }
 }

@@ -52,7 +52,9 @@ public record Rejection(
         BOOKING_ENDED(
                 "the booking with this id was cancelled, was released or has expired, or it left its departures too long ago to be traced"),
         BOOKING_MOVED("the booking with this id has moved to other departures"),
-        CONCURRENT_IMPORT("another import has changed departures since this one compared them");
+        CONCURRENT_IMPORT("another import has changed departures since this one compared them"),
+        PRECONDITION_FAILED("the departure has changed since it was read, or does not satisfy the precondition"),
+        SALES_OPEN_MISMATCH("sales_open differs from the departure's; a definition does not open or close sales");
 
         private final String description;
 
