@@ -14,7 +14,7 @@ import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.CheckpointWriter;
 import io.cinnabar.storage.checkpoint.DetailsRun;
-import io.cinnabar.storage.checkpoint.DiskFullException;
+import io.cinnabar.storage.file.DiskFullException;
 import io.cinnabar.storage.file.StorageException;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;

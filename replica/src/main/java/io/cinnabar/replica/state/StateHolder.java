@@ -162,6 +162,10 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         return digestMonitor;
     }
 
+    public boolean isCollecting() {
+        return checkpointer.isCollecting();
+    }
+
     public boolean isCheckpointing() {
         return checkpointer.isRunning();
     }

@@ -19,6 +19,9 @@ public record DiskBudget(
     /** This much log lets a peer replay a short outage. */
     private static final int KEPT_INTERVAL_COUNT = 2;
 
+    /** However full the disk is, the log may have this fraction of {@link #minFreeBytes}. */
+    private static final int MIN_LOG_DIVISOR = 8;
+
     /** Keeps the sums from overflowing on a disk without a limit. */
     private static final long MAX_BYTES = 1L << 58;
 
@@ -27,7 +30,7 @@ public record DiskBudget(
         intervalBytes = Math.min(intervalBytes, MAX_BYTES);
     }
 
-    /** Returns whether commands must be refused, because a checkpoint of all images might not fit. */
+    /** Returns whether commands that add to the state must be refused, because a checkpoint of all images might not fit. */
     public boolean isFull() {
         return getUsableBytes() < 0;
     }
@@ -59,7 +62,9 @@ public record DiskBudget(
 
     /** Returns the size above which the log drops entries that are before the checkpoint. */
     public long getLogLimitBytes() {
-        long keptBytes = Math.min(KEPT_INTERVAL_COUNT * intervalBytes, logBytes + getUsableBytes() - intervalBytes);
+        long keptBytes = Math.min(
+                KEPT_INTERVAL_COUNT * intervalBytes,
+                logBytes + getUsableBytes() - (HEADROOM_INTERVAL_COUNT - 1) * intervalBytes);
         return Math.max(0, Math.max(keptBytes, logBytes + getSpareBytes()));
     }
 
@@ -77,7 +82,28 @@ public record DiskBudget(
         return imageBytes < Math.min(newLogBytes, freeBytes / 2);
     }
 
-    private long getUsableBytes() {
+    /** Returns the size beyond which the log must not grow, so that the checkpoint that frees it still fits. */
+    public long getMaxLogBytes() {
+        long minBytes = Math.min(minFreeBytes / MIN_LOG_DIVISOR, (logBytes + freeBytes) / 2);
+        return Math.max(minBytes, logBytes + getUsableBytes() + getLogMarginBytes());
+    }
+
+    /** Returns how far the log may take {@link #getUsableBytes} below zero, for the commands that other replicas admit. */
+    public long getLogMarginBytes() {
+        return minFreeBytes / 2;
+    }
+
+    /**
+     * Returns whether the disk may be full before the next marker asks for a checkpoint.
+     *
+     * @param newLogBytes the log after the stored checkpoint
+     */
+    public boolean needsCheckpoint(long newLogBytes) {
+        return isShort() && getUsableBytes() < HEADROOM_INTERVAL_COUNT * newLogBytes;
+    }
+
+    /** Returns the free space beyond what commands need. It is negative on a full disk. */
+    public long getUsableBytes() {
         return freeBytes - minFreeBytes - imageBytes;
     }
 

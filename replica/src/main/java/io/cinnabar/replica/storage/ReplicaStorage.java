@@ -30,7 +30,12 @@ import org.slf4j.LoggerFactory;
 
 /** The opened files of a replica, and what they say about its last run. */
 public record ReplicaStorage(
-        DataDirectory directory, CheckpointStore checkpoints, Migration migration, Log log, RestartState restartState)
+        DataDirectory directory,
+        CheckpointStore checkpoints,
+        Migration migration,
+        Log log,
+        DeferredWrites deferredWrites,
+        RestartState restartState)
         implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStorage.class);
 
@@ -167,6 +172,7 @@ public record ReplicaStorage(
                     checkpoints,
                     migration,
                     log.log(),
+                    new DeferredWrites(log.log()),
                     examineFiles(directory, point, !hasCheckpoint, damage, log));
         } catch (RuntimeException e) {
             directory.close();
@@ -205,7 +211,7 @@ public record ReplicaStorage(
     public ReplicaStorage assumeRollback(DirectoryIdentity identity) {
         return isForced(directory, identity)
                 ? this
-                : new ReplicaStorage(directory, checkpoints, migration, log, restartState.markAsCopy());
+                : new ReplicaStorage(directory, checkpoints, migration, log, deferredWrites, restartState.markAsCopy());
     }
 
     /** Returns whether the directory was damaged when it was opened, and not merely empty. */

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Frees space before a replica starts on a full disk, where its first write would stop it again. */
+/** Frees space before a replica starts on a full disk, where its first write would have to wait. */
 final class SpaceRecovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(SpaceRecovery.class);
 
@@ -31,7 +31,11 @@ final class SpaceRecovery {
         try (CheckpointStore store = CheckpointStore.open(fileSystem, settings.store(), Runnable::run)) {
             DiskBudget budget;
             try (Checkpoint checkpoint = store.acquire()) {
-                Log.freeSpace(fileSystem, settings.log(), checkpoint.getPoint(), minFreeBytes);
+                Log.freeSpace(
+                        fileSystem,
+                        settings.log(),
+                        checkpoint.getPoint(),
+                        settings.store().fileBytes());
                 long stateBytes = checkpoint.getImageBytes();
                 for (DetailsRun run : checkpoint.getDetailsRuns()) {
                     stateBytes += run.getDetailsBytes() - run.getGarbageBytes();

@@ -22,8 +22,8 @@ class DiskBudgetTests {
         "9000, 4000, 8550, 7950, false, false",
         "3450, 4000, 3000, 2400, false, false",
         "3450, 600, 600, -1000, false, false",
-        "2000, 600, 600, -2450, true, false",
-        "1000, 600, 50, -3450, true, true",
+        "2000, 600, 450, -2450, true, false",
+        "1000, 600, 0, -3450, true, true",
         "0, 600, 0, -4450, true, true"
     })
     void shrinkingDiskGivesUpOldLogThenGarbageThenRecentLog(
@@ -45,6 +45,15 @@ class DiskBudgetTests {
         assertThat(budget.getSpareGarbageBytes()).isEqualTo(spareGarbageBytes);
         assertThat(budget.isShort()).isEqualTo(isShort);
         assertThat(budget.isFull()).isEqualTo(isFull);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3000, 600, 2200", "1400, 600, 600", "1000, 600, 200", "500, 600, 100", "20, 100, 60"})
+    void logLeavesRoomForACheckpointButKeepsAMinimum(long freeBytes, long logBytes, long expectedBytes) {
+        DiskBudget budget =
+                new DiskBudget(freeBytes, logBytes, /* imageBytes= */ 1000, 8000, /* minFreeBytes= */ 800, 300);
+
+        assertThat(budget.getMaxLogBytes()).isEqualTo(expectedBytes);
     }
 
     @Test
