@@ -34,3 +34,4 @@ The author of that change also wrote these.
 |---|---|
 | [restore-rollback](restore-rollback.diff) | The two `restore-*` scripts copy while the last generation has or lacks its seal, and still require a sale before the next generation. |
 | [operator-repair-rolls-back-log](operator-repair-rolls-back-log.diff), [durability-startup-damage-not-counted](durability-startup-damage-not-counted.diff) | They damage the same bytes, in every generation. |
+| [durability-retirement-restarts-transfer](durability-retirement-restarts-transfer.diff) | A transfer now omits retired details and ends early. The copy requires it to be running at the retirement, and still allows no failure. |
