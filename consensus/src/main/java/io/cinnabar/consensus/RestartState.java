@@ -25,9 +25,4 @@ public record RestartState(
         long baseLogTime,
         List<LogEntry> tail,
         SkipPoint gapEnd,
-        SkipPoint oldCheckpoint) {
-    public RestartState markAsCopy() {
-        return new RestartState(
-                metadata, true, isDamaged, baseIndex, baseTerm, baseLogTime, tail, gapEnd, oldCheckpoint);
-    }
-}
+        SkipPoint oldCheckpoint) {}

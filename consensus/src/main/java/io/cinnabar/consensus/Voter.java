@@ -42,7 +42,7 @@ final class Voter {
                         context.metadata.getTerm(),
                         request.ballotId(),
                         isGranted,
-                        context.guard.isProbingCopy() ? VotingState.PROBING : votingState,
+                        votingState,
                         context.guard.getRestartEpoch(),
                         context.getWallMillis()));
     }

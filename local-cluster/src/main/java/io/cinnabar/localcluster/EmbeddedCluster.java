@@ -12,7 +12,6 @@ import io.cinnabar.replica.maintenance.MaintenanceSettings;
 import io.cinnabar.server.Server;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.Generations;
-import io.cinnabar.server.config.RollbackSettings;
 import io.cinnabar.server.config.ServerConfiguration;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.storage.log.LogSettings;
@@ -69,8 +68,7 @@ public final class EmbeddedCluster implements AutoCloseable {
                 replicaDirectory.resolve(ClusterFormatter.SECURITY_DIRECTORY),
                 Map.of(),
                 SETTINGS,
-                ServerConfiguration.DERIVED_FROM_MACHINE,
-                RollbackSettings.DEFAULT);
+                ServerConfiguration.DERIVED_FROM_MACHINE);
         servers.put(replicaId, new Server(configuration, stateMachines));
     }
 

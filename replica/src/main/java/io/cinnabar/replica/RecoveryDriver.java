@@ -24,7 +24,6 @@ import io.cinnabar.recovery.RecoveryEffect.Skip;
 import io.cinnabar.recovery.RecoveryEffect.StoreCheckpoint;
 import io.cinnabar.recovery.RecoveryHost;
 import io.cinnabar.recovery.RecoverySettings;
-import io.cinnabar.recovery.StateHistory;
 import io.cinnabar.recovery.StateView;
 import io.cinnabar.replica.request.ProposalRouter;
 import io.cinnabar.replica.state.StateApplier;
@@ -140,7 +139,6 @@ final class RecoveryDriver implements RecoveryHost {
                 raft.getSyncedIndex(),
                 raft.getLastIndex(),
                 raft.getGapIndex(),
-                !raft.isSkipPending() && raft.isMetadataDurable(),
                 raft.isBehindLeaderTail(),
                 isVoting(),
                 raft.isAwaitingRepair(),
@@ -161,13 +159,8 @@ final class RecoveryDriver implements RecoveryHost {
 
     @Override
     public Snapshot openSnapshot() {
-        return applier.getEngine().openSnapshot();
-    }
-
-    @Override
-    public Snapshot openLeasedSnapshot() {
         observer.onSnapshotLeased(raft.getGapIndex());
-        return openSnapshot();
+        return applier.getEngine().openSnapshot();
     }
 
     @Override
@@ -177,17 +170,7 @@ final class RecoveryDriver implements RecoveryHost {
 
     @Override
     public FileDetailsStore getDetails() {
-        return applier.getState().getDetails();
-    }
-
-    @Override
-    public StateHistory getHistory() {
-        return applier.getState().getHistory();
-    }
-
-    @Override
-    public long getSpareDiskBytes() {
-        return applier.getState().getSpareDiskBytes();
+        return applier.getDetails();
     }
 
     private void applyEffect(RecoveryEffect effect) {

@@ -50,7 +50,7 @@ public final class Json {
         }
     }
 
-    public static byte[] write(Object value) {
+    static byte[] write(Object value) {
         return MAPPER.writeValueAsBytes(value);
     }
 

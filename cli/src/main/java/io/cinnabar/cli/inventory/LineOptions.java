@@ -24,13 +24,15 @@ final class LineOptions {
     @Option(
             names = "--from",
             paramLabel = "STOP",
-            description = "A stop's code or name. Default: the first stop; in an exchange, that of the replaced line.")
+            description =
+                    "A stop's code or name. Default: the first stop; in an exchange of part of a route, the same stop.")
     List<String> fromStops;
 
     @Option(
             names = "--to",
             paramLabel = "STOP",
-            description = "A stop's code or name. Default: the last stop; in an exchange, that of the replaced line.")
+            description =
+                    "A stop's code or name. Default: the last stop; in an exchange of part of a route, the same stop.")
     List<String> toStops;
 
     @Option(

@@ -35,7 +35,6 @@ public final class NamedInventory {
     private final DefinitionCache cache;
     private final BookingFinder bookings;
     private final CommandExecutor commands;
-    private final int listHash;
 
     /**
      * {@code cacheCapacityBytes} bounds the heap that cached definitions take. While requests in progress hold more than
@@ -46,28 +45,19 @@ public final class NamedInventory {
     }
 
     public NamedInventory(OperationSubmitter submitter, long cacheCapacityBytes, DefinitionReadScheduler scheduler) {
-        this(submitter, new DefinitionCache(submitter, cacheCapacityBytes, scheduler), Fingerprints.NO_LIST_HASH);
+        this(submitter, new DefinitionCache(submitter, cacheCapacityBytes, scheduler));
     }
 
-    private NamedInventory(OperationSubmitter submitter, DefinitionCache cache, int listHash) {
+    private NamedInventory(OperationSubmitter submitter, DefinitionCache cache) {
         this.submitter = submitter;
         this.cache = cache;
-        this.listHash = listHash;
         this.bookings = new BookingFinder(submitter, cache);
         this.commands = new CommandExecutor(submitter, cache, bookings);
     }
 
     /** Returns an inventory that shares this one's definitions. {@code replacement} must reach the same cluster. */
     public NamedInventory withSubmitter(OperationSubmitter replacement) {
-        return new NamedInventory(replacement, cache, listHash);
-    }
-
-    /**
-     * Returns an inventory for one request that consists of {@code items}. Each call of {@link #operate} binds its request
-     * id to the whole list.
-     */
-    public NamedInventory withEnclosingList(List<? extends Command.DepartureCommand> items) {
-        return new NamedInventory(submitter, cache, Fingerprints.computeListHash(items));
+        return new NamedInventory(replacement, cache);
     }
 
     /** Holds seats under a booking id that equals {@code requestId}, so the call is safe to repeat. */
@@ -123,9 +113,9 @@ public final class NamedInventory {
 
     /**
      * See {@link Command.Exchange}. {@code expectedVersion} must not be {@link Command#ANY_VERSION}. A line without a
-     * class, a seat count or a stop takes that of the replaced lines; if those differ, the future fails with
-     * {@link IllegalArgumentException}. If there are as many lines as it replaces, each takes its stops only from the
-     * replaced line with the same index in {@code lineNumbers}.
+     * class or a seat count takes that of the replaced lines; if those differ, the future fails with
+     * {@link IllegalArgumentException}. If there are as many lines as it replaces, each also takes the stops that it omits
+     * from the replaced line with the same index in {@code lineNumbers}, unless that covers its train's whole route.
      */
     public CompletableFuture<NamedResult<NamedReceipt>> exchange(
             BookingReference reference,
@@ -161,7 +151,7 @@ public final class NamedInventory {
 
     /** Loads, opens, closes or retires a departure. */
     public CompletableFuture<NamedResult<Change>> operate(Command.DepartureCommand command, @Nullable UUID requestId) {
-        return commands.operateDeparture(command, listHash, requestId);
+        return commands.operateDeparture(command, requestId);
     }
 
     public CompletableFuture<NamedResult<Change>> setSeatsBlocked(

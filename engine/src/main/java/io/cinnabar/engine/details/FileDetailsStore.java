@@ -9,21 +9,17 @@ import io.cinnabar.storage.checkpoint.CheckpointWriter;
 import io.cinnabar.storage.checkpoint.DetailsRecords;
 import io.cinnabar.storage.checkpoint.DetailsRun;
 import io.cinnabar.storage.checkpoint.FileAppender;
-import io.cinnabar.storage.checkpoint.MissingRecordHandler;
-import io.cinnabar.storage.checkpoint.VerifiedRecords;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.StorageException;
 import io.cinnabar.storage.file.UnreadableFileException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -53,15 +49,10 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
     private final CheckpointStore store;
     private final Executor background;
     private final Consumer<DamagedFileException> damageListener;
-    private final Set<String> reportedPaths = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean isDamageReported = new AtomicBoolean();
     private final AtomicLong liveBytes = new AtomicLong();
     private final AtomicLong appendedBytes = new AtomicLong();
     private final PendingReads pendingReads = new PendingReads();
-    private final OmittedDetails omitted = new OmittedDetails();
-
-    /** See {@link Checkpoint#getCompletePosition}. */
-    private final long basePosition;
-
     private volatile long retainedPosition;
     private volatile long oldestOpenIndex = Long.MAX_VALUE;
 
@@ -89,7 +80,8 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
     /**
      * Starts with the details of {@code base}, and does no I/O.
      *
-     * @param damageListener called on any thread, once for each file that turns out to be damaged
+     * @param damageListener called at most once, on any thread, when a file turns out to be damaged; the replica must
+     *     then repair its state from its peers
      */
     public FileDetailsStore(
             CheckpointStore store,
@@ -99,7 +91,6 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         this.store = store;
         this.background = background;
         this.damageListener = damageListener;
-        basePosition = base.getCompletePosition();
         this.buffers = new DetailsBuffers(store.getSettings().runBytes(), FLUSH_BUFFER_COUNT + 1);
         for (DetailsRun run : base.getDetailsRuns()) {
             run.getFile().retain();
@@ -149,8 +140,6 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
             long formerBytes = run.getGarbageBytes();
             run.addGarbage(garbageBytes);
             liveBytes.addAndGet(formerBytes - run.getGarbageBytes());
-        } else if (isLastReference && isMissing(id)) {
-            omitted.recordRelease(id, garbageBytes);
         }
     }
 
@@ -170,9 +159,6 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
             if (buffer != null && slot >= 0 && buffer.getLength(slot) == length) {
                 buffer.copyDetails(slot, target, targetOffset);
                 return DONE;
-            }
-            if (id <= receivedPosition && omitted.tryFailRead(id)) {
-                return CompletableFuture.failedFuture(new CancellationException("a later entry released the details"));
             }
             run = retainRun(id);
             if (run == null) {
@@ -218,14 +204,6 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         oldestOpenIndex = index;
     }
 
-    /**
-     * Has the buffered details that an open snapshot at {@code position} refers to written even if they are released
-     * first. A peer that transfers that state then finds all of its details, until a collection drops some.
-     */
-    public synchronized void keepBufferedDetails(long position) {
-        buffers.keepDetailsAt(position);
-    }
-
     @Override
     public long getLiveBytes() {
         return Math.max(0, liveBytes.get());
@@ -258,16 +236,6 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
      * @throws DamagedFileException after reporting it to the listener
      */
     public int readRecords(long[] ids, int fromIndex, int toIndex, int maxBytes, ByteWriter target) {
-        try {
-            return readRecords(ids, fromIndex, toIndex, maxBytes, target, MissingRecordHandler.STRICT);
-        } catch (DamagedFileException e) {
-            reportDamage(e);
-            throw e;
-        }
-    }
-
-    int readRecords(
-            long[] ids, int fromIndex, int toIndex, int maxBytes, ByteWriter target, MissingRecordHandler handler) {
         int minLength = target.getLength() + maxBytes;
         ByteWriter scratch = BLOCK_SCRATCH.get();
         int next = fromIndex;
@@ -286,12 +254,13 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
             }
             if (run != null) {
                 try {
-                    next = run.readRecords(ids, next, toIndex, minLength, target, scratch, handler);
+                    next = run.readRecords(ids, next, toIndex, minLength, target, scratch);
+                } catch (DamagedFileException e) {
+                    reportDamage(e);
+                    throw e;
                 } finally {
                     run.getFile().release();
                 }
-            } else if (handler.skipAbsent(ids[next])) {
-                next++;
             }
         }
         return next;
@@ -318,44 +287,28 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         return id -> ranges.findRunIndex(id) < 0;
     }
 
-    public OmittedDetails getOmittedDetails() {
-        return omitted;
-    }
-
-    /** Declares that missing details will not arrive, since they were released by {@code point}. Their reads fail. */
-    public void omitDetails(long[] ids, LogPoint point) {
-        synchronized (this) {
-            omitted.add(ids, point);
-        }
-        Arrays.stream(ids)
-                .filter(pendingReads::contains)
-                .filter(omitted::tryFailRead)
-                .forEach(pendingReads::cancel);
-    }
-
-    /** Completes the reads that wait for any of {@code records}, without storing them. */
-    public void answerReads(VerifiedRecords records) {
-        pendingReads.complete(records.getArray(), records.getOffset(), records.getOffset() + records.getByteCount());
+    /**
+     * Completes the reads that wait for any of these {@link DetailsRecords}, without storing them.
+     *
+     * @throws MalformedMessageException if they are damaged
+     */
+    public void answerReads(byte[] array, int offset, int byteCount) {
+        DetailsRecords.verify(array, offset, byteCount);
+        pendingReads.complete(array, offset, offset + byteCount);
     }
 
     /**
      * Stores {@link DetailsRecords}, with blocking I/O, and completes the reads that wait for them. Only a
      * writer syncs them, so this store must be closed if that fails. They must include
-     * every missing id between their first and last that is not omitted, and that range must not overlap the range of a concurrent call. A
+     * every missing id between their first and last, and that range must not overlap the range of a concurrent call. A
      * call makes at least one run, so it should have megabytes.
      *
      * @throws MalformedMessageException if they are damaged
      * @throws StorageException if they cannot be written
      */
     public void addRecords(byte[] array, int offset, int byteCount) {
-        addRecords(VerifiedRecords.verifyRange(array, offset, byteCount));
-    }
-
-    /** See {@link #addRecords(byte[], int, int)}. */
-    public void addRecords(VerifiedRecords received) {
-        byte[] array = received.getArray();
-        int offset = received.getOffset();
-        int end = offset + received.getByteCount();
+        DetailsRecords.verify(array, offset, byteCount);
+        int end = offset + byteCount;
         for (int start = offset, next = offset; start < end; start = next) {
             FileAppender appender;
             long endId;
@@ -420,32 +373,6 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
                     new ArrayList<>(runs.headMap(position, true).values());
             storedRuns.replaceAll(run -> run.truncate(position));
             writer.setDetails(storedRuns);
-            if (receiveAppender == null && !isPinnedBefore(omitted.getPoint())) {
-                omitted.clearIds();
-            }
-        }
-    }
-
-    /** Makes all runs those of {@code writer}, for {@link CheckpointWriter#saveProgress}. Does no I/O. */
-    public synchronized void addProgressTo(CheckpointWriter writer) {
-        if (isClosed) {
-            writer.close();
-        }
-        writer.setDetails(listRuns());
-    }
-
-    /**
-     * Stores the same checkpoint with the present runs, which frees the files that it no longer lists. Does nothing if
-     * that is before {@code minIndex}. Blocks.
-     */
-    public void storeRuns(long minIndex) {
-        try (Checkpoint base = store.acquire();
-                CheckpointWriter writer = store.createWriter(base, base.getPoint(), base.getFormatVersion())) {
-            if (base.getPoint().index() >= minIndex) {
-                writer.keepImages();
-                addTo(writer);
-                writer.commit(base.getDigest());
-            }
         }
     }
 
@@ -467,9 +394,9 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
      * {@link CheckpointStore#retryFailedReads}.
      */
     public void reportDamage(DamagedFileException damage) {
-        if (!(damage instanceof UnreadableFileException) && reportedPaths.add(damage.getPath())) {
+        if (!(damage instanceof UnreadableFileException) && !isDamageReported.getAndSet(true)) {
             try {
-                store.recordDamage(damage);
+                store.markSuspect();
             } catch (StorageException e) {
                 damage.addSuppressed(e);
             }
@@ -477,36 +404,9 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         }
     }
 
-    /** Reads the runs in the file with {@code fileId}, and reports any damage. Blocks. */
-    public void verifyFile(long fileId) {
-        ByteWriter scratch = new ByteWriter();
-        for (DetailsRun listed : listRuns()) {
-            DetailsRun run = listed.getFile().getId() == fileId ? retainRun(listed.getFirstId()) : null;
-            if (run != null) {
-                try {
-                    run.verify(scratch);
-                } catch (DamagedFileException e) {
-                    reportDamage(e);
-                } finally {
-                    run.getFile().release();
-                }
-            }
-        }
-    }
-
     /** Returns whether a read or snapshot of a state before {@code point} may be open. */
     boolean isPinnedBefore(LogPoint point) {
         return retainedPosition < point.position() || oldestOpenIndex < point.index();
-    }
-
-    /** Returns the id up to which this store has all details that its state refers to, or 0 if it cannot tell. */
-    synchronized long getCompletePosition() {
-        return isClosed || receiveAppender != null ? 0 : Math.max(basePosition, lastId);
-    }
-
-    /** Returns whether details between two adjacent runs may still arrive, so that one run must not replace both. */
-    synchronized boolean canReceiveBetween(DetailsRun first, DetailsRun second) {
-        return receiveAppender != null && first.getLastId() < receivedPosition && second.getFirstId() > basePosition;
     }
 
     synchronized List<DetailsRun> listRuns() {
@@ -522,18 +422,13 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         return run;
     }
 
-    /** Takes over the caller's reference to the file of {@code newRun}. Replaces nothing if one of {@code oldRuns} is gone. */
+    /** Takes over the caller's reference to the file of {@code newRun}. */
     synchronized void replaceRuns(List<DetailsRun> oldRuns, @Nullable DetailsRun newRun) {
-        if (!oldRuns.stream().allMatch(run -> run.equals(runs.get(run.getFirstId())))) {
-            if (newRun != null) {
-                newRun.getFile().release();
-            }
-            return;
-        }
         for (DetailsRun run : oldRuns) {
-            runs.remove(run.getFirstId());
-            liveBytes.addAndGet(run.getGarbageBytes() - run.getDetailsBytes());
-            run.getFile().release();
+            if (runs.remove(run.getFirstId(), run)) {
+                liveBytes.addAndGet(run.getGarbageBytes() - run.getDetailsBytes());
+                run.getFile().release();
+            }
         }
         if (newRun == null) {
             return;
@@ -617,10 +512,14 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         try {
             buffer.writeRecords(retainedPosition, flushedRecords);
             if (flushedRecords.getLength() > 0) {
-                run = DetailsRun.writeSynced(getFlushAppender(buffer), flushedRecords);
+                run = DetailsRun.write(getFlushAppender(buffer), flushedRecords);
+                run.getExtent().sync();
             }
         } catch (StorageException e) {
             closeFlushFile();
+            if (run != null) {
+                run.getFile().release();
+            }
             throw e;
         }
         replaceBuffer(buffer, run);

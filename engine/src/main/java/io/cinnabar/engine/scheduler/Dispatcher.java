@@ -3,7 +3,6 @@ package io.cinnabar.engine.scheduler;
 import io.cinnabar.engine.BatchResults;
 import io.cinnabar.engine.EngineExecutors;
 import io.cinnabar.engine.EngineSettings;
-import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.HotSegment;
 import io.cinnabar.engine.PartitionSource;
 import io.cinnabar.engine.StateMachine;
@@ -11,7 +10,6 @@ import io.cinnabar.engine.details.DetailsStore;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.partition.PartitionInstaller;
 import io.cinnabar.engine.partition.State;
-import io.cinnabar.engine.scan.SnapshotScans;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.storage.LogPoint;
 import java.util.ArrayDeque;
@@ -60,7 +58,6 @@ public final class Dispatcher {
     private final Runnable progressListener;
     private final Scheduler scheduler;
     private final DetailsPipeline details;
-    private final SnapshotScans scans;
     private final KeySampler sampler = new KeySampler();
     private final byte[] demands = new byte[Partition.COUNT];
     private final ArrayDeque<UnappliedEntry> unappliedEntries = new ArrayDeque<>();
@@ -102,13 +99,8 @@ public final class Dispatcher {
                 2L * settings.maxReadResultBytes(),
                 settings.windowBytes(),
                 this::reportProgress);
-        scans = new SnapshotScans(
-                stateMachines,
-                () -> state.isClosed() || installer.getPendingCount() > 0 ? null : openSnapshot(FormatVersion.CURRENT),
-                executors.core(),
-                executors.background());
-        WorkerEnvironment environment = new WorkerEnvironment(
-                settings, executors.workers(), stateMachines, state, installer, scans, this::postRetire);
+        WorkerEnvironment environment =
+                new WorkerEnvironment(settings, executors.workers(), stateMachines, state, installer, this::postRetire);
         scheduler = switch (settings.scheduler()) {
             case SEQUENTIAL -> new SequentialScheduler(environment);
             case CHAIN -> new ChainScheduler(environment);
@@ -121,10 +113,6 @@ public final class Dispatcher {
 
     public LogPoint getAppliedPoint() {
         return appliedPoint;
-    }
-
-    public SnapshotScans getScans() {
-        return scans;
     }
 
     public boolean hasEntryCapacity() {

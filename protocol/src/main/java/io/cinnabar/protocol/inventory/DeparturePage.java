@@ -1,7 +1,8 @@
 package io.cinnabar.protocol.inventory;
 
 import io.cinnabar.protocol.ByteReader;
-import io.cinnabar.protocol.ScanPage;
+import io.cinnabar.protocol.ResultCode;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +20,15 @@ public record DeparturePage(
     static DeparturePage read(ByteReader reader) {
         boolean hasNextPage = reader.readBoolean();
         long nextKey = reader.readLong();
-        return new DeparturePage(ScanPage.readRows(reader, DeparturePage::readSegment), hasNextPage ? nextKey : null);
-    }
-
-    static List<DepartureSummary> readSegment(ByteReader reader) {
-        return reader.readBoolean() ? List.of(DepartureSummary.read(reader, true)) : List.of();
+        List<DepartureSummary> departures = new ArrayList<>();
+        while (reader.getRemaining() > 0) {
+            int length = reader.readInt();
+            ByteReader row = new ByteReader(reader.getArray(), reader.skip(length), length);
+            ResultCode.read(row);
+            if (row.readBoolean()) {
+                departures.add(DepartureSummary.read(row, true));
+            }
+        }
+        return new DeparturePage(List.copyOf(departures), hasNextPage ? nextKey : null);
     }
 }

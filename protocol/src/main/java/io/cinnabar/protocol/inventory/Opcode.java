@@ -30,8 +30,7 @@ public enum Opcode {
     SUSPEND_DEPARTURE(Kind.ADMIN_COMMAND),
     FENCED_IMPORT(Kind.ADMIN_COMMAND),
     GET_IMPORT_FENCE(Kind.QUERY),
-    GET_SUMMARIES(Kind.QUERY),
-    SCAN_DEPARTURES(Kind.QUERY);
+    GET_SUMMARIES(Kind.QUERY);
 
     private enum Kind {
         SELL_COMMAND,

@@ -19,7 +19,9 @@ public record ReplicaLoad(boolean isLeader, int activeClientCount, boolean isLog
 
     public static ReplicaLoad decode(byte[] payload) {
         ByteReader reader = new ByteReader(payload);
-        return new ReplicaLoad(reader.readBoolean(), reader.readUnsignedShort(), reader.readBoolean());
+        // Release 0.1 neither sends nor reads the last field.
+        return new ReplicaLoad(
+                reader.readBoolean(), reader.readUnsignedShort(), reader.getRemaining() > 0 && reader.readBoolean());
     }
 
     public byte[] encode() {

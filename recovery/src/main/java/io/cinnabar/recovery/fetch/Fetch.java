@@ -2,6 +2,7 @@ package io.cinnabar.recovery.fetch;
 
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.recovery.message.Query;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One request's worth of work. It may be sent several times, but only one response is processed at a time. */
@@ -22,9 +23,9 @@ public interface Fetch {
      */
     Runnable process(ByteReader body);
 
-    /** Follows the completion of a response from {@code source}. Returns whether work is left for another request. */
-    default boolean continueAfter(Source source) {
-        return false;
+    /** Returns the fetches that replace this one after a refusal, or none if it is to be repeated as a whole. */
+    default List<Fetch> splitFetch() {
+        return List.of();
     }
 
     /** Produces work on the core thread. */

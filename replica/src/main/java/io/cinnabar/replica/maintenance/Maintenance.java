@@ -5,6 +5,7 @@ import io.cinnabar.consensus.Role;
 import io.cinnabar.consensus.VotingState;
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.recovery.Recovery;
+import io.cinnabar.recovery.source.LeaseLimits;
 import io.cinnabar.replica.ReplicaEnvironment;
 import io.cinnabar.replica.ReplicaObserver;
 import io.cinnabar.replica.ReplicaSettings;
@@ -86,7 +87,8 @@ public final class Maintenance {
         long maxUndoBytes = memoryLimit.computeMaxUndoBytes(usage);
         state.limitUndoBytes(usage, maxUndoBytes);
         boolean isPurgeOverdue = purges.isOverdue(logTime);
-        recovery.setMaxUndoBytes(maxUndoBytes);
+        recovery.setLeaseLimits(new LeaseLimits(
+                maxUndoBytes, isPurgeOverdue || budget.isNearlyFull() ? state.getBlockedCollectionIndex() : 0));
         recovery.setMaxBytesAfterGap(budget.getMaxBytesAfterGap());
         if (applier.isBasedOnCheckpoint()) {
             long retainIndex = isPurgeOverdue ? Long.MAX_VALUE : recovery.getRetainIndex();
@@ -97,7 +99,7 @@ public final class Maintenance {
             markers.proposeCurrentFormat(nowNanos);
         }
         disk.tick(nowNanos, applier.isCurrent());
-        if (isWriteRefused && !applier.isBasedOnCheckpoint() && !recovery.isTransferProgressing()) {
+        if (isWriteRefused && !applier.isBasedOnCheckpoint()) {
             makeRoomForTransfer(raft, recovery);
         }
         isWriteRefused = false;

@@ -5,6 +5,7 @@ import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.PartitionSource;
 import io.cinnabar.engine.PayloadCodec;
 import io.cinnabar.engine.checkpoint.CheckpointLoader;
+import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.partition.PartitionInstaller;
 import io.cinnabar.recovery.RecoveryEffect.LoadSnapshot;
 import io.cinnabar.recovery.StateView;
@@ -69,8 +70,8 @@ public final class StateApplier implements AutoCloseable {
         this.listener = listener;
     }
 
-    public StateHolder getState() {
-        return state;
+    public FileDetailsStore getDetails() {
+        return state.getDetails();
     }
 
     public Engine getEngine() {
@@ -120,7 +121,7 @@ public final class StateApplier implements AutoCloseable {
                         || committedLog.getCommitIndex() - getDispatchedIndex()
                                 > settings.recovery().maxBacklogEntries(),
                 engine.getPendingPartitionCount(),
-                state.needsDetailsRepair());
+                state.getDetailsDamage() != null);
     }
 
     public void loadCheckpoint() {
@@ -204,7 +205,6 @@ public final class StateApplier implements AutoCloseable {
             feed.pollEntry();
             LogEntry unpacked = PayloadCodec.unpack(entry);
             listener.dispatch(engine, unpacked);
-            state.getHistory().recordPoint(engine.getDispatchedPoint());
             handleMarker(entry);
             byteCount += unpacked.getEncodedLength();
         }

@@ -26,8 +26,7 @@ public record ServerConfiguration(
         Path securityDirectory,
         Map<Integer, InetSocketAddress> dialAddresses,
         ReplicaSettings settings,
-        long stateMemoryBytes,
-        RollbackSettings rollback) {
+        long stateMemoryBytes) {
     public static final long DERIVED_FROM_MACHINE = 0;
 
     public ServerConfiguration {
@@ -48,17 +47,7 @@ public record ServerConfiguration(
             Map<Integer, InetSocketAddress> dialAddresses,
             ReplicaSettings settings,
             long stateMemoryBytes) {
-        this(
-                cluster,
-                replicaId,
-                0,
-                null,
-                dataDirectory,
-                securityDirectory,
-                dialAddresses,
-                settings,
-                stateMemoryBytes,
-                RollbackSettings.DEFAULT);
+        this(cluster, replicaId, 0, null, dataDirectory, securityDirectory, dialAddresses, settings, stateMemoryBytes);
     }
 
     public DirectoryIdentity getIdentity() {

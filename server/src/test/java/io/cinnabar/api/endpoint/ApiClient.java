@@ -73,8 +73,7 @@ final class ApiClient {
         return send("POST", path, body, UUID.randomUUID().toString());
     }
 
-    /** {@code headers} alternates names and values. */
-    Reply send(String method, String path, String body, String key, String... headers) {
+    Reply send(String method, String path, String body, String key) {
         String json = body == null ? null : body.replace('\'', '"');
         HttpRequest.Builder request = HttpRequest.newBuilder(baseUri.resolve(path))
                 .timeout(Duration.ofSeconds(30))
@@ -82,9 +81,6 @@ final class ApiClient {
                         method,
                         json == null ? HttpRequest.BodyPublishers.noBody() : HttpRequest.BodyPublishers.ofString(json))
                 .header("Content-Type", "application/json");
-        if (headers.length > 0) {
-            request.headers(headers);
-        }
         if (key != null) {
             request.header("Idempotency-Key", key);
         }

@@ -62,10 +62,9 @@ class StateHolderTests implements PeerTransport {
                     .forEach(name -> fileSystem.flipBit(name, Byte.SIZE * DetailsRecords.HEADER_BYTES));
             state.getEngine().dispatchReads(read, 0, 1, replies::add);
             runTasks();
-            assertThat(state.needsDetailsRepair()).isTrue();
         }
 
-        assertThat(damageReports).isEmpty();
+        assertThat(damageReports).singleElement().asString().contains("DamagedFileException");
         assertThat(replies).allSatisfy(reply -> assertThat(reply.getResult(0)).isEmpty());
     }
 

@@ -5,14 +5,12 @@ import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.FileSystem;
-import io.cinnabar.storage.metadata.DataDirectory;
-import io.cinnabar.storage.metadata.DirectoryIdentity;
+import io.cinnabar.storage.metadata.MetadataFile;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
@@ -152,14 +150,13 @@ public final class LogBenchmark {
     }
 
     private static void measureMetadata(FileSystem fileSystem) {
-        DataDirectory directory = DataDirectory.open(fileSystem, new DirectoryIdentity(new UUID(0, 0), 1, 1));
+        MetadataFile file = new MetadataFile(fileSystem);
         long[] durationNanos = new long[200];
         for (int i = 0; i < durationNanos.length; i++) {
             long startNanos = System.nanoTime();
-            directory.writeMetadata(new byte[200], 0);
+            file.write(new byte[200]);
             durationNanos[i] = System.nanoTime() - startNanos;
         }
-        directory.close();
         printLatency("metadata write", durationNanos);
     }
 

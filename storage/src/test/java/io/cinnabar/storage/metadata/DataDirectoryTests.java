@@ -111,14 +111,7 @@ class DataDirectoryTests {
                 file.write(0, content, 0, content.length);
                 file.sync();
             }
-            disk.listFiles().stream()
-                    .filter(name -> name.startsWith("metadata-"))
-                    .forEach(disk::delete);
             disk.rename("metadata.old", "metadata");
-            FileIdentity sealed = disk.getIdentity("metadata");
-            disk.create("metadata.seal-%x-%x-%x"
-                            .formatted(sealed.inode(), sealed.birthTimeNanos(), sealed.changeTimeNanos()))
-                    .close();
             DataDirectory directory = DataDirectory.open(disk, IDENTITY);
             disk.crashAfter(seed % 20);
 
@@ -157,7 +150,7 @@ class DataDirectoryTests {
         for (int i = 0; i < 200; i++) {
             DataDirectory directory = DataDirectory.open(fileSystem, IDENTITY);
             directory.writeMetadata(new byte[700]);
-            fileSystem.crashAfter(i % 7);
+            fileSystem.crashAfter(i % 5);
             assertThatThrownBy(() -> directory.writeMetadata(new byte[900]))
                     .isInstanceOf(SimulatedCrashException.class);
             fileSystem.losePower();
@@ -185,11 +178,11 @@ class DataDirectoryTests {
     void overwriteInPlaceOnDiskShowsAsACopy(@TempDir Path path) throws IOException {
         FileSystem disk = new DiskFileSystem(path);
         DataDirectory.format(disk, IDENTITY);
-        byte[] backup = Files.readAllBytes(path.resolve("metadata-1"));
+        byte[] backup = Files.readAllBytes(path.resolve("metadata"));
         writeMetadata(disk);
         assertThat(readCondition(disk)).isEqualTo(Condition.INTACT);
 
-        Files.write(path.resolve("metadata-2"), backup);
+        Files.write(path.resolve("metadata"), backup);
 
         assertThat(readCondition(disk)).isEqualTo(Condition.COPY);
     }
@@ -199,7 +192,7 @@ class DataDirectoryTests {
         DataDirectory.format(fileSystem, IDENTITY);
         Image image = fileSystem.copy();
         SplittableRandom random = new SplittableRandom(1);
-        for (String name : List.of("identity", "metadata-1")) {
+        for (String name : List.of("identity", "metadata")) {
             byte[] content = image.files().get(name).content();
             for (int bitOffset = 0; bitOffset < 8 * content.length; bitOffset++) {
                 fileSystem.flipBit(name, bitOffset);

@@ -53,9 +53,6 @@ final class LoopbackSecurity implements ServerSecurity, Authenticator {
     public void secureClientChannel(Channel channel) {}
 
     @Override
-    public void secureHttpChannel(Channel channel) {}
-
-    @Override
     public void securePeerChannel(Channel channel, boolean isDialled) {}
 
     @Override

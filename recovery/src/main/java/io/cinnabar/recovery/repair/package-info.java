@@ -1,2 +1,0 @@
-/** Replaces damaged details while the state stays in use. */
-package io.cinnabar.recovery.repair;
